@@ -112,8 +112,8 @@ wipes that copy. The nine were then run against seeds 1 to 1,000:
 | the replaced directory's batches are not read | 1 | a scenario |
 | a lease that does not end | 0 | a scenario |
 | admission before the boot record commits | 0 | the log model, as a rule but not as code |
-| the replaced directory's state is not read | 0 | nothing in the simulator |
-| batches with open votes are freed | 0 | nothing in the simulator |
+| the replaced directory's state is not read | 0 | a scenario, added later |
+| batches with open votes are freed | 0 | a scenario, added later |
 
 Wrong guesses on the way:
 

@@ -77,16 +77,29 @@ class BrokenVariantTest {
 
   @Test
   void scenarioCatchesRebuildWithoutPredecessorDirectory() throws IOException {
-    BrokenVariant variant =
-        new BrokenVariant(
-            outputDirectory,
-            "io.gridcast.replica.batchlog.SegmentedBatchLog",
-            "if (predecessorDisk == null) {",
-            "if (true) {");
-    assertThatThrownBy(
-            () ->
-                variant.runTest(RebuildScenarioTest.class, "wipeDoesNotDestroyTheLastCopyOfABatch"))
-        .hasMessageStartingWith("CONVERGENCE");
+    assertScenarioDoesNotConverge(
+        "wipeDoesNotDestroyTheLastCopyOfABatch",
+        "io.gridcast.replica.batchlog.SegmentedBatchLog",
+        "if (predecessorDisk == null) {",
+        "if (true) {");
+  }
+
+  @Test
+  void scenarioCatchesRestoreWithoutPredecessorState() throws IOException {
+    assertScenarioDoesNotConverge(
+        "wipeDoesNotDestroyTheLastCopyOfACheckpoint",
+        "io.gridcast.replica.transfer.PredecessorSource",
+        "disk.listFiles().contains(NodeFile.FILE_NAME)",
+        "false");
+  }
+
+  @Test
+  void scenarioCatchesTruncationOfBatchesWithOpenVotes() throws IOException {
+    assertScenarioDoesNotConverge(
+        "votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint",
+        "io.gridcast.replica.delivery.DeliveryQueue",
+        " || isOpenVote.test(digest)",
+        "");
   }
 
   @Test
@@ -106,6 +119,14 @@ class BrokenVariantTest {
         throw new AssertionError(result.formatSummary());
       }
     }
+  }
+
+  private void assertScenarioDoesNotConverge(
+      String testName, String className, String original, String replacement) throws IOException {
+    BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
+
+    assertThatThrownBy(() -> variant.runTest(RebuildScenarioTest.class, testName))
+        .hasMessageStartingWith("CONVERGENCE");
   }
 
   private void assertSeedsCatch(

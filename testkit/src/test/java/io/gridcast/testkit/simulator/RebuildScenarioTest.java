@@ -157,6 +157,67 @@ class RebuildScenarioTest {
   }
 
   @Test
+  void wipeDoesNotDestroyTheLastCopyOfACheckpoint() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(10);
+    List<Integer> laggards = List.of(4, 5, 6);
+    List<Fault> pauses =
+        laggards.stream().map(slot -> scenario.faults.pauseReplica(0, slot)).toList();
+    SimulatedReplica lastHolder = scenario.getReplica(2);
+    scenario.faults.orderRebuild(2, 0, 2);
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    Fault partition = scenario.faults.partitionLinks(laggards);
+
+    // The wipe waits for the laggards' reports, while the other four commit checkpoints.
+    scenario.runTraffic(50, 3200 * Nanos.MILLISECOND);
+    assertThat(lastHolder.getProcess().isAlive()).isTrue();
+    pauses.forEach(Fault::end);
+    scenario.waitUntil("the wipe", () -> !lastHolder.getProcess().isAlive());
+    List.of(0, 1, 3).forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
+    partition.end();
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint() {
+    Scenario scenario = new Scenario();
+    List<Integer> voters = List.of(1, 2, 3);
+    SimulatedReplica hostile = scenario.compromiseReplica(4);
+    RawClient client = scenario.createRawClient();
+    // Each of these requests fills a segment, so no committed batch shares that of the second.
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 10_000));
+    scenario.cell.runFor(Nanos.SECOND);
+    SignedRequest request = scenario.signUpdate(client, 2, 2, 10_000);
+    Digest digest = Digest.compute(new Batch(List.of(request)).encode());
+    Fault block =
+        Faults.blockTraffic(
+            scenario.environment.getLinks().getConditions(), List.of(2), List.of(0, 4, 5, 6));
+    client.sendRequest(List.of(2), request);
+    long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
+    scenario.runTraffic(50, 1500 * Nanos.MILLISECOND);
+    assertThat(scenario.getCoverage("CHECKPOINT_COMMITTED")).isGreaterThan(checkpointCount);
+    assertThat(scenario.countCommits(digest)).isZero();
+
+    // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    long batchNumber =
+        scenario.group.getLog().getEntries().stream()
+            .filter(entry -> entry instanceof LogEntry.BatchCommitted batch && batch.lane() == 2)
+            .count();
+    hostile.injectCall(
+        new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, batchNumber, digest));
+    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
+    voters.forEach(slot -> scenario.faults.killReplica(0, slot));
+    scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
+    scenario.faults.killReplica(0, 4);
+    block.end();
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
   void clientThatHearsOnlyFromOldIncarnationsAcceptsNothing() {
     Scenario scenario = new Scenario();
     Impostors impostors = new Impostors(scenario.environment, scenario.group);
