@@ -225,7 +225,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class ExecutionRouter implements Executor.Listener {
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
-      peers.addAppliedBytes(request.getEncodedSize() + reply.length);
+
       context
           .getCounters()
           .add(ReplicaCounter.APPLIED_MESSAGES, request.request().operations().size());

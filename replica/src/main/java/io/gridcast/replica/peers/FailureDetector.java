@@ -10,25 +10,19 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Pings the peers and accuses those that are silent, slow, flooding or convicted. It counts ticks,
- * not time, so a pause of this replica adds at most one to any count.
+ * Pings the peers and accuses those that time out, flood or are convicted. It counts ticks, not
+ * time, so a pause of this replica adds at most one to any count.
+ *
+ * <p>A late answer is no reason to accuse: an overloaded host causes it too, and a rebuild would
+ * add to that load. Hedging skips such a peer, and it gets a longer timeout.
  */
 final class FailureDetector {
   private static final int SILENT_TICKS = 4;
-  private static final int SLOW_TICKS = 5;
+  private static final int EXTENDED_TIMEOUT_TICKS = 30;
   private static final int FLOOD_TICKS = 3;
   private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /**
-   * Above this, pings queue behind batches and reads, so a late answer is no evidence of slowness.
-   */
-  private static final long BUSY_BYTES_PER_TICK = 512 * 1024;
-
   private final ReplicaContext context;
-  private long appliedBytes;
-
-  /** Consecutive ticks in which the group was not busy, up to {@code SLOW_TICKS}. */
-  private int calmTickCount;
 
   FailureDetector(ReplicaContext context) {
     this.context = context;
@@ -37,7 +31,12 @@ final class FailureDetector {
   void onPong(Peer peer, long token, long nowNanos) {
     if (peer.pingSentNanos != Long.MAX_VALUE && token == peer.pingToken) {
       peer.silentTickCount = 0;
-      peer.slowTickCount = isOverdue(peer, nowNanos) ? peer.slowTickCount : 0;
+      if (isOverdue(peer, nowNanos)) {
+        peer.extendedTimeoutTicks = EXTENDED_TIMEOUT_TICKS;
+      } else {
+        peer.slowTickCount = 0;
+        peer.extendedTimeoutTicks = Math.max(0, peer.extendedTimeoutTicks - 1);
+      }
       peer.pingSentNanos = Long.MAX_VALUE;
     }
   }
@@ -50,14 +49,8 @@ final class FailureDetector {
         && !isOverdue(peer, nowNanos);
   }
 
-  void addAppliedBytes(int byteCount) {
-    appliedBytes += byteCount;
-  }
-
   void runTick(List<Peer> peers, long nowNanos) {
-    calmTickCount =
-        appliedBytes > BUSY_BYTES_PER_TICK ? 0 : Math.min(SLOW_TICKS, calmTickCount + 1);
-    appliedBytes = 0;
+
     int promptCount = 0;
     for (Peer peer : peers) {
       promptCount +=
@@ -75,10 +68,13 @@ final class FailureDetector {
         accuse(peer, peer.conviction);
       } else if (peer.floodTickCount >= FLOOD_TICKS) {
         accuse(peer, AccusationReason.FLOODING);
-      } else if (Math.min(peer.slowTickCount, peer.silentTickCount) >= SILENT_TICKS) {
-        accuse(peer, AccusationReason.SILENT);
-      } else if (Math.min(peer.slowTickCount, calmTickCount) >= SLOW_TICKS) {
-        accuse(peer, AccusationReason.SLOW);
+      } else if (Math.min(peer.slowTickCount, peer.silentTickCount)
+          >= Math.max(SILENT_TICKS, peer.extendedTimeoutTicks)) {
+        accuse(
+            peer,
+            peer.extendedTimeoutTicks > SILENT_TICKS
+                ? AccusationReason.SLOW
+                : AccusationReason.SILENT);
       }
       peer.silentTickCount++;
       peer.slowTickCount++;

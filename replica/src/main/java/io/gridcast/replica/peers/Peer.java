@@ -44,6 +44,9 @@ final class Peer {
   int floodTickCount;
   boolean wasThrottledInTick;
 
+  /** The timeout that a late pong has granted. Each prompt pong shortens it by one tick. */
+  int extendedTimeoutTicks;
+
   /** Set once it has done what no correct replica does. */
   @Nullable AccusationReason conviction;
 

@@ -122,11 +122,6 @@ public final class Peers implements LinkListener {
     }
   }
 
-  /** Notes an applied request, as a measure of how busy the links are. */
-  public void addAppliedBytes(int byteCount) {
-    detector.addAppliedBytes(byteCount);
-  }
-
   public void runTick(long nowNanos) {
     detector.runTick(peers, nowNanos);
   }

@@ -130,16 +130,17 @@ class AttackEffectTest {
   }
 
   @Test
-  void accusesALateMemberOnlyOnceTheGroupIsNoLongerBusy() {
-    SimulatedReplica late = scenario.getReplica(2);
-    group.startAttack(List.of(2), new Attack(AttackKind.SLOW, OptionalDouble.of(300), 0));
+  void lateProposerIsBypassedAndNotAccusedWhetherOrNotTheGroupIsBusy() {
+    group.startAttack(List.of(0), new Attack(AttackKind.SLOW, OptionalDouble.of(300), 0));
     for (int round = 0; round < 24; round++) {
       group.submitLargeQueries(1);
       scenario.cell.runFor(Nanos.SECOND / 3);
     }
-    assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
 
-    scenario.waitForSuccessor(late);
+    long[] latencies = group.measureLatencies(8 * Nanos.SECOND);
+
+    assertThat(latencies[latencies.length - 1]).isLessThan(10 * Nanos.MILLISECOND);
+    assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
   }
 
   private long countCorrectMembersWith(ReplicaCounter counter) {
