@@ -13,6 +13,10 @@ final class FrameReader {
   private byte @Nullable [] body;
   private int bodyOffset;
 
+  int getMaxFrameBytes() {
+    return maxFrameBytes;
+  }
+
   void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
   }

@@ -15,12 +15,10 @@ final class ScratchBuffers {
 
   static final ByteBuffer EMPTY = ByteBuffer.allocate(0);
 
-  /** Its capacity limits what one link reads in one round. */
   final ByteBuffer receivedRecords = ByteBuffer.allocate(4 * MAX_RECORD_BYTES);
 
   final ByteBuffer receivedPlaintext = ByteBuffer.allocate(MAX_RECORD_BYTES);
 
-  /** Its capacity limits what one link writes in one flush. */
   final ByteBuffer outgoingRecords = ByteBuffer.allocate(8 * MAX_RECORD_BYTES);
 
   final ByteBuffer outgoingPlaintext = ByteBuffer.allocate(MAX_RECORD_PLAINTEXT_BYTES);

@@ -16,6 +16,13 @@ final class TlsLink implements Link, ChannelHandler {
   private static final int MAX_STEPS_PER_ROUND = 32;
 
   /**
+   * A link with large frames reads again, up to this many of its largest frames. One proposer's
+   * link carries as much as all clients' links together, so an equal share of a round would starve
+   * it.
+   */
+  private static final int MAX_LARGE_FRAMES_PER_ROUND = 2;
+
+  /**
    * Records without application data, such as key updates, are costly and invisible to the
    * listener. A correct peer sends one key update per 2^37 bytes.
    */
@@ -201,13 +208,23 @@ final class TlsLink implements Link, ChannelHandler {
     }
     TlsChannel channel = getConnection().channel();
     try {
-      // Buffered input goes first, so the end of the stream never overtakes a frame.
-      if (socketReadable && channel.receive(scratch) > 0) {
-        silentIntervalCount = 0;
-      }
-      deliverFrames(channel);
-      plaintext = scratch.retainRemaining(plaintext);
-      channel.retainInput(scratch);
+      int remainingBytes = MAX_LARGE_FRAMES_PER_ROUND * reader.getMaxFrameBytes();
+      int byteCount;
+      do {
+        // Buffered input goes first, so the end of the stream never overtakes a frame.
+        byteCount = socketReadable ? channel.receive(scratch) : 0;
+        if (byteCount > 0) {
+          silentIntervalCount = 0;
+        }
+        deliverFrames(channel);
+        plaintext = scratch.retainRemaining(plaintext);
+        channel.retainInput(scratch);
+        remainingBytes -= byteCount;
+      } while (byteCount >= ScratchBuffers.MAX_RECORD_BYTES
+          && remainingBytes > 0
+          && reading
+          && !closed
+          && !readScheduled);
     } catch (IOException e) {
       fail();
     }
@@ -244,18 +261,20 @@ final class TlsLink implements Link, ChannelHandler {
     }
     TlsChannel channel = connection.channel();
     try {
-      ByteBuffer records = channel.beginWrite(scratch);
-      // The spare record is for a key update that the engine may put first.
-      while (!writer.isEmpty() && records.remaining() >= 2 * ScratchBuffers.MAX_RECORD_BYTES) {
-        ByteBuffer frames = scratch.outgoingPlaintext.clear();
-        writer.drainTo(frames);
-        frames.flip();
-        while (frames.hasRemaining()) {
-          channel.wrapRecord(frames, records);
+      do {
+        ByteBuffer records = channel.beginWrite(scratch);
+        // The spare record is for a key update that the engine may put first.
+        while (!writer.isEmpty() && records.remaining() >= 2 * ScratchBuffers.MAX_RECORD_BYTES) {
+          ByteBuffer frames = scratch.outgoingPlaintext.clear();
+          writer.drainTo(frames);
+          frames.flip();
+          while (frames.hasRemaining()) {
+            channel.wrapRecord(frames, records);
+          }
+          sentInInterval = true;
         }
-        sentInInterval = true;
-      }
-      network.countSentBytes(channel.finishWrite(scratch));
+        network.countSentBytes(channel.finishWrite(scratch));
+      } while (!writer.isEmpty() && channel.getUnsentBytes() == 0);
     } catch (IOException e) {
       writeFailed = true;
       scheduler.getLoop().execute(this::fail);
