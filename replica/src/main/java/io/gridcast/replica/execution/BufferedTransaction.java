@@ -6,14 +6,13 @@ import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.storage.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the effects of one call of the application until it has returned normally. */
@@ -26,7 +25,7 @@ final class BufferedTransaction implements Transaction {
 
   private record Emission(StreamKey stream, byte[] payload, long expiryMicros) {}
 
-  private final MeteredState state;
+  private final StateStore store;
   private final Streams streams;
   private final Origin origin;
   private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
@@ -36,8 +35,8 @@ final class BufferedTransaction implements Transaction {
   /** A local failure of the store. It ends the replica even if the application catches it. */
   private @Nullable RuntimeException storeFailure;
 
-  BufferedTransaction(MeteredState state, Streams streams, Origin origin) {
-    this.state = state;
+  BufferedTransaction(StateStore store, Streams streams, Origin origin) {
+    this.store = store;
     this.streams = streams;
     this.origin = origin;
   }
@@ -47,9 +46,13 @@ final class BufferedTransaction implements Transaction {
     byte[] storeKey = StateKeys.getApplicationKey(key);
     byte[] value = writes.get(storeKey);
     if (value == null) {
-      value = callStore(() -> Optional.ofNullable(state.get(storeKey))).orElse(DELETED);
+      try {
+        value = store.get(storeKey);
+      } catch (RuntimeException e) {
+        throw recordStoreFailure(e);
+      }
     }
-    return value == DELETED ? null : value.clone();
+    return value == null || value == DELETED ? null : value.clone();
   }
 
   @Override
@@ -64,8 +67,13 @@ final class BufferedTransaction implements Transaction {
     // Each own write can hide one stored entry.
     int storedCount = (int) Math.min(Integer.MAX_VALUE, (long) maxCount + ownWrites.size());
     TreeMap<byte[], byte[]> merged = new TreeMap<>(Arrays::compareUnsigned);
-    callStore(() -> state.scan(from, to, storedCount))
-        .forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
+    try {
+      store
+          .scan(from, to, storedCount)
+          .forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
     merged.putAll(ownWrites);
     merged.forEach(
         (key, value) -> {
@@ -93,14 +101,20 @@ final class BufferedTransaction implements Transaction {
   public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, Objects.requireNonNull(recipient));
-    List<Emission> earlier =
-        emissions.stream().filter(emission -> emission.stream.equals(outbox)).toList();
-    long payloadBytes =
-        payload.length + earlier.stream().mapToLong(emission -> emission.payload.length).sum();
-    if (!callStore(
-        () ->
-            streams.makeRoom(outbox, earlier.size() + 1, payloadBytes, origin.timestampMicros()))) {
-      return false;
+    int eventCount = 1;
+    long payloadBytes = payload.length;
+    for (Emission earlier : emissions) {
+      if (earlier.stream.equals(outbox)) {
+        eventCount++;
+        payloadBytes += earlier.payload.length;
+      }
+    }
+    try {
+      if (!streams.makeRoom(outbox, eventCount, payloadBytes, origin.timestampMicros())) {
+        return false;
+      }
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
     }
     emitEvent(outbox, payload, expiryMicros);
     return true;
@@ -122,14 +136,13 @@ final class BufferedTransaction implements Transaction {
   }
 
   void commit() {
-    writes.forEach(
-        (key, value) -> {
-          if (value == DELETED) {
-            state.delete(key);
-          } else {
-            state.put(key, value);
-          }
-        });
+    for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+      if (write.getValue() == DELETED) {
+        store.delete(write.getKey());
+      } else {
+        store.put(write.getKey(), write.getValue());
+      }
+    }
     for (Emission emission : emissions) {
       streams.append(
           emission.stream, origin, Event.Kind.APPLICATION, emission.payload, emission.expiryMicros);
@@ -152,12 +165,8 @@ final class BufferedTransaction implements Transaction {
     checkLength("effectBytes", effectBytes, MAX_EFFECT_BYTES);
   }
 
-  private <T> T callStore(Supplier<T> call) {
-    try {
-      return call.get();
-    } catch (RuntimeException e) {
-      storeFailure = e;
-      throw e;
-    }
+  private RuntimeException recordStoreFailure(RuntimeException failure) {
+    storeFailure = failure;
+    return failure;
   }
 }

@@ -16,6 +16,9 @@ final class ClientRecord implements Encodable {
     long nextSequence;
     long lastUsedIndex;
 
+    /** The replies that are not yet in the store, by sequence number modulo the window. */
+    final byte[] @Nullable [] unflushedReplies = new byte[Limits.SESSION_WINDOW][];
+
     Session(long id, long nextSequence, long lastUsedIndex) {
       this.id = id;
       this.nextSequence = nextSequence;
@@ -38,6 +41,9 @@ final class ClientRecord implements Encodable {
 
   /** From the least to the most recently used. */
   final List<Session> sessions = new ArrayList<>();
+
+  /** Whether it has changed since the last checkpoint. */
+  boolean isDirty;
 
   @Nullable Session findSession(long id) {
     for (int index = sessions.size() - 1; index >= 0; index--) {

@@ -22,7 +22,10 @@ public final class Executor {
   private static final int STATE_VERSION = 1;
 
   /** Bounds the writes that wait in memory for a checkpoint. */
-  private static final int CHECKPOINT_INTERVAL_BYTES = 8 << 20;
+  private static final int MAX_UNSAVED_BYTES = 8 << 20;
+
+  /** Bounds what a joiner replays, and the batches that are kept for it. */
+  private static final int MAX_REPLAY_BYTES = 32 << 20;
 
   /** Receives what applying produces. */
   public interface Listener {
@@ -32,7 +35,7 @@ public final class Executor {
     void onStreamChanged(StreamKey stream);
   }
 
-  private final MeteredState state;
+  private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
   private final OperationRunner runner;
@@ -44,13 +47,14 @@ public final class Executor {
   private Digest historyDigest = Digest.ZERO;
   private long checkpointIndex;
   private long checkpointMicros;
+  private long replayBytes;
 
   public Executor(
       StateStore store, StateMachine application, int group, long checkpointIntervalMicros) {
-    this.state = new MeteredState(store);
-    this.sessions = new Sessions(state);
-    this.streams = new Streams(state);
-    this.runner = new OperationRunner(application, state, sessions, streams);
+    this.store = store;
+    this.sessions = new Sessions(store);
+    this.streams = new Streams(store);
+    this.runner = new OperationRunner(application, store, sessions, streams);
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's groups over the interval.
     this.checkpointPhaseMicros =
@@ -61,7 +65,7 @@ public final class Executor {
   public void resumeFrom(long index) {
     appliedIndex = index;
     checkpointIndex = index;
-    byte[] metadata = state.get(StateKeys.METADATA);
+    byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
       Decoder decoder = new Decoder(metadata);
       decoder.expectVersion("replicated state", STATE_VERSION);
@@ -79,12 +83,13 @@ public final class Executor {
     }
     if (entry instanceof LogEntry.BatchCommitted batch) {
       for (SignedRequest request : requests) {
+        replayBytes += request.getEncodedSize();
         applyRequest(request, batch, listener);
       }
     } else if (entry instanceof LogEntry.ViewCommitted change) {
       runner.runView(change.view(), new Origin(entry.index(), entry.timestampMicros(), null));
     }
-    streams.finishEntry(listener::onStreamChanged);
+    streams.finishEntry(listener);
     appliedIndex = entry.index();
     appliedMicros = entry.timestampMicros();
     historyDigest = Digest.compute(new Encoder(128).put(historyDigest).put(entry).toBytes());
@@ -93,7 +98,9 @@ public final class Executor {
   /** Returns whether a checkpoint must be taken before the next entry. */
   public boolean isCheckpointDue() {
     return appliedIndex - checkpointIndex >= Budgets.CHECKPOINT_INTERVAL_ENTRIES
-        || state.getWrittenBytes() >= CHECKPOINT_INTERVAL_BYTES
+        || store.getMemtableBytes() + sessions.getUnflushedBytes() + streams.getUnflushedBytes()
+            >= MAX_UNSAVED_BYTES
+        || replayBytes >= MAX_REPLAY_BYTES
         || getCheckpointPeriod(appliedMicros) != getCheckpointPeriod(checkpointMicros);
   }
 
@@ -101,10 +108,12 @@ public final class Executor {
    * Completes the state for a checkpoint. Its root then covers the whole history, so a fork shows.
    */
   public void sealCheckpoint() {
-    state.put(
+    sessions.flushChanges();
+    streams.flushChanges();
+    store.put(
         StateKeys.METADATA,
         new Encoder(41).putByte(STATE_VERSION).putLong(appliedMicros).put(historyDigest).toBytes());
-    state.resetWrittenBytes();
+    replayBytes = 0;
     checkpointIndex = appliedIndex;
     checkpointMicros = appliedMicros;
   }

@@ -12,6 +12,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -21,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Carries out single operations and views, and confines the application's failures. */
@@ -28,16 +30,21 @@ final class OperationRunner {
   private static final byte[] NO_VALUE = new byte[0];
 
   private final StateMachine application;
-  private final MeteredState state;
+  private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
 
-  OperationRunner(
-      StateMachine application, MeteredState state, Sessions sessions, Streams streams) {
+  // Created once, since C1 allocates a capturing lambda through a call of the VM.
+  private final BiFunction<Message, Transaction, byte[]> updateCall;
+  private final BiFunction<Message, Transaction, byte[]> queryCall;
+
+  OperationRunner(StateMachine application, StateStore store, Sessions sessions, Streams streams) {
     this.application = application;
-    this.state = state;
+    this.store = store;
     this.sessions = sessions;
     this.streams = streams;
+    this.updateCall = application::applyUpdate;
+    this.queryCall = application::answerQuery;
   }
 
   Outcome runOperation(Operation operation, ClientId sender, Origin origin) {
@@ -45,11 +52,7 @@ final class OperationRunner {
     return switch (operation.kind()) {
       case UPDATE -> runUpdate(payload, sender, origin);
       case QUERY ->
-          callApplication(
-              origin,
-              false,
-              transaction ->
-                  application.answerQuery(createMessage(payload, sender, origin), transaction));
+          callApplication(origin, false, queryCall, createMessage(payload, sender, origin));
       case MULTICAST -> {
         streams.append(
             StreamKey.GROUP, origin, Event.Kind.MULTICAST, payload, Transaction.NO_EXPIRY);
@@ -81,44 +84,42 @@ final class OperationRunner {
     callApplication(
         origin,
         true,
-        transaction -> {
-          application.applyView(membership, transaction);
+        (argument, transaction) -> {
+          application.applyView(argument, transaction);
           return NO_VALUE;
-        });
+        },
+        membership);
   }
 
   boolean mayFollowGroup(ClientId client) {
     return callApplication(
             new Origin(0, 0, client),
             false,
-            transaction -> {
-              if (!application.mayFollowGroup(client)) {
+            (follower, transaction) -> {
+              if (!application.mayFollowGroup(follower)) {
                 throw new RejectedMessageException("denied");
               }
               return NO_VALUE;
-            })
+            },
+            client)
         .succeeded();
   }
 
   private Outcome runUpdate(byte[] payload, ClientId sender, Origin origin) {
     Outcome outcome =
-        callApplication(
-            origin,
-            true,
-            transaction ->
-                application.applyUpdate(createMessage(payload, sender, origin), transaction));
+        callApplication(origin, true, updateCall, createMessage(payload, sender, origin));
     if (outcome.succeeded()) {
       streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);
     }
     return outcome;
   }
 
-  private Outcome callApplication(
-      Origin origin, boolean isUpdate, Function<Transaction, byte[]> call) {
-    BufferedTransaction transaction = new BufferedTransaction(state, streams, origin);
+  private <T> Outcome callApplication(
+      Origin origin, boolean isUpdate, BiFunction<T, Transaction, byte[]> call, T argument) {
+    BufferedTransaction transaction = new BufferedTransaction(store, streams, origin);
     Outcome outcome;
     try {
-      byte[] result = call.apply(transaction);
+      byte[] result = call.apply(argument, transaction);
       BufferedTransaction.checkLength(
           "resultLength",
           result.length,

@@ -6,13 +6,19 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated sessions, which make each request apply at most once and in order. */
+/**
+ * The replicated sessions, which make each request apply at most once and in order. Changes reach
+ * the store only at a checkpoint.
+ */
 public final class Sessions {
   /** What committing a request would do now. */
   public enum Standing {
@@ -31,13 +37,18 @@ public final class Sessions {
     }
   }
 
-  private static final int MAX_CACHED_RECORDS = 8192;
+  private static final int MAX_CLEAN_RECORDS = 8192;
 
-  private final MeteredState state;
+  /** Counted for each changed record and each kept reply, besides the reply's bytes. */
+  private static final int WRITE_OVERHEAD_BYTES = 128;
+
+  private final StateStore store;
   private final Map<ClientId, ClientRecord> cache = new HashMap<>();
+  private final List<ClientId> dirtyClients = new ArrayList<>();
+  private long unflushedBytes;
 
-  Sessions(MeteredState state) {
-    this.state = state;
+  Sessions(StateStore store) {
+    this.store = store;
   }
 
   public Standing getStanding(Request request) {
@@ -63,9 +74,16 @@ public final class Sessions {
   /** Returns the encoded reply that {@code signed} got when it applied, if it is still kept. */
   public byte @Nullable [] findReply(SignedRequest signed) {
     Request request = signed.request();
-    byte[] reply =
-        state.get(
-            StateKeys.getReplyKey(request.getClient(), request.session(), request.sequence()));
+    ClientId client = request.getClient();
+    ClientRecord.Session session = loadRecord(client).findSession(request.session());
+    if (session == null) {
+      return null;
+    }
+    int replyIndex = getReplyIndex(request);
+    byte[] reply = session.unflushedReplies[replyIndex];
+    if (reply == null) {
+      reply = store.get(StateKeys.getReplyKey(client, session.id, replyIndex));
+    }
     return reply != null
             && Decoder.decode(reply, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply decoded
             && decoded.requestDigest().equals(signed.digest())
@@ -76,21 +94,48 @@ public final class Sessions {
   /** Uses the sequence number of {@code request}, whose standing must be {@code NEXT}. */
   void consumeSequence(Request request, long logIndex, byte[] reply) {
     ClientId client = request.getClient();
-    ClientRecord record = loadRecord(client);
+    ClientRecord record = loadRecordForUpdate(client);
     ClientRecord.Session session = record.findSession(request.session());
     if (session == null) {
       if (record.sessions.size() == Limits.MAX_SESSIONS_PER_CLIENT) {
         evictOldestSession(client, record);
       }
       session = new ClientRecord.Session(request.session(), 1, logIndex);
-    } else {
+      record.sessions.add(session);
+    } else if (!session.equals(record.sessions.get(record.sessions.size() - 1))) {
       record.sessions.remove(session);
+      record.sessions.add(session);
     }
-    record.sessions.add(session);
     session.nextSequence++;
     session.lastUsedIndex = logIndex;
-    state.put(StateKeys.getReplyKey(client, session.id, request.sequence()), reply);
-    state.put(StateKeys.getClientKey(client), record.encode());
+    int replyIndex = getReplyIndex(request);
+    byte[] replaced = session.unflushedReplies[replyIndex];
+    session.unflushedReplies[replyIndex] = reply;
+    unflushedBytes += reply.length + (replaced == null ? WRITE_OVERHEAD_BYTES : -replaced.length);
+  }
+
+  /** Returns about how much {@link #flushChanges} would write. It is equal on all replicas. */
+  long getUnflushedBytes() {
+    return unflushedBytes;
+  }
+
+  void flushChanges() {
+    for (ClientId client : dirtyClients) {
+      ClientRecord record = loadRecord(client);
+      for (ClientRecord.Session session : record.sessions) {
+        for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
+          byte[] reply = session.unflushedReplies[replyIndex];
+          if (reply != null) {
+            store.put(StateKeys.getReplyKey(client, session.id, replyIndex), reply);
+            session.unflushedReplies[replyIndex] = null;
+          }
+        }
+      }
+      store.put(StateKeys.getClientKey(client), record.encode());
+      record.isDirty = false;
+    }
+    dirtyClients.clear();
+    unflushedBytes = 0;
   }
 
   /** Returns the value that explains a {@code SESSION_EVICTED} reply. */
@@ -100,27 +145,41 @@ public final class Sessions {
   }
 
   void revokeBelow(ClientId client, long generation) {
-    ClientRecord record = loadRecord(client);
+    ClientRecord record = loadRecordForUpdate(client);
     record.minGeneration = Math.max(record.minGeneration, generation);
-    state.put(StateKeys.getClientKey(client), record.encode());
   }
 
   private void evictOldestSession(ClientId client, ClientRecord record) {
     ClientRecord.Session oldest = record.sessions.remove(0);
     record.floor = Math.max(record.floor, oldest.id);
     record.evictedIndex = Math.max(record.evictedIndex, oldest.lastUsedIndex);
-    for (int sequence = 0; sequence < Limits.SESSION_WINDOW; sequence++) {
-      state.delete(StateKeys.getReplyKey(client, oldest.id, sequence));
+    for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
+      store.delete(StateKeys.getReplyKey(client, oldest.id, replyIndex));
     }
+  }
+
+  /** A new reply replaces the one that is a window older. */
+  private static int getReplyIndex(Request request) {
+    return (int) (request.sequence() % Limits.SESSION_WINDOW);
+  }
+
+  private ClientRecord loadRecordForUpdate(ClientId client) {
+    ClientRecord record = loadRecord(client);
+    if (!record.isDirty) {
+      record.isDirty = true;
+      dirtyClients.add(client);
+      unflushedBytes += WRITE_OVERHEAD_BYTES;
+    }
+    return record;
   }
 
   private ClientRecord loadRecord(ClientId client) {
     ClientRecord record = cache.get(client);
     if (record == null) {
-      if (cache.size() == MAX_CACHED_RECORDS) {
-        cache.clear(); // Every change is written through.
+      if (cache.size() >= MAX_CLEAN_RECORDS + dirtyClients.size()) {
+        cache.values().removeIf(cached -> !cached.isDirty);
       }
-      byte[] stored = state.get(StateKeys.getClientKey(client));
+      byte[] stored = store.get(StateKeys.getClientKey(client));
       record = stored == null ? new ClientRecord() : Decoder.decode(stored, ClientRecord::readFrom);
       cache.put(client, record);
     }

@@ -4,7 +4,6 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.protocol.ClientIds;
-import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Encoder;
 
 /** The layout of the replicated state. The first byte of a key names its section. */
@@ -23,11 +22,10 @@ final class StateKeys {
     return ClientIds.write(new Encoder(6).putByte(CLIENT), client).toBytes();
   }
 
-  /** A session's replies share {@code SESSION_WINDOW} keys, so a new one replaces the oldest. */
-  static byte[] getReplyKey(ClientId client, long session, long sequence) {
+  static byte[] getReplyKey(ClientId client, long session, int replyIndex) {
     return ClientIds.write(new Encoder(15).putByte(REPLY), client)
         .putLong(session)
-        .putByte((int) (sequence % Limits.SESSION_WINDOW))
+        .putByte(replyIndex)
         .toBytes();
   }
 
@@ -44,6 +42,9 @@ final class StateKeys {
       throw new RejectedMessageException(
           "keyLength=" + key.length + " exceeds " + StateReader.MAX_KEY_BYTES);
     }
-    return new Encoder(1 + key.length).putByte(APPLICATION).putFixedBytes(key).toBytes();
+    byte[] storeKey = new byte[1 + key.length];
+    storeKey[0] = APPLICATION;
+    System.arraycopy(key, 0, storeKey, 1, key.length);
+    return storeKey;
   }
 }

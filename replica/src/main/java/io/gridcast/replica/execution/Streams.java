@@ -2,20 +2,23 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
  * The replicated, bounded event streams. Events are stored in pages, each under the sequence number
- * of its last event. An outbox has one event in a page; a shared stream has those of one entry,
- * since a write to the store costs more than a small message does.
+ * of its last event. An outbox has one event in a page. A shared stream fills its pages, since a
+ * write to the store costs more than a small message does. Extents and open pages reach the store
+ * only at a checkpoint.
  */
 public final class Streams {
   static final int MAX_OUTBOX_EVENTS = 256;
@@ -26,12 +29,11 @@ public final class Streams {
   /** A page is closed once it has this much. */
   private static final int PAGE_BYTES = 16 * 1024;
 
-  private static final int EVENT_OVERHEAD_BYTES = 44;
+  /** The encoded size of an event that has a sender, without its payload. */
+  private static final int EVENT_OVERHEAD_BYTES = 43;
 
-  /** Pages are read about this much at a time, so that a read from disk serves many. */
-  private static final int READ_BYTES = 32 * 1024;
-
-  private static final int MAX_READ_PAGES = 64;
+  /** The approximate memory of an {@link OpenStream}. */
+  private static final int OPEN_STREAM_BYTES = 128;
 
   /** The retained range of a stream. {@code payloadBytes} is the sum over its events. */
   public record Extent(long firstSequence, long nextSequence, long payloadBytes)
@@ -46,57 +48,69 @@ public final class Streams {
     }
   }
 
-  /** A stream that the current entry changes. It is stored at the entry's end. */
-  private static final class Change {
+  /** A stream that has changed since the last checkpoint. */
+  private static final class OpenStream {
+    final StreamKey key;
     final List<Event> openPage = new ArrayList<>();
     int openPageBytes;
     Extent extent;
+    boolean isGrown;
 
-    Change(Extent extent) {
+    OpenStream(StreamKey key, Extent extent) {
+      this.key = key;
       this.extent = extent;
     }
   }
 
-  private final MeteredState state;
-  private final Map<StreamKey, Change> changes = new LinkedHashMap<>();
+  private final StateStore store;
+  private final Map<StreamKey, OpenStream> openStreams = new LinkedHashMap<>();
 
-  Streams(MeteredState state) {
-    this.state = state;
+  /** The streams that the current entry has appended to. */
+  private final ArrayDeque<OpenStream> grownStreams = new ArrayDeque<>();
+
+  Streams(StateStore store) {
+    this.store = store;
   }
 
-  public Extent getExtent(StreamKey stream) {
-    Change change = changes.get(stream);
-    if (change != null) {
-      return change.extent;
+  public Extent getExtent(StreamKey key) {
+    OpenStream stream = openStreams.get(key);
+    if (stream != null) {
+      return stream.extent;
     }
-    byte[] stored = state.get(StateKeys.getStreamKey(stream));
+    byte[] stored = store.get(StateKeys.getStreamKey(key));
     return stored == null
         ? new Extent(1, 1, 0)
         : Decoder.decode(stored, in -> new Extent(in.getLong(), in.getLong(), in.getLong()));
   }
 
-  /** Returns one or more events from {@code fromSequence}, which must be in {@code extent}. */
-  public List<Event> readEvents(StreamKey stream, Extent extent, long fromSequence) {
-    List<Event> events = new ArrayList<>();
-    readPages(stream, extent, fromSequence).forEach(events::addAll);
-    events.removeIf(event -> event.sequence() < fromSequence);
-    return events;
+  /**
+   * Returns one or more events from {@code fromSequence}, which must be in {@code extent}. The list
+   * is valid until the next entry is applied.
+   */
+  public List<Event> readEvents(StreamKey key, Extent extent, long fromSequence) {
+    OpenStream stream = openStreams.get(key);
+    List<Event> page =
+        stream != null && fromSequence >= extent.nextSequence() - stream.openPage.size()
+            ? stream.openPage
+            : readPage(key, extent, fromSequence);
+    return page.subList((int) (fromSequence - page.get(0).sequence()), page.size());
   }
 
   /**
    * Returns whether the outbox can take that much more, after dropping expired events if needed.
    */
   boolean makeRoom(StreamKey outbox, int eventCount, long payloadBytes, long nowMicros) {
-    if (!hasRoom(outbox, eventCount, payloadBytes)) {
-      dropOldestWhile(outbox, event -> event.expiryMicros() < nowMicros);
+    if (hasRoom(outbox, eventCount, payloadBytes)) {
+      return true;
     }
+    dropOldestWhile(outbox, event -> event.expiryMicros() < nowMicros);
     return hasRoom(outbox, eventCount, payloadBytes);
   }
 
-  void append(StreamKey stream, Origin origin, Event.Kind kind, byte[] payload, long expiryMicros) {
-    Change change = startChange(stream);
-    Extent extent = change.extent;
-    change.openPage.add(
+  void append(StreamKey key, Origin origin, Event.Kind kind, byte[] payload, long expiryMicros) {
+    OpenStream stream = openStream(key);
+    Extent extent = stream.extent;
+    stream.openPage.add(
         new Event(
             extent.nextSequence(),
             origin.logIndex(),
@@ -105,79 +119,87 @@ public final class Streams {
             kind,
             origin.sender(),
             payload));
-    change.openPageBytes += EVENT_OVERHEAD_BYTES + payload.length;
-    change.extent =
+    stream.openPageBytes += EVENT_OVERHEAD_BYTES + payload.length;
+    stream.extent =
         new Extent(
             extent.firstSequence(),
             extent.nextSequence() + 1,
             extent.payloadBytes() + payload.length);
-    if (stream.id() == StreamId.OUTBOX || change.openPageBytes >= PAGE_BYTES) {
-      closePage(stream, change);
+    if (!stream.isGrown) {
+      stream.isGrown = true;
+      grownStreams.add(stream);
+    }
+    if (key.id() == StreamId.OUTBOX || stream.openPageBytes >= PAGE_BYTES) {
+      closePage(stream);
     }
   }
 
   void dropOldestWhile(StreamKey outbox, Predicate<Event> isObsolete) {
-    Change change = startChange(outbox);
-    while (change.extent.getEventCount() > 0) {
-      for (List<Event> page : readPages(outbox, change.extent, change.extent.firstSequence())) {
-        if (!isObsolete.test(page.get(0))) {
-          return;
-        }
-        dropPage(outbox, change, page);
+    OpenStream stream = openStream(outbox);
+    while (stream.extent.getEventCount() > 0) {
+      List<Event> page = readPage(outbox, stream.extent, stream.extent.firstSequence());
+      if (!isObsolete.test(page.get(0))) {
+        return;
       }
+      dropPage(stream, page);
     }
   }
 
-  /** Stores the streams that the entry has changed, and passes them to {@code listener}. */
-  void finishEntry(Consumer<StreamKey> listener) {
-    for (Map.Entry<StreamKey, Change> changed : changes.entrySet()) {
-      closePage(changed.getKey(), changed.getValue());
-      state.put(StateKeys.getStreamKey(changed.getKey()), changed.getValue().extent.encode());
-      listener.accept(changed.getKey());
-    }
-    changes.clear();
-  }
-
-  private Change startChange(StreamKey stream) {
-    Change change = changes.get(stream);
-    if (change == null) {
-      change = new Change(getExtent(stream));
-      changes.put(stream, change);
-    }
-    return change;
-  }
-
-  private void closePage(StreamKey stream, Change change) {
-    if (change.openPage.isEmpty()) {
-      return;
-    }
-    state.put(
-        StateKeys.getEventKey(stream, change.extent.nextSequence() - 1),
-        new Encoder(Integer.BYTES + change.openPageBytes).putList(change.openPage).toBytes());
-    change.openPage.clear();
-    change.openPageBytes = 0;
-    while (change.extent.getEventCount() > MAX_SHARED_EVENTS
-        || change.extent.payloadBytes() > MAX_SHARED_BYTES) {
-      readPages(stream, change.extent, change.extent.firstSequence())
-          .forEach(page -> dropPage(stream, change, page));
+  /** Reports the streams that the entry has appended to. */
+  void finishEntry(Executor.Listener listener) {
+    for (OpenStream stream; (stream = grownStreams.poll()) != null; ) {
+      stream.isGrown = false;
+      listener.onStreamChanged(stream.key);
     }
   }
 
-  /** Returns the page that holds {@code fromSequence}, and more if it is small. */
-  private List<List<Event>> readPages(StreamKey stream, Extent extent, long fromSequence) {
-    byte[] fromKey = StateKeys.getEventKey(stream, fromSequence);
-    byte[] toKey = StateKeys.getEventKey(stream, extent.nextSequence());
-    List<Map.Entry<byte[], byte[]>> stored = state.scan(fromKey, toKey, 1);
-    long pageCount =
-        Math.min(
-            extent.nextSequence() - fromSequence,
-            Math.min(MAX_READ_PAGES, READ_BYTES / stored.get(0).getValue().length));
-    List<List<Event>> pages = new ArrayList<>();
-    for (Map.Entry<byte[], byte[]> page :
-        pageCount > 1 ? state.scan(fromKey, toKey, (int) pageCount) : stored) {
-      pages.add(Decoder.decode(page.getValue(), in -> in.getList(PAGE_BYTES, Event::readFrom)));
+  /** Returns the memory that {@link #flushChanges} would free, apart from the few open pages. */
+  long getUnflushedBytes() {
+    return (long) openStreams.size() * OPEN_STREAM_BYTES;
+  }
+
+  void flushChanges() {
+    for (OpenStream stream : openStreams.values()) {
+      if (!stream.openPage.isEmpty()) {
+        closePage(stream);
+      }
+      store.put(StateKeys.getStreamKey(stream.key), stream.extent.encode());
     }
-    return pages;
+    openStreams.clear();
+  }
+
+  private OpenStream openStream(StreamKey key) {
+    OpenStream stream = openStreams.get(key);
+    if (stream == null) {
+      stream = new OpenStream(key, getExtent(key));
+      openStreams.put(key, stream);
+    }
+    return stream;
+  }
+
+  private void closePage(OpenStream stream) {
+    store.put(
+        StateKeys.getEventKey(stream.key, stream.extent.nextSequence() - 1),
+        new Encoder(Integer.BYTES + stream.openPageBytes).putList(stream.openPage).toBytes());
+    stream.openPage.clear();
+    stream.openPageBytes = 0;
+    while (stream.extent.getEventCount() > MAX_SHARED_EVENTS
+        || stream.extent.payloadBytes() > MAX_SHARED_BYTES) {
+      dropPage(stream, readPage(stream.key, stream.extent, stream.extent.firstSequence()));
+    }
+  }
+
+  /** Returns the closed page that holds {@code sequence}. */
+  private List<Event> readPage(StreamKey key, Extent extent, long sequence) {
+    byte[] fromKey = StateKeys.getEventKey(key, sequence);
+    byte[] stored =
+        key.id() == StreamId.OUTBOX
+            ? Objects.requireNonNull(store.get(fromKey))
+            : store
+                .scan(fromKey, StateKeys.getEventKey(key, extent.nextSequence()), 1)
+                .get(0)
+                .getValue();
+    return Decoder.decode(stored, in -> in.getList(PAGE_BYTES, Event::readFrom));
   }
 
   private boolean hasRoom(StreamKey outbox, int eventCount, long payloadBytes) {
@@ -186,13 +208,13 @@ public final class Streams {
         && extent.payloadBytes() + payloadBytes <= MAX_OUTBOX_BYTES;
   }
 
-  private void dropPage(StreamKey stream, Change change, List<Event> page) {
+  private void dropPage(OpenStream stream, List<Event> page) {
     long lastSequence = page.get(page.size() - 1).sequence();
-    state.delete(StateKeys.getEventKey(stream, lastSequence));
-    long payloadBytes = change.extent.payloadBytes();
+    store.delete(StateKeys.getEventKey(stream.key, lastSequence));
+    long payloadBytes = stream.extent.payloadBytes();
     for (Event event : page) {
       payloadBytes -= event.payload().length;
     }
-    change.extent = new Extent(lastSequence + 1, change.extent.nextSequence(), payloadBytes);
+    stream.extent = new Extent(lastSequence + 1, stream.extent.nextSequence(), payloadBytes);
   }
 }

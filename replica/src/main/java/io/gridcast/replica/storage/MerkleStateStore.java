@@ -96,6 +96,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public long getMemtableBytes() {
+    return memtable.getByteCount();
+  }
+
+  @Override
   public boolean canStartCheckpoint() {
     return frozenNewestFirst.size() < MAX_FROZEN_MEMTABLES;
   }

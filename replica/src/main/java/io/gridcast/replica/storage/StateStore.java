@@ -52,6 +52,12 @@ public interface StateStore {
 
   void delete(byte[] key);
 
+  /**
+   * Returns the size of the writes that the next checkpoint would take. It depends on the state and
+   * the calls since the last checkpoint alone, so it is equal on all replicas.
+   */
+  long getMemtableBytes();
+
   /** Returns false while so much is waiting to be written that the caller must not write more. */
   boolean canStartCheckpoint();
 

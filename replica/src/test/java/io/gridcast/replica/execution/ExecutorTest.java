@@ -89,6 +89,37 @@ class ExecutorTest {
   }
 
   @Test
+  void answersARetryBeforeAndAfterLaterRepliesReachTheStore() {
+    SignedRequest first = createUpdate(1, 1);
+    SignedRequest second = createUpdate(1, 2);
+    byte[] firstReply = commit(first).get(0).encode();
+    executor.sealCheckpoint();
+    byte[] secondReply = commit(second).get(0).encode();
+
+    assertThat(executor.getSessions().findReply(first)).isEqualTo(firstReply);
+    assertThat(executor.getSessions().findReply(second)).isEqualTo(secondReply);
+  }
+
+  @Test
+  void keepsTheOpenPageOfAStreamAcrossARestore() {
+    commit(createRequest(CLIENT, 1, 1, Operation.Kind.MULTICAST, new byte[] {1}));
+    executor.sealCheckpoint();
+    executor = new Executor(store, counter, 0, 10_000_000);
+    executor.resumeFrom(1);
+    commit(createRequest(CLIENT, 1, 2, Operation.Kind.MULTICAST, new byte[] {2}));
+
+    for (int sequence = 1; sequence <= 2; sequence++) {
+      assertThat(
+              executor
+                  .getStreams()
+                  .readEvents(StreamKey.GROUP, getExtent(StreamId.GROUP), sequence)
+                  .get(0)
+                  .payload())
+          .containsExactly(sequence);
+    }
+  }
+
+  @Test
   void ignoresASecondBodyForOneSequenceNumber() {
     commit(createUpdate(1, 1));
     SignedRequest other = createRequest(CLIENT, 1, 1, Operation.Kind.UPDATE, new byte[] {9});

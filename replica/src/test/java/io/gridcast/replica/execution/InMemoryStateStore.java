@@ -61,6 +61,11 @@ final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public long getMemtableBytes() {
+    return 0;
+  }
+
+  @Override
   public boolean canStartCheckpoint() {
     return false;
   }
