@@ -20,7 +20,6 @@ final class RequestPipeline {
   private static final int MAX_REQUESTS_PER_SECOND = 300;
 
   private static final int REQUEST_BURST = 64;
-  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** The scan for overdue messages is linear, so an outage must not cause one per message. */
   private static final long MIN_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -34,7 +33,7 @@ final class RequestPipeline {
   private final ReplyAudit audit;
   private final MessageQueue queue;
   private final Session session;
-  private final SendWindow window = new SendWindow();
+  private final RequestPacer pacer = new RequestPacer();
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
 
@@ -56,6 +55,7 @@ final class RequestPipeline {
     this.audit = new ReplyAudit(ranking);
     this.queue = new MessageQueue(completions);
     this.session = new Session(credential, queue, completions, random);
+
     this.requestRate = new TokenBucket(MAX_REQUESTS_PER_SECOND, REQUEST_BURST, nowNanos);
   }
 
@@ -81,7 +81,7 @@ final class RequestPipeline {
     if (reply.status() == ReplicaFrame.Status.APPLIED
         || reply.status() == ReplicaFrame.Status.EXPIRED) {
       request.completeMessages(reply, completions);
-      window.addSample(nowNanos - request.sentAtNanos, nowNanos);
+      pacer.addSample(nowNanos - request.sentAtNanos, nowNanos);
       ranking.recordCommit(
           request.request.proposerOrder(),
           reply.lane(),
@@ -144,14 +144,19 @@ final class RequestPipeline {
     scanAtNanos = Math.max(deadlineNanos, nowNanos + MIN_SCAN_INTERVAL_NANOS);
   }
 
-  /** Returns when the rate limit allows the next request, if that is what it waits for. */
+  /**
+   * Returns when the pace or the rate limit allows the next request, if that is what it waits for.
+   */
   private long sendRequests(long nowNanos) {
     // With fewer than 3 members no reply could be accepted, and an unsent message has a known
     // outcome.
     while (!queue.isEmpty()
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
-        && session.getRequests().size()
-            < (queue.shouldFlush() ? Limits.SESSION_WINDOW : window.getSize())) {
+        && session.getRequests().size() < Limits.SESSION_WINDOW) {
+      long readyNanos = pacer.getReadyNanos(!session.getRequests().isEmpty());
+      if (readyNanos > nowNanos && !queue.shouldFlush()) {
+        return readyNanos;
+      }
       if (!requestRate.tryTake(1, nowNanos)) {
         return nowNanos + requestRate.getWaitNanos(1, nowNanos);
       }
@@ -169,12 +174,13 @@ final class RequestPipeline {
     SignedRequest signed =
         SignedRequest.sign(
             session.createRequest(messages, order, lease.getClock(), nowNanos), signer);
-    long resendDelayNanos = Math.max(MIN_RESEND_DELAY_NANOS, 3 * window.getMeanLatencyNanos());
+    long resendDelayNanos = pacer.getResendDelayNanos();
     int activeMask = links.getActiveMask();
     InFlightRequest request =
         new InFlightRequest(
             signed, messages, activeMask, lease.getCommittedIndex(), resendDelayNanos, nowNanos);
     session.addRequest(request);
+    pacer.recordRequest(messages.size(), nowNanos);
     int proposerMask = 1 << order.getSlot(0); // The proposer's copy is on the critical path.
     links.send(activeMask & proposerMask, request.frame, true, nowNanos);
     links.send(activeMask & ~proposerMask, request.frame, true, nowNanos);

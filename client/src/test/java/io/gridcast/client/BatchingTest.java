@@ -36,15 +36,34 @@ class BatchingTest {
   }
 
   @Test
-  void sendsUrgentMessagePastShrunkenWindow() {
+  void sendsUrgentMessageWithoutPacing() {
     fixture.submitSpaced(20, 7 * MILLI);
     fixture.group.commitNanos = () -> 25 * MILLI;
-    fixture.submitSpaced(20, 30 * MILLI);
-    fixture.submitSpaced(1, MILLI);
+    fixture.submitSpaced(100, 7 * MILLI);
     CoreFixture.Call urgent = fixture.submit(SendOptions.DEFAULT.withUrgent(true));
     fixture.runFor(SECOND);
 
     assertThat(urgent.latencyNanos).isLessThan(26 * MILLI);
+  }
+
+  @Test
+  void doesNotPaceOccasionalOverlappingMessages() {
+    fixture.submitSpaced(20, 7 * MILLI);
+    fixture.group.commitNanos = () -> 25 * MILLI;
+    fixture.submitSpaced(20, 200 * MILLI);
+    List<CoreFixture.Call> calls = fixture.submitSpaced(2, MILLI);
+    fixture.runFor(SECOND);
+
+    assertThat(calls).allMatch(call -> call.latencyNanos < 26 * MILLI);
+  }
+
+  @Test
+  void doesNotPaceCallerThatAwaitsEachResult() {
+    fixture.submitSpaced(20, 7 * MILLI);
+    fixture.group.commitNanos = () -> 25 * MILLI;
+
+    assertThat(fixture.submitSpaced(100, 26 * MILLI))
+        .allMatch(call -> call.latencyNanos < 26 * MILLI);
   }
 
   @Test
