@@ -141,7 +141,8 @@ final class BatchSelector {
     if (isPreferred(entry)) {
       return true;
     }
-    long dueNanos = hedgePolicy.getDueNanos(entry, queue.byteCount, readyNanos);
+    entry.backlogNanos = Math.max(entry.backlogNanos, pool.estimateBacklogNanos(queue));
+    long dueNanos = hedgePolicy.getDueNanos(entry, readyNanos);
     if (dueNanos > nowNanos) {
       nextDueNanos = Math.min(nextDueNanos, dueNanos);
     }

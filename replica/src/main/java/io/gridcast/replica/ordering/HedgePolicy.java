@@ -8,25 +8,17 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 
-/** Decides when this replica proposes a request that others rank before it for. */
+/**
+ * Decides when this replica proposes a request that others rank before it for. Each earlier rank
+ * gets the time that this replica would need in its position: the hedge delay, its own commit time,
+ * or the work in its own pool, whichever is longest.
+ */
 final class HedgePolicy {
   private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_LOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * The extra wait of a heavy request behind a saturated lane. A hedge would not add capacity, but
-   * send the same bytes again. A client that has a backlog of its own waits for far longer.
-   */
-  private static final long BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final long BULK_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int BULK_PENDING_BYTES = 128 * 1024;
-
   /** A commit takes two syncs and several hops, which slow down together. */
   private static final int COMMIT_PER_SYNC = 3;
-
-  /** Sending a batch to 6 peers, and syncing it, at about 200 MB/s. */
-  private static final int NANOS_PER_PENDING_BYTE = 30;
 
   /** A client's other sessions cannot keep a censored request from being hedged for longer. */
   private static final long MAX_BUDGET_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -41,9 +33,6 @@ final class HedgePolicy {
 
   /** A bit for each slot whose lane may be holding requests back for its next batch. */
   private int busySlots;
-
-  /** A bit for each slot whose lane is working off a backlog. */
-  private int saturatedSlots;
 
   /** The extra wait for a request that is, or is about to be, in another lane's batch. */
   private long allowanceNanos;
@@ -86,7 +75,7 @@ final class HedgePolicy {
     int memberSlots = 0;
     reliableSlots = 0;
     busySlots = 0;
-    saturatedSlots = 0;
+
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       if (slot == context.getSlot() || !context.getView().isMember(slot)) {
         continue;
@@ -100,9 +89,6 @@ final class HedgePolicy {
       if (lane.nextVoteNumber > lane.nextNumber
           || lane.lastVoteNanos > nowNanos - allowanceNanos - hedgeDelayNanos) {
         busySlots |= 1 << slot;
-      }
-      if (lane.lastLargeBatchNanos > nowNanos - BACKLOG_WAIT_NANOS - allowanceNanos) {
-        saturatedSlots |= 1 << slot;
       }
     }
     // More than f that look faulty means overload. Skipping them would have everyone propose all.
@@ -131,11 +117,9 @@ final class HedgePolicy {
   /**
    * Returns when to propose {@code entry} if it has not been answered by then.
    *
-   * @param pendingBytes of its client, all of which may have to be sent and synced before it
-   *     commits
    * @param readyNanos until when its client's budget has held back every proposer
    */
-  long getDueNanos(RequestPool.Entry entry, int pendingBytes, long readyNanos) {
+  long getDueNanos(RequestPool.Entry entry, long readyNanos) {
     ProposerOrder order = entry.signed.request().proposerOrder();
     int earlierSlots = 0;
     for (int rank = 0; order.getSlot(rank) != context.getSlot(); rank++) {
@@ -150,11 +134,7 @@ final class HedgePolicy {
     }
     // At most f ranks withhold a request, so the later ones back off exponentially.
     int turnCount = 1 << (Integer.bitCount(earlierSlots) - 1);
-    long dueNanos =
-        startNanos + turnCount * (turnNanos + (long) pendingBytes * NANOS_PER_PENDING_BYTE);
-    if ((earlierSlots & saturatedSlots) != 0 && !RequestCosts.isLight(entry.signed)) {
-      dueNanos += pendingBytes > BULK_PENDING_BYTES ? BULK_WAIT_NANOS : BACKLOG_WAIT_NANOS;
-    }
+    long dueNanos = startNanos + turnCount * Math.max(turnNanos, entry.backlogNanos);
     boolean isUnderWay =
         (earlierSlots & busySlots) != 0
             || (entry.sighting.getVotedLanes(context.getView()) & reliableSlots) != 0;

@@ -38,9 +38,6 @@ final class Lane {
 
   long lastVoteNanos = Long.MIN_VALUE;
 
-  /** When it last carried so many new requests that more are probably waiting for it. */
-  long lastLargeBatchNanos = Long.MIN_VALUE;
-
   /** Whether its next vote waits for a budget that a correct lane stays within. */
   boolean isBlocked;
 

@@ -82,7 +82,7 @@ public final class Proposer {
     }
     hedgePolicy.assessLanes(nowNanos);
     nextSelectionNanos =
-        Math.min(nextSelectionNanos, hedgePolicy.getDueNanos(entry, 0, Long.MIN_VALUE));
+        Math.min(nextSelectionNanos, hedgePolicy.getDueNanos(entry, Long.MIN_VALUE));
     return true;
   }
 
@@ -188,6 +188,7 @@ public final class Proposer {
     long timeoutNanos =
         MIN_RETRANSMIT_NANOS
             + 8 * context.getSettings().hedgeDelayNanos()
+            + 2 * Math.max(hedgePolicy.getQueueingNanos(), oldest.entries.get(0).backlogNanos)
             + (long) lane.getBufferedBytes() * RETRANSMIT_NANOS_PER_BYTE;
     long backoffNanos = Math.min(MAX_RETRANSMIT_NANOS, sentNanos - oldest.proposedNanos);
     if (context.isDue(sentNanos + Math.max(timeoutNanos, backoffNanos), nowNanos)

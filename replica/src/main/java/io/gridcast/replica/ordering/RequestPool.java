@@ -35,12 +35,21 @@ public final class RequestPool {
   private static final int MAX_SIGHTINGS = 8192;
   private static final long SIGHTING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Twice a proposer's time for each pending byte, {@code REQUEST_OVERHEAD_BYTES} included:
+   * verifying, sending to 6 peers, syncing, applying and answering.
+   */
+  private static final long WORK_NANOS_PER_BYTE = 100;
+
   /** A pending request. */
   static final class Entry {
     final SignedRequest signed;
     final long arrivalNanos;
     final Sighting sighting;
     boolean isVerified;
+
+    /** The most that {@link #estimateBacklogNanos} has been for its client since it arrived. */
+    long backlogNanos;
 
     /** Whether it is in a batch of this replica's lane that is open or committed. */
     boolean isProposed;
@@ -140,6 +149,7 @@ public final class RequestPool {
     Entry entry = new Entry(signed, nowNanos, recordSighting(signed.digest(), nowNanos));
     queue.entries.add(entry);
     countBytes(queue, getCost(entry));
+    entry.backlogNanos = estimateBacklogNanos(queue);
     return entry;
   }
 
@@ -162,6 +172,14 @@ public final class RequestPool {
       queues.remove(client);
     }
     return removed;
+  }
+
+  /**
+   * Returns how long a correct proposer may need for the requests of {@code queue}. It serves
+   * clients in turn, so no other client adds more bytes than {@code queue} has.
+   */
+  long estimateBacklogNanos(ClientQueue queue) {
+    return Math.min(totalBytes, (long) queues.size() * queue.byteCount) * WORK_NANOS_PER_BYTE;
   }
 
   ClientBudgets getBudgets() {

@@ -29,8 +29,6 @@ public final class Voter {
    */
   private static final long STUCK_LANE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final int LARGE_BATCH_BYTES = 64 * 1024;
-
   private final ReplicaContext context;
   private final Peers peers;
   private final BatchValidator validator;
@@ -232,9 +230,7 @@ public final class Voter {
     } else if (staleBytes > 0) {
       peers.chargeWaste(slot, staleBytes, nowNanos);
     }
-    if (staleBytes >= 0 && batch.getBytes().length - staleBytes >= LARGE_BATCH_BYTES) {
-      lanes[slot].lastLargeBatchNanos = nowNanos;
-    }
+
     return staleBytes >= 0;
   }
 
