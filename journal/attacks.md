@@ -82,3 +82,11 @@ Both 4 GB variants with `slow_state` and `corrupt_state` met their latency and r
 excluded as slow. It had written its state directly, so nothing was cached, and it applied up to 512
 requests in one poll before it answered a ping. The 768 MiB runs on tmpfs could not show that. A poll
 now also ends after 10 ms of applying, and replies count toward the load that suspends such accusations.
+
+## Late answers are no longer accused
+
+That rule did not survive saturated hosts, which excluded 90 correct members (`fleet.md`). No threshold
+can: to its peers, a member on an overloaded host looks exactly like a slow attacker. And the accusation
+gained nothing, since `slow` stays just under any threshold and hedging bypasses it anyway. So lateness
+now only extends the timeout for silence, from 4 s to 30 s, and the rule for busy groups is gone. The
+cost is that a member which is always late stays until its planned rebuild.

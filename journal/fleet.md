@@ -21,7 +21,7 @@ not try to fix this.
 Saturation also makes correct members look slow. 176 were excluded, mostly as `SLOW`; 95 exclusions
 fell in the loading of the state. That commit lacked `6220a06`, which stops accusations of slowness
 under bulk traffic. With that change, the second run still excluded 90, with 49 exclusions in the
-loading. This is an open weakness: an overloaded cell adds rebuilds to its own load. With 30 groups or fewer, no correct member was excluded under attack.
+loading. So an overloaded cell added rebuilds to its own load; `attacks.md` has the fix. With 30 groups or fewer, no correct member was excluded under attack.
 
 ## Wrong guesses
 
@@ -58,7 +58,9 @@ loading. This is an open weakness: an overloaded cell adds rebuilds to its own l
   from 2.3 to 12.3 s after the key's removal, and the key must be refused after 10 s. Another slot had
   been joining since before the removal, and became a member 0.4 s after the probes began. It may have
   answered from its older view. The report could not tell, so it now names the slot and the time.
-  The second full-size run had no such answer.
+  The second full-size run had no such answer. By the code it was within the lease: both ports answer
+  only a key of the replica's newest view, and views only advance. A replica that answered after 10 s
+  would also have answered the 15 rounds of probes before, on each port. One answer fits one round.
 
 ## What worked
 

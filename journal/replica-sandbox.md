@@ -54,5 +54,4 @@ not recorded then and it did not recur, so its cause is unknown. `status --json`
 
 ## Left open
 
-Limits are per process. A cgroup per replica would bound its total memory, CPU and disk bandwidth, but
-needs a delegated hierarchy. Disk quotas and a network namespace per replica are also missing.
+Memory limits are per process, and disk bandwidth has none; CPU shares are in `background-cpu.md`. Disk quotas and a network namespace per replica are also missing.

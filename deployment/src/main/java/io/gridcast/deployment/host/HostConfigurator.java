@@ -83,7 +83,7 @@ final class HostConfigurator {
       readOnlyPaths.add("{image}" + ImageCaches.CACHE_SUFFIX);
       readOnlyPaths.add(replicaConfigs.toString());
       options.extraClassPath().forEach(path -> readOnlyPaths.add(path.toString()));
-      command.addAll(isolation.installSandbox(bundle, readOnlyPaths));
+      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, options.log()));
     } else {
       command.addAll(recovery.replicaWrapper());
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,11 +25,13 @@ public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
   private static final List<String> REAL_TIME_PREFIX = List.of("chrt", "--rr", "10");
+  private static final List<String> NO_GROUP_FILES = List.of("/dev/null", "/dev/null");
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
   private static final Path OWN_NAMESPACE =
       Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");
 
   private final List<String> missingGuards = new ArrayList<>();
+  private final CpuGroups cpuGroups = new CpuGroups();
   private boolean sandboxed;
   private boolean realTime;
   private @Nullable Path controlNamespace;
@@ -91,6 +94,7 @@ public final class Isolation implements AutoCloseable {
     if (namespaceHolder != null) {
       ChildProcesses.killTrees(List.of(namespaceHolder.toHandle()));
     }
+    cpuGroups.close();
   }
 
   List<String> getWormholePrefix() {
@@ -118,7 +122,8 @@ public final class Isolation implements AutoCloseable {
   }
 
   /** Installs the sandbox in the host's run directory, and returns the prefix that enters it. */
-  List<String> installSandbox(HostBundle bundle, List<String> readOnlyPaths) throws IOException {
+  List<String> installSandbox(HostBundle bundle, List<String> readOnlyPaths, Consumer<String> log)
+      throws IOException {
     if (!sandboxed) {
       return List.of();
     }
@@ -130,9 +135,24 @@ public final class Isolation implements AutoCloseable {
     prefix.add(Integer.toString(inventory.getCellCount()));
     prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
     prefix.addAll(List.of("{group}", "{directory}", "{socket}"));
+    prefix.addAll(createCpuGroups(bundle, log));
     prefix.addAll(readOnlyPaths);
     prefix.add("--");
     return prefix;
+  }
+
+  /** The groups affect only latency, so a host also runs without them. */
+  private List<String> createCpuGroups(HostBundle bundle, Consumer<String> log) {
+    try {
+      return cpuGroups.createGroups(bundle.host().basePort(), bundle.getGroups());
+    } catch (IOException e) {
+      log.accept(
+          "warning: "
+              + bundle.host().name()
+              + " runs without CPU control groups: "
+              + e.getMessage());
+      return NO_GROUP_FILES;
+    }
   }
 
   private static List<String> createSandboxCommand(Path directory) throws IOException {
@@ -142,7 +162,7 @@ public final class Isolation implements AutoCloseable {
     }
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
     Path root = Files.createDirectories(directory.resolve("root"));
-    command.addAll(List.of("sh", script.toString(), root.toString()));
+    command.addAll(List.of("bash", script.toString(), root.toString()));
     return command;
   }
 
@@ -168,7 +188,10 @@ public final class Isolation implements AutoCloseable {
               "unlimited",
               "0",
               Files.createDirectory(directory.resolve("data")).toString(),
-              Files.createFile(directory.resolve("socket")).toString(),
+              Files.createFile(directory.resolve("socket")).toString()));
+      command.addAll(NO_GROUP_FILES);
+      command.addAll(
+          List.of(
               JavaCommands.JAVA_HOME.toString(),
               "--",
               JavaCommands.JAVA_PROGRAM,

@@ -1,28 +1,37 @@
-#!/bin/sh
+#!/bin/bash
 # Usage: sandbox.sh ROOT FIRST_USER_ID CELL_COUNT MEMORY_BYTES GROUP DIRECTORY SOCKET \
-#          [READ_ONLY_PATH...] -- COMMAND...
+#          FOREGROUND_PROCESSES BACKGROUND_THREADS [READ_ONLY_PATH...] -- COMMAND...
 #
 # Runs as root and as PID 1 of new PID, mount, IPC and UTS namespaces. It builds a file system on the
 # empty directory ROOT that shows each given path under its own name, and runs COMMAND there as an
 # unprivileged user. This shell remains PID 1: COMMAND could clear its own parent-death signal, but
 # not this shell's, and the kernel kills every process of the namespace when PID 1 exits.
+#
+# Writing an ID to FOREGROUND_PROCESSES moves a process to the replica's own CPU control group.
+# BACKGROUND_THREADS moves a thread to the group that runs only on idle CPUs.
 set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
 root=$1 user_id=$(($2 + $5 / $3)) memory_bytes=$4 directory=$6 socket=$7
-shift 7
+foreground_processes=$8 background_threads=$9
+shift 9
 
 # Usage: bind_path OPTIONS PATH
+# Adds a line to the table, so that one process makes all the mounts.
 bind_path() {
-  if [ -d "$2" ]; then
-    set -- "$1,X-mount.mkdir" "$2"
-  else
+  local options=$1,X-mount.mkdir field
+  if [ ! -d "$2" ]; then
+    options=$1
     [ -d "$root${2%/*}" ] || mkdir -p "$root${2%/*}"
     [ -e "$root$2" ] || : >"$root$2"
   fi
-  mount --no-mtab -o "bind,nosuid,$1" "$2" "$root$2"
-}
+  for field in "$2" "$root$2"; do
+    field=${field//\\/\\134} field=${field// /\\040} field=${field//$'\t'/\\011}
+    printf '%s ' "${field//$'\n'/\\012}"
+  done
+  echo "none bind,nosuid,$options"
+} >>"$root/mounts"
 
 mount --no-mtab -t tmpfs -o mode=755,size=1m,nosuid,nodev sandbox "$root"
 mount --no-mtab -t tmpfs -o mode=1777,size=64m,nosuid,nodev,X-mount.mkdir sandbox "$root/tmp"
@@ -49,16 +58,38 @@ done
 chown -RhP "$user_id:$user_id" "$directory" "$socket"
 bind_path nodev,noexec "$directory"
 bind_path nodev,noexec "$socket"
+mount --no-mtab --all --fstab "$root/mounts"
 
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
-# After chroot the kernel also refuses the creation of user namespaces.
-env -i PATH="$PATH" LANG=C.UTF-8 \
-  prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
-  chroot "$root" \
-  setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
-  --inh-caps=-all --bounding-set=-all \
-  setsid "$@"
-# A shell may replace itself with its last command, so COMMAND must not be the last.
-exit
+admission_pipe=$root/admitted
+mkfifo -m 622 "$admission_pipe"
+{
+  echo 0 >"$background_threads"
+  # After chroot the kernel also refuses the creation of user namespaces.
+  exec env -i PATH="$PATH" LANG=C.UTF-8 \
+    prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
+    chroot "$root" \
+    setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
+    --inh-caps=-all --bounding-set=-all \
+    setsid "$@"
+} 3>"$admission_pipe" &
+replica_pid=$!
+exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
+
+# Joining, and then compiling and handshakes, use only idle CPU time. Both phases have a timeout,
+# since a busy host has none. COMMAND or its threads may end at any point.
+set +e
+if read -r -n 1 -t 3 <&3; then
+  echo "$replica_pid" >"$foreground_processes"
+  for task in "$root/proc/$replica_pid/task"/*; do
+    read -r name <"$task/comm"
+    case $name in
+      "C1 Compiler"* | gridcast-handsh) echo "${task##*/}" >"$background_threads" ;;
+    esac
+  done
+  read -r -n 1 -t 15 <&3
+fi 2>/dev/null
+echo "$replica_pid" 2>/dev/null >"$foreground_processes"
+wait "$replica_pid"

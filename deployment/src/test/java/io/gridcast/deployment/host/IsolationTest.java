@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -42,13 +43,14 @@ class IsolationTest {
   @TempDir static Path directory;
   private static LocalCell isolatedCell;
   private static List<String> missingGuards;
+  private static final List<String> LOG_LINES = new CopyOnWriteArrayList<>();
 
   @BeforeAll
   static void startIsolatedCell() throws Exception {
     Isolation isolation = Isolation.createLocal();
     missingGuards = isolation.getMissingGuards();
     if (missingGuards.isEmpty()) {
-      isolatedCell = startCell("isolated", isolation);
+      isolatedCell = startCell("isolated cell", isolation);
     } else {
       isolation.close();
     }
@@ -114,6 +116,25 @@ class IsolationTest {
   }
 
   @Test
+  void replicaStartsInTheIdleCpuGroupAndEndsInItsOwn() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    assumeTrue(
+        LOG_LINES.stream().noneMatch(line -> line.contains("CPU control groups")),
+        LOG_LINES.toString());
+    String prefix = "/gridcast-" + getProbedHost(cell).getBundle().host().basePort() + "-";
+    Path startFile =
+        getProbedHost(cell)
+            .getBundle()
+            .getReplicaDirectory(0)
+            .resolve(ProbingReplicaMain.START_CGROUP_FILE);
+    Path tasks = getProcFile(getReplicaPid(cell, 0), "task");
+
+    assertThat(Files.readString(startFile)).contains(prefix + "background\n");
+    assertThat(ChildProcesses.waitUntil(() -> areAllThreadsInGroup(tasks, prefix + "0\n"), TIMEOUT))
+        .isTrue();
+  }
+
+  @Test
   void detachedProcessDiesInRebuild() throws Exception {
     LocalCell cell = getIsolatedCell();
     ProcessHandle detached = startDetachedProcess(cell);
@@ -154,7 +175,7 @@ class IsolationTest {
     Inventory inventory =
         Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
     Deployment deployment = Deployment.createDevelopment(directory.resolve(name), inventory, null);
-    LocalCell cell = LocalCell.start(deployment, OPTIONS, isolation);
+    LocalCell cell = LocalCell.start(deployment, OPTIONS.withLog(LOG_LINES::add), isolation);
     cell.waitUntilReady(TIMEOUT);
     return cell;
   }
@@ -230,6 +251,19 @@ class IsolationTest {
 
   private static long getRejectedFrameCount(DeploymentStatus status) {
     return status.hosts().get(0).status().channel().rejectedFrameCount();
+  }
+
+  private static boolean areAllThreadsInGroup(Path tasks, String groupName) {
+    try {
+      for (Path task : FileTrees.listDirectory(tasks)) {
+        if (!Files.readString(task.resolve("cgroup")).contains(groupName)) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      return false; // A thread has ended.
+    }
   }
 
   private static Path getProcFile(long pid, String name) {

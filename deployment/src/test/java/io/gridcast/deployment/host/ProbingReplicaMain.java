@@ -22,12 +22,15 @@ import java.util.concurrent.Callable;
  */
 public final class ProbingReplicaMain {
   static final String REQUEST_FILE = "probe-request";
+  static final String START_CGROUP_FILE = "start-cgroup";
   static final String RESULT_FILE = "probe-result";
 
   private ProbingReplicaMain() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[List.of(arguments).indexOf("--directory") + 1]);
+    Files.write(
+        directory.resolve(START_CGROUP_FILE), Files.readAllBytes(Path.of("/proc/self/cgroup")));
     Thread prober = new Thread(() -> serveRequests(directory));
     prober.setDaemon(true);
     prober.start();

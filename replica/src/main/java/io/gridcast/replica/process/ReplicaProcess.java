@@ -41,6 +41,7 @@ public final class ReplicaProcess {
   private final EventLoop orderingLoop = new EventLoop();
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
   private final HeapGovernor heapGovernor;
+  private final AdmissionSignal admissionSignal;
   private @Nullable ReplicaHandler handler;
   private long nextReportNanos = Long.MAX_VALUE;
   private long reportedSentBytes;
@@ -49,6 +50,7 @@ public final class ReplicaProcess {
     this.launch = launch;
     this.config = launch.readConfig();
     this.heapGovernor = HeapGovernor.createForThisJvm(launch.slot());
+    this.admissionSignal = new AdmissionSignal(launch.slot(), identity.getKey());
   }
 
   public ReplicaLaunch getLaunch() {
@@ -115,6 +117,7 @@ public final class ReplicaProcess {
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
     }
+    admissionSignal.onNotice(notice);
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);
     orderingHandle.wake();
   }

@@ -1,0 +1,64 @@
+# What attacks and rebuilds cost, and who waits for it
+
+**Problem.** In `attack.toml`, attacks and rebuilds added about 8 cores to the 20 of the fault-free load.
+
+## Where the CPU went
+
+`attack.toml` cut to 5 groups, one for each attack mix, at 417 messages/s on 8 cores (`9f27226`, one
+run, `perf` over 40 s, 23 starts). Milliseconds of CPU per second:
+
+| process | ordering | compiler | handshakes | state | other | total |
+| --- | --- | --- | --- | --- | --- | --- |
+| replicas under 3 s old | 309 | 346 | 141 | 106 | 65 | 967 |
+| replicas 3 to 12 s old | 316 | 110 | 136 | 10 | 27 | 599 |
+| older replicas | 2,403 | 137 | 263 | 115 | 73 | 2,991 |
+| generator | 271 | 127 | 85 | | 95 | 578 |
+| wormholes | 1,018 | 12 | | | 122 | 1,152 |
+
+A start costs about 2 s of CPU, a third of it compilation. Nine in ten handshakes are the attackers'
+(`forge`, `garbage`, `stolen_keys`), so that group takes 1,406 ms/s and the flooded one 1,133, where the
+others take 558 to 838. A handshake's profile is flat: 1.2 ms for both ends when warm, 6 ms for a JVM's
+first 15, of which the public-key operations are about a third.
+
+Most of this work is not urgent. It delays messages because the kernel lets a running thread finish
+its slice, about 3 ms, before a woken ordering thread gets that core.
+
+## Scheduling classes
+
+A script moved the compiler, handshake and transfer threads, and whole replicas in their first 0.6 s,
+between classes every 2 s within one run, since whole runs differ by a factor of 2. Each figure is the
+median over about 17 one-second windows of that window's p99, in milliseconds, at 280 messages/s. The
+three machines were 65%, 88% and 94% busy.
+
+| background threads | series | 65% | 88% | 94% |
+| --- | --- | --- | --- | --- |
+| as before: one autogroup per replica | 1, 2, 3 | 15.8, 17.6, 18.4 | 62, 50, 37 | 106, 140, 141 |
+| no groups at all | 1 | 13.5 | 70 | 141 |
+| no groups, `SCHED_IDLE` | 1 | 11.2 | 44 | 72 |
+| one cgroup with one replica's weight | 2, 3 | 16.8, 15.4 | 35, 37 | 110, 109 |
+| the same, and a 0.5 ms slice for ordering threads | 3 | 15.2 | 36 | 143 |
+| one cgroup with an eighth of that weight | 2 | 13.4 | 39 | 103 |
+| one cgroup with `cpu.idle` | 1, 2, 3 | 11.0, 11.0, 12.4 | 36, 30, 31 | 68, 91, 91 |
+
+Only the idle class helps every time: a woken thread preempts it at once, and counts its core as free.
+`SCHED_IDLE` needs a flat hierarchy, in which a replica with 256 threads has 256 shares.
+
+## Why only young replicas use it
+
+A collection waits for every thread that is running Java or VM code. If such a thread is starved, the
+ordering thread stops too, for up to a second on paper. Hostile neighbours that spin could do that to
+every member, and could starve joiners for ever. So a joiner is idle for at most 3 s, and its compiler
+and handshake threads for 15 s more. The group has just done without that replica, so it tolerates its
+stall. The price is up to 3 s on each rebuild while the host is saturated.
+
+The sandbox's root shell moves the threads, so a replica has no access to a cgroup file. It only writes
+one byte to a pipe when it is admitted. Each replica also has its own cgroup: before, every `setsid` gave
+it another autogroup, and with it another share.
+
+## Rejected on paper
+
+- **A handshake budget for each peer's address.** It would remove most attackers' handshakes. But a
+  hostile replica of another group has the address of a correct joiner, and could spend its budget at 60
+  connections a second, where it needs thousands today.
+- **A memory cgroup for each replica.** In version 2, a process cannot have its own memory group while
+  some of its threads are in a shared idle group.

@@ -1,0 +1,44 @@
+package io.gridcast.replica.process;
+
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.WormholeNotice;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Tells the sandbox that this replica has become a member, so that its ordering thread gets a full
+ * share of the CPU. Outside the sandbox it does nothing.
+ */
+final class AdmissionSignal {
+  private static final Path PIPE = Path.of("/admitted");
+
+  private final int slot;
+  private final VerificationKey key;
+  private boolean isSent;
+
+  AdmissionSignal(int slot, VerificationKey key) {
+    this.slot = slot;
+    this.key = key;
+  }
+
+  void onNotice(WormholeNotice notice) {
+    // The key is compared because a joiner replays views in which its predecessor is the member.
+    if (!isSent
+        && notice instanceof LogEntry.ViewCommitted change
+        && change.view().isMember(slot)
+        && change.view().hasKey(slot, key)) {
+      isSent = true;
+      if (Files.exists(PIPE)) {
+        try {
+          Files.writeString(PIPE, "\n", StandardOpenOption.WRITE);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+  }
+}
