@@ -14,7 +14,8 @@
  * product is stricter in both.
  *
  * Broken variants: -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
- * -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT, -DCOLD_START_MIN=<a bare majority>.
+ * -DCOUNT_UNSYNCED_ENTRY, -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT,
+ * -DCOLD_START_MIN=<a bare majority>.
  */
 #ifndef HOST_COUNT
 #define HOST_COUNT 3
@@ -41,6 +42,7 @@
 #define bit(offset) (1 << (offset))
 #define has(mask, offset) (((mask) >> (offset)) & 1)
 #define count(mask) (has(mask, 0) + has(mask, 1) + has(mask, 2) + has(mask, 3) + has(mask, 4))
+#define IS_OPEN bit(7)        /* Marks the acknowledgers of an uncommitted entry of the current term. */
 #define ALL_HOSTS (bit(HOST_COUNT) - 1)
 
 /* An entry's id is its term and its author. */
@@ -60,6 +62,7 @@ typedef Host {
   byte supporters;            /* The votes or promises that a candidate has been given. */
   byte invited_boots;         /* The hosts that have not restarted since the cold start began. */
   byte acknowledgers[MAX_LENGTH];
+  byte unsynced_count;        /* The last entries, which a restart may lose. */
   byte commit_length
 }
 
@@ -79,8 +82,10 @@ inline step_down(host) {
   skip
 }
 
+/* A term is written after the log, so its sync covers that too. */
 inline enter_term(host, new_term) {
   hosts[host].term = new_term;
+  hosts[host].unsynced_count = 0;
   printf("host %d is in term %d with %d entries\n", host, hosts[host].term, hosts[host].length);
   step_down(host)
 }
@@ -114,7 +119,11 @@ inline append_entry(named_boots, by_cold_start) {
   hosts[self].ids[hosts[self].length] = create_id(self);
   hosts[self].boots[hosts[self].length] = named_boots;
   hosts[self].is_cold[hosts[self].length] = by_cold_start;
-  hosts[self].acknowledgers[hosts[self].length] = bit(self);
+  hosts[self].acknowledgers[hosts[self].length] = IS_OPEN;
+#ifdef COUNT_UNSYNCED_ENTRY
+  hosts[self].acknowledgers[hosts[self].length] = IS_OPEN | bit(self);
+#endif
+  hosts[self].unsynced_count++;
   hosts[self].length++
 }
 
@@ -126,6 +135,30 @@ inline take_office() {
     assert(hosts[self].term < committed_term || offset >= committed_length ||
            hosts[self].ids[offset] == committed_ids[offset])
   }
+}
+
+inline acknowledge_entries(host) {
+  for (offset : 0 .. MAX_LENGTH - 1) {
+    if
+    :: hosts[self].acknowledgers[offset] != 0 ->
+       hosts[self].acknowledgers[offset] = hosts[self].acknowledgers[offset] | (voters & bit(host))
+    :: else
+    fi
+  }
+  skip
+}
+
+/* The coordinator sends entries before it has synced them, and may commit without its own disk. */
+inline sync_own_log() {
+  hosts[self].unsynced_count = 0;
+  for (offset : 0 .. MAX_LENGTH - 1) {
+    if
+    :: hosts[self].role == COORDINATOR && hosts[self].is_cold[offset] &&
+       hosts[self].ids[offset] == create_id(self) -> admit_voter(self)
+    :: else
+    fi
+  }
+  acknowledge_entries(self)
 }
 
 inline replicate_log() {
@@ -144,14 +177,7 @@ inline replicate_log() {
     :: else
     fi
   }
-  for (offset : 0 .. MAX_LENGTH - 1) {
-    if
-    :: hosts[self].acknowledgers[offset] != 0 ->
-       hosts[self].acknowledgers[offset] = hosts[self].acknowledgers[offset] | (voters & bit(peer))
-    :: else
-    fi
-  }
-  skip
+  acknowledge_entries(peer)
 }
 
 inline commit_through(position) {
@@ -171,6 +197,8 @@ inline commit_through(position) {
 inline restart_host() {
   printf("host %d restarts\n", self);
   restart_count++;
+  truncate_log(self, hosts[self].length - hosts[self].unsynced_count);
+  hosts[self].unsynced_count = 0;
   step_down(self);
 #ifndef NO_BOOT_ID_RULE
   voters = voters & ~bit(self);
@@ -225,9 +253,9 @@ inline step_alone() {
        hosts[self].role == COLD_CANDIDATE && count(hosts[self].supporters) >= COLD_START_MIN && hosts[self].length < MAX_LENGTH;
        other = hosts[self].invited_boots & hosts[self].supporters;
        take_office();
-       append_entry(other, true);
-       admit_voter(self)
+       append_entry(other, true)
      }
+  :: d_step { hosts[self].unsynced_count > 0; sync_own_log() }
   :: d_step { restart_count < MAX_RESTARTS; restart_host() }
   :: restart_count < MAX_RESTARTS && count(lost_disks | bit(self)) <= MAX_LOST_DISKS ->
      d_step { restart_host(); lost_disks = lost_disks | bit(self) };

@@ -14,7 +14,7 @@ import java.util.Set;
  * @param groups the identifiers of the cell's groups
  * @param rebuildInterval the time between a group's planned rebuilds; zero disables the schedule
  * @param electionTimeout the coordinator's silence that starts an election; heartbeats and
- *     retransmissions are fractions of it, so a WAN needs only this raised, to 5 round trips
+ *     retransmissions are fractions of it, so a WAN needs only this raised, to 3 round trips
  * @param hostTimeout a host's silence after which its replicas are removed from their views
  * @param coldStartTimeout how long a cold start waits for the seventh host
  * @param maxClockSkew the distance from the median clock beyond which a host does not coordinate

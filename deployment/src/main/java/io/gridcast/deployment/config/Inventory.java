@@ -156,7 +156,7 @@ public record Inventory(
         CoreSettings.createDefault(
             getSlot(host), getCellGroups(host.cell()), recovery.getRebuildInterval());
     long electionMillis =
-        Math.max(lan.electionTimeout().toMillis(), Math.round(5 * roundTripMillis));
+        Math.max(lan.electionTimeout().toMillis(), Math.round(3 * roundTripMillis));
     return new CoreSettings(
         lan.host(),
         lan.groups(),

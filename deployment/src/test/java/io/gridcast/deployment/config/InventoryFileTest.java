@@ -49,7 +49,7 @@ class InventoryFileTest {
     Inventory inventory = readText("round_trip_ms = 20\n" + Files.readString(SAMPLE));
     assertThat(inventory.getHedgeDelayNanos()).isGreaterThan(20_000_000);
     assertThat(inventory.getCoreSettings(inventory.hosts().get(0)).electionTimeout())
-        .isGreaterThanOrEqualTo(Duration.ofMillis(100));
+        .isEqualTo(Duration.ofMillis(60));
   }
 
   @ParameterizedTest

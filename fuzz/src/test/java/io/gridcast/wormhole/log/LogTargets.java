@@ -28,10 +28,7 @@ public final class LogTargets {
     }
 
     @Override
-    public void write(String name, int offset, byte[] bytes) {}
-
-    @Override
-    public void sync(String name) {}
+    public void write(String name, int offset, byte[] bytes, Runnable onDurable) {}
 
     @Override
     public void replace(String name, byte[] newContent, Runnable onDurable) {}
@@ -55,7 +52,7 @@ public final class LogTargets {
     byte[] items =
         Step.encodeScript(
             List.of(
-                new Step(0, new Encoder(9).putByte(1).putLong(0).toBytes()),
+                new Step(0, new Encoder(9).putByte(2).putLong(0).toBytes()),
                 new Step(0, new byte[10]),
                 new Step(0, recordItem)));
     return List.of(
@@ -72,14 +69,14 @@ public final class LogTargets {
                 "log-segment",
                 List.of(items),
                 input -> {
-                  new LogStore(new SegmentStorage(input), SEGMENT_BYTES, ORIGIN).sync();
+                  new LogStore(new SegmentStorage(input), SEGMENT_BYTES, ORIGIN).files.startSync();
                   new LogStore(new SegmentStorage(addChecksums(input)), SEGMENT_BYTES, ORIGIN)
-                      .sync();
+                      .files.startSync();
                 })
             .withException(MalformedDataException.class),
         FuzzTarget.create(
                 "snapshot-header",
-                List.of(new Encoder(64).putByte(1).put(ORIGIN).toBytes()),
+                List.of(new Encoder(64).putByte(2).put(ORIGIN).toBytes()),
                 input -> {
                   Snapshot.parse(input);
                   assertThat(

@@ -47,6 +47,9 @@ final class CellState {
   Digest pinnedImage = Digest.ZERO;
   long pinCount;
 
+  /** When the cell's budget for reactive rebuilds is full again. */
+  long reactiveRefillMicros;
+
   /** The time of the record that is being applied, or of the last one. */
   long nowMicros;
 
@@ -88,6 +91,7 @@ final class CellState {
         .putLong(nowMicros)
         .put(pinnedImage)
         .putLong(pinCount)
+        .putLong(reactiveRefillMicros)
         .putList(List.copyOf(groups.values()));
   }
 
@@ -95,6 +99,7 @@ final class CellState {
     nowMicros = decoder.getLong();
     pinnedImage = Digest.readFrom(decoder);
     pinCount = decoder.getLong();
+    reactiveRefillMicros = decoder.getLong();
     groups.clear();
     decoder
         .getList(Integer.MAX_VALUE, GroupState::readFrom)
@@ -126,10 +131,7 @@ final class CellState {
       group.slots[order.slot()].orderCount++;
       group.slots[order.slot()].ordered = true;
     } else if (command instanceof Announce announce && group.rebuild == null) {
-      group.rebuild =
-          new Rebuild(announce.slot(), announce.kind(), group.getNextIndex(), nowMicros, false);
-      group.history.appendEntry(
-          new LogEntry.RebuildAnnounced(group.getNextIndex(), nowMicros, announce.slot()));
+      announceRebuild(group, announce);
     } else if (command instanceof Wipe wipe && wipe.viewNumber() == group.view.number()) {
       findAnnouncement(group, wipe.announceIndex())
           .ifPresent(rebuild -> wipeSlot(group, rebuild, wipe));
@@ -233,6 +235,15 @@ final class CellState {
     }
   }
 
+  private void announceRebuild(GroupState group, Announce announce) {
+    group.rebuild =
+        new Rebuild(announce.slot(), announce.kind(), group.getNextIndex(), nowMicros, false);
+    group.history.appendEntry(
+        new LogEntry.RebuildAnnounced(group.getNextIndex(), nowMicros, announce.slot()));
+    group.reactiveRefillMicros = announce.groupRefillMicros();
+    reactiveRefillMicros = Math.max(reactiveRefillMicros, announce.cellRefillMicros());
+  }
+
   private void wipeSlot(GroupState group, Rebuild rebuild, Wipe wipe) {
     SlotState slot = group.slots[rebuild.slot()];
     slot.rebuildKind = rebuild.kind();
@@ -267,7 +278,7 @@ final class CellState {
     slot.skippedAtMicros = 0;
     slot.ordered &= rebuild.kind() != RebuildKind.ORDERED;
     group.lastTurnMicros = Math.max(group.lastTurnMicros, wipe.turnMicros());
-    group.rebuild = null;
+    group.freePosition(nowMicros);
     if (wipe.keepsPosition()) {
       slot.downAtMicros = nowMicros;
       slot.overdue = false;
@@ -283,7 +294,7 @@ final class CellState {
 
   private void skipRebuild(GroupState group, Rebuild rebuild) {
     group.slots[rebuild.slot()].skippedAtMicros = nowMicros;
-    group.rebuild = null;
+    group.freePosition(nowMicros);
     recordAudit(
         AuditEvent.Type.REBUILD_SKIPPED, group, rebuild.slot(), rebuild.kind(), "TOO_FEW_REPORTS");
   }
@@ -293,9 +304,9 @@ final class CellState {
         .filter(rebuild -> !rebuild.wiped() && rebuild.announceIndex() == announceIndex);
   }
 
-  private static void releasePosition(GroupState group, int slot) {
+  private void releasePosition(GroupState group, int slot) {
     if (group.rebuild != null && group.rebuild.wiped() && group.rebuild.slot() == slot) {
-      group.rebuild = null;
+      group.freePosition(nowMicros);
     }
   }
 

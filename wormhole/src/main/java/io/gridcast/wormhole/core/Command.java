@@ -103,11 +103,19 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** Takes the group's free rebuild position. */
-  record Announce(int group, int slot, RebuildKind kind) implements GroupCommand {
+  /**
+   * Takes the group's free rebuild position.
+   *
+   * @param groupRefillMicros when the group's budget for reactive rebuilds is full again
+   * @param cellRefillMicros the same for the cell's budget
+   */
+  record Announce(
+      int group, int slot, RebuildKind kind, long groupRefillMicros, long cellRefillMicros)
+      implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(9).putInt(group).putByte(slot).putEnum(kind);
+      encoder.putLong(groupRefillMicros).putLong(cellRefillMicros);
     }
   }
 
@@ -207,7 +215,13 @@ sealed interface Command extends Encodable {
               in.getInt(), in.getSlot(), in.getLong(), in.getEnum(AccusationReason.values()));
       case 7 -> new MarkOverdue(in.getInt(), in.getSlot(), in.getLong());
       case 8 -> new OrderRebuild(in.getInt(), in.getSlot(), in.getLong());
-      case 9 -> new Announce(in.getInt(), in.getSlot(), in.getEnum(RebuildKind.values()));
+      case 9 ->
+          new Announce(
+              in.getInt(),
+              in.getSlot(),
+              in.getEnum(RebuildKind.values()),
+              in.getLong(),
+              in.getLong());
       case 10 -> new Wipe(in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
       case 11 -> new Skip(in.getInt(), in.getLong());
       case 12 ->

@@ -5,15 +5,20 @@ import io.gridcast.wormhole.log.CellLog;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Turns the hosts' reports into commands. It lives for one term, and holds only soft state. */
+/**
+ * Turns the hosts' reports into commands. It holds only soft state, from a host's candidacy to the
+ * end of its term.
+ */
 final class GroupCoordinator {
   final CommandQueue queue;
 
+  private final CellLog log;
   private final CellState state;
   private final Map<Integer, GroupTally> tallies = new HashMap<>();
   private final RebuildScheduler scheduler;
 
   GroupCoordinator(CoreSettings settings, CellLog log, CellState state, CommandQueue queue) {
+    this.log = log;
     this.state = state;
     this.queue = queue;
     scheduler = new RebuildScheduler(settings, log, state, queue, this::getTally);
@@ -32,7 +37,9 @@ final class GroupCoordinator {
   }
 
   void onApplied(Command command) {
-    if (command instanceof Command.GroupCommand changed && !(command instanceof Command.Batch)) {
+    // Once the log is current, every batch comes from a tally here.
+    if (command instanceof Command.GroupCommand changed
+        && !(command instanceof Command.Batch && log.isCurrent())) {
       GroupState group = state.getGroup(changed.group());
       getTally(group).onGroupChanged(group);
       scheduler.onApplied(command);
@@ -40,7 +47,9 @@ final class GroupCoordinator {
   }
 
   void poll(long nowNanos) {
-    scheduler.poll(nowNanos);
+    if (log.isCurrent()) {
+      scheduler.poll(nowNanos);
+    }
   }
 
   private GroupTally getTally(GroupState group) {

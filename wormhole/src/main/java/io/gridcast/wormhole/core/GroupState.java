@@ -12,12 +12,17 @@ import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** What the cell has agreed about one group. */
 final class GroupState implements Encodable {
   /** Entries past the last checkpoint at which batches are held back, bounding the history. */
   static final int MAX_UNCHECKPOINTED_ENTRIES = 8 * Budgets.CHECKPOINT_INTERVAL_ENTRIES;
+
+  private static final int ENTRIES_PER_DOUBLING = 128;
+  private static final int MAX_DOUBLING_COUNT = 32;
 
   /** The holder of the group's one rebuild position. It is {@code wiped} once it left the view. */
   record Rebuild(
@@ -49,6 +54,14 @@ final class GroupState implements Encodable {
   /** Planned turns up to this time are used up. */
   long lastTurnMicros;
 
+  /** When the last finished or abandoned rebuild took the position, and when it freed it. */
+  long positionTakenAtMicros;
+
+  long positionFreedAtMicros;
+
+  /** When the budget for reactive rebuilds is full again. */
+  long reactiveRefillMicros;
+
   GroupState(int id, long createdAtMicros) {
     this.id = id;
     this.createdAtMicros = createdAtMicros;
@@ -62,6 +75,23 @@ final class GroupState implements Encodable {
 
   boolean isThrottled() {
     return history.getLastIndex() - checkpoint.index() >= MAX_UNCHECKPOINTED_ENTRIES;
+  }
+
+  /**
+   * Returns the least time between two starts or two announcements for a slot, which each add
+   * entries. It doubles as a throttled group's history grows, so that stays bounded, and yet the
+   * group can still recover.
+   */
+  long getRetryDelayMicros() {
+    long excessCount = history.getLastIndex() - checkpoint.index() - MAX_UNCHECKPOINTED_ENTRIES;
+    long shift = Math.min(excessCount / ENTRIES_PER_DOUBLING, MAX_DOUBLING_COUNT);
+    return shift <= 0 ? 0 : TimeUnit.SECONDS.toMicros(1) << shift;
+  }
+
+  void freePosition(long nowMicros) {
+    positionTakenAtMicros = Objects.requireNonNull(rebuild).announcedAtMicros();
+    positionFreedAtMicros = nowMicros;
+    rebuild = null;
   }
 
   /** Returns whether {@code vote} is for the current view, and within its lane's window. */
@@ -99,6 +129,9 @@ final class GroupState implements Encodable {
     group.checkpoint = Checkpoint.readFrom(decoder);
     group.history = EntryHistory.readFrom(decoder);
     group.lastTurnMicros = decoder.getLong();
+    group.positionTakenAtMicros = decoder.getLong();
+    group.positionFreedAtMicros = decoder.getLong();
+    group.reactiveRefillMicros = decoder.getLong();
     if (decoder.getBoolean()) {
       group.rebuild =
           new Rebuild(
@@ -121,6 +154,9 @@ final class GroupState implements Encodable {
         .put(checkpoint)
         .put(history)
         .putLong(lastTurnMicros)
+        .putLong(positionTakenAtMicros)
+        .putLong(positionFreedAtMicros)
+        .putLong(reactiveRefillMicros)
         .putBoolean(rebuild != null);
     if (rebuild != null) {
       encoder.put(rebuild);

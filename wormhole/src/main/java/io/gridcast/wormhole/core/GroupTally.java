@@ -68,6 +68,7 @@ final class GroupTally {
     }
     decideCheckpoint(group);
     for (int lane = 0; lane < SLOT_COUNT; lane++) {
+      undecidedNumbers[lane] = Math.max(undecidedNumbers[lane], group.nextNumbers[lane]);
       decideBatches(group, lane);
     }
   }

@@ -93,8 +93,12 @@ final class LocalReplica {
     } else if (owned) {
       return lifecycleCommand.sendIfDue(
           new Command.Stop(groupId, context.host(), slot.incarnation, stopCause), nowNanos);
-    } else if (nowNanos < launchAtNanos) {
-      return launchAtNanos;
+    }
+    // The first start of a boot is never delayed, so an operator can end the wait by a restart.
+    long retryAtNanos =
+        startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
+    if (nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
+      return Math.max(launchAtNanos, retryAtNanos);
     }
     return lifecycleCommand.sendIfDue(
         new Command.Launch(groupId, context.host(), slot.incarnation, context.bootId()), nowNanos);

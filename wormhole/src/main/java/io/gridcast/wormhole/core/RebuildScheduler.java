@@ -4,7 +4,6 @@ import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.core.Command.StopCause;
 import io.gridcast.wormhole.core.GroupState.Rebuild;
 import io.gridcast.wormhole.log.CellLog;
@@ -29,11 +28,15 @@ final class RebuildScheduler {
   private static final long MAX_ANNOUNCE_MICROS = TimeUnit.SECONDS.toMicros(5);
 
   /** Reactive rebuilds of one group: a burst, then f in every 3 deadlines (one interval). */
-  private static final int REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
+  private static final int GROUP_REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
+
+  private static final int CELL_REACTIVE_BURST = Thresholds.SLOT_COUNT;
 
   private static final int MAX_JOIN_BACKOFF_SHIFT = 4;
 
   private record SlotId(int group, int slot) {}
+
+  private record Candidate(int slot, RebuildKind kind) {}
 
   private final CoreSettings settings;
   private final CellLog log;
@@ -44,19 +47,14 @@ final class RebuildScheduler {
   private final long announceTimeoutMicros;
   private final Set<Command> unappliedCommands = new HashSet<>();
 
+  /** The time in which a group's budget gains one reactive rebuild. */
+  private final long groupTokenMicros;
+
   /**
    * Over a cell, suspects get as many rebuilds as the schedule makes. Each start costs its host
    * seconds of CPU, so an attacker who is convicted in every group could otherwise overload it.
    */
-  private final TokenBucket cellReactiveBudget;
-
-  private final Map<Integer, TokenBucket> reactiveBudgets = new HashMap<>();
-
-  /**
-   * For each group, when a suspect may follow its last rebuild: after twice that one's duration.
-   * Back to back, attackers would keep it in a transfer, beside the erasure of the last directory.
-   */
-  private final Map<Integer, Long> cooldownEndMicros = new HashMap<>();
+  private final long cellTokenMicros;
 
   private final Map<SlotId, Long> accusedSinceNanos = new HashMap<>();
   private final int[] transferCounts = new int[Thresholds.SLOT_COUNT];
@@ -64,6 +62,9 @@ final class RebuildScheduler {
   private long scanAtNanos = Long.MIN_VALUE;
   private long nowNanos;
   private long nowMicros;
+
+  /** The committed value, with the announcements of the current scan. */
+  private long cellRefillMicros;
 
   RebuildScheduler(
       CoreSettings settings,
@@ -78,12 +79,8 @@ final class RebuildScheduler {
     this.getTally = getTally;
     deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
     announceTimeoutMicros = Math.min(MAX_ANNOUNCE_MICROS, deadlineMicros / 2);
-    int turnCount = Math.max(Thresholds.MAX_HOSTILE, settings.groups().size());
-    cellReactiveBudget =
-        new TokenBucket(
-            turnCount * 1e6 / (3 * deadlineMicros),
-            Thresholds.SLOT_COUNT,
-            log.getHeardAtNanos(settings.host()));
+    groupTokenMicros = 3 * deadlineMicros / Thresholds.MAX_HOSTILE;
+    cellTokenMicros = Math.min(groupTokenMicros, 3 * deadlineMicros / settings.groups().size());
   }
 
   void onApplied(Command command) {
@@ -98,6 +95,7 @@ final class RebuildScheduler {
     scanAtNanos = pollNanos + SCAN_INTERVAL_NANOS;
     nowNanos = pollNanos;
     nowMicros = log.getCellMicros();
+    cellRefillMicros = state.reactiveRefillMicros;
     Arrays.fill(transferCounts, 0);
     Arrays.fill(unplannedTransferCounts, 0);
     List<GroupState> idleGroups = new ArrayList<>();
@@ -114,8 +112,6 @@ final class RebuildScheduler {
       if (rebuild == null) {
         idleGroups.add(group);
       } else {
-        long elapsedMicros = nowMicros - rebuild.announcedAtMicros();
-        cooldownEndMicros.put(groupId, nowMicros + Math.min(deadlineMicros, 2 * elapsedMicros));
         countTransfer(rebuild.slot(), rebuild.kind());
         advanceRebuild(group, rebuild);
       }
@@ -199,29 +195,38 @@ final class RebuildScheduler {
             || nowMicros - group.slots[slot].rebuiltAtMicros >= maxAgeMicros
             || findUnplannedRebuild(group).isPresent();
     if (due && transferCounts[slot] < settings.maxTransfersPerHost()) {
-      announceRebuild(new Command.Announce(group.id, slot, RebuildKind.PLANNED));
+      announceRebuild(group, new Candidate(slot, RebuildKind.PLANNED));
     }
     return true;
   }
 
   private void tryUnplannedRebuild(GroupState group) {
-    findUnplannedRebuild(group).ifPresent(this::announceRebuild);
+    findUnplannedRebuild(group).ifPresent(candidate -> announceRebuild(group, candidate));
   }
 
-  private Optional<Command.Announce> findUnplannedRebuild(GroupState group) {
+  private Optional<Candidate> findUnplannedRebuild(GroupState group) {
     RebuildKind kind = RebuildKind.ORDERED;
     int slot = findOldestSlot(group, candidate -> candidate.ordered);
-    if (slot < 0
-        && nowMicros >= cooldownEndMicros.getOrDefault(group.id, 0L)
-        && getReactiveBudget(group.id).getWaitNanos(1, nowNanos) == 0
-        && cellReactiveBudget.getWaitNanos(1, nowNanos) == 0) {
+    if (slot < 0 && isReactiveRebuildAllowed(group)) {
       kind = RebuildKind.REACTIVE;
       slot = findOldestSlot(group, candidate -> !candidate.suspicion.isEmpty());
     }
     int limit = settings.maxTransfersPerHost();
     return slot >= 0 && transferCounts[slot] < limit && unplannedTransferCounts[slot] < limit / 2
-        ? Optional.of(new Command.Announce(group.id, slot, kind))
+        ? Optional.of(new Candidate(slot, kind))
         : Optional.empty();
+  }
+
+  /**
+   * A suspect follows the group's last rebuild after twice that one's duration. Back to back,
+   * attackers would keep the group in a transfer, beside the erasure of the last directory.
+   */
+  private boolean isReactiveRebuildAllowed(GroupState group) {
+    long lastDurationMicros = group.positionFreedAtMicros - group.positionTakenAtMicros;
+    return nowMicros - group.positionFreedAtMicros
+            >= Math.min(deadlineMicros, 2 * lastDurationMicros)
+        && group.reactiveRefillMicros - nowMicros <= (GROUP_REACTIVE_BURST - 1) * groupTokenMicros
+        && cellRefillMicros - nowMicros <= (CELL_REACTIVE_BURST - 1) * cellTokenMicros;
   }
 
   /** Returns the oldest removable slot that matches, or -1. Ties rotate, to spread the hosts. */
@@ -231,7 +236,8 @@ final class RebuildScheduler {
       int index = Math.floorMod(group.id - 1 - offset, Thresholds.SLOT_COUNT);
       SlotState slot = group.slots[index];
       if (filter.test(slot)
-          && nowMicros - slot.skippedAtMicros > deadlineMicros
+          && nowMicros - slot.skippedAtMicros
+              > Math.max(deadlineMicros, group.getRetryDelayMicros())
           && group.countMembersExcept(index) >= Thresholds.QUORUM
           && (oldest < 0 || slot.rebuiltAtMicros < group.slots[oldest].rebuiltAtMicros)) {
         oldest = index;
@@ -240,21 +246,16 @@ final class RebuildScheduler {
     return oldest;
   }
 
-  private void announceRebuild(Command.Announce announce) {
-    if (announce.kind() == RebuildKind.REACTIVE) {
-      getReactiveBudget(announce.group()).take(1, nowNanos);
-      cellReactiveBudget.take(1, nowNanos);
+  private void announceRebuild(GroupState group, Candidate candidate) {
+    long groupRefillMicros = group.reactiveRefillMicros;
+    if (candidate.kind() == RebuildKind.REACTIVE) {
+      groupRefillMicros = Math.max(groupRefillMicros, nowMicros) + groupTokenMicros;
+      cellRefillMicros = Math.max(cellRefillMicros, nowMicros) + cellTokenMicros;
     }
-    countTransfer(announce.slot(), announce.kind());
-    proposeCommand(announce);
-  }
-
-  private TokenBucket getReactiveBudget(int group) {
-    return reactiveBudgets.computeIfAbsent(
-        group,
-        key ->
-            new TokenBucket(
-                Thresholds.MAX_HOSTILE * 1e6 / (3 * deadlineMicros), REACTIVE_BURST, nowNanos));
+    countTransfer(candidate.slot(), candidate.kind());
+    proposeCommand(
+        new Command.Announce(
+            group.id, candidate.slot(), candidate.kind(), groupRefillMicros, cellRefillMicros));
   }
 
   private void countTransfer(int host, RebuildKind kind) {

@@ -20,20 +20,20 @@ final class ReportOutbox {
 
   ReportOutbox(CoreSettings settings, CellLog log) {
     this.log = log;
-    retransmitNanos = settings.electionTimeout().toNanos() / 2;
+    retransmitNanos = settings.electionTimeout().toNanos() * 3 / 4;
   }
 
   /** Returns false if there is no coordinator, or the command's share of the budget is spent. */
   boolean trySend(Command command) {
     Share share = command instanceof Command.Batch ? Share.VOTES : Share.MEMBERSHIP;
-    if (!log.isCurrent() || !log.getBudget().isAvailable(share)) {
+    if (!log.canSendReports() || !log.getBudget().isAvailable(share)) {
       return false;
     }
     byte[] bytes = command.encode();
     if (pendingBytes + bytes.length > CellLog.MAX_REPORT_BYTES) {
       flush();
     }
-    if (!log.isCoordinating()) {
+    if (!log.isReceivingReports()) {
       log.getBudget()
           .chargeBytes(
               share, bytes.length + (pendingBytes == 0 ? ChannelBudget.FRAME_OVERHEAD_BYTES : 0));

@@ -107,14 +107,17 @@ public final class WormholeCore {
       return Long.MAX_VALUE;
     }
     long nowNanos = ports.getNanos();
-    // First, so that notices and votes do not wait for the log's sync.
+
     long replicaDeadlineNanos = pollReplicas(nowNanos);
     long deadlineNanos = Math.min(barriers.sendIfDue(nowNanos), orders.sendIfDue(nowNanos));
     outbox.flush();
     if (coordinator != null) {
       coordinator.poll(nowNanos);
     }
-    return Math.min(log.poll(), Math.min(deadlineNanos, replicaDeadlineNanos));
+    deadlineNanos = Math.min(log.poll(), Math.min(deadlineNanos, replicaDeadlineNanos));
+    return replicasToPoll.isEmpty()
+        ? deadlineNanos
+        : nowNanos; // The log's poll may change the role.
   }
 
   /** See {@code AdminClient#orderRebuild}. */
@@ -230,6 +233,9 @@ public final class WormholeCore {
     @Override
     public void restoreSnapshot(Decoder decoder) {
       state.restoreSnapshot(decoder);
+      if (coordinator != null) {
+        onCoordinatorChanged(); // Its tallies follow applied commands only.
+      }
       replicas.values().forEach(WormholeCore.this::requestPoll);
     }
 
@@ -237,7 +243,7 @@ public final class WormholeCore {
     public void onCoordinatorChanged() {
       ordersRefusedAtNanos = ports.getNanos() + settings.hostTimeout().toNanos();
       coordinator =
-          log.isCoordinating()
+          log.isReceivingReports()
               ? new GroupCoordinator(
                   settings, log, state, new CommandQueue(log.getBudget(), outbox::countBytes))
               : null;

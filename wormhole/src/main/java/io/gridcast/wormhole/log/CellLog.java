@@ -32,8 +32,10 @@ public final class CellLog {
   private @Nullable Coordinator coordinator;
   private @Nullable Follower follower;
 
-  /** The term whose coordinator the application was told of, or 0. */
-  private long announcedTerm;
+  /** The coordinator or candidate that the application was told of, and its term. */
+  private int reportHost = LogNode.NO_HOST;
+
+  private long reportTerm;
 
   private long probedAtNanos;
   private long pollDeadlineNanos;
@@ -44,7 +46,7 @@ public final class CellLog {
       CoreSettings settings, WormholePorts ports, Storage storage, LogApplication application) {
     node = new LogNode(settings, ports, storage, application);
     long nowNanos = ports.getNanos();
-    election = new Election(node, nowNanos);
+    election = new Election(node, this::onElected, nowNanos);
     probedAtNanos = nowNanos - node.probeNanos;
     pollDeadlineNanos = nowNanos;
     graceUntilNanos = nowNanos;
@@ -59,7 +61,7 @@ public final class CellLog {
     }
     LogStore store = new LogStore(storage, 0, LogPosition.START);
     store.writePromise(0, false);
-    store.sync();
+    store.files.startSync();
   }
 
   public long getBootId() {
@@ -82,11 +84,18 @@ public final class CellLog {
 
   /** Returns whether there is a coordinator, and everything from earlier terms is applied. */
   public boolean isCurrent() {
-    return announcedTerm != 0;
+    return coordinator != null
+        ? coordinator.isCurrent()
+        : node.coordinatorHost != LogNode.NO_HOST && follower != null && follower.isCurrent();
   }
 
-  public boolean isCoordinating() {
-    return isCurrent() && node.coordinatorHost == node.host;
+  /** Reports go to a candidate already, so that they commit with its term's first record. */
+  public boolean canSendReports() {
+    return reportHost != LogNode.NO_HOST;
+  }
+
+  public boolean isReceivingReports() {
+    return reportHost == node.host;
   }
 
   public long getHeardAtNanos(int host) {
@@ -99,12 +108,12 @@ public final class CellLog {
     return silentNanos < node.settings.hostTimeout().toNanos();
   }
 
-  /** Sends soft state to the coordinator of a current log. It may be lost. */
+  /** Sends soft state to the coordinator or candidate. It may be lost. */
   public void sendReports(byte[] reports) {
-    if (isCoordinating()) {
+    if (isReceivingReports()) {
       node.application.onReports(node.host, reports);
-    } else if (isCurrent()) {
-      node.sendMessage(node.coordinatorHost, new Reports(reports));
+    } else if (canSendReports()) {
+      node.sendMessage(reportHost, new Reports(reports));
     }
   }
 
@@ -129,6 +138,7 @@ public final class CellLog {
         new TreeSet<>(
             node.peers.getProbesSince(node.ports.getNanos() - 4 * node.probeNanos).keySet());
     reachableHosts.add(node.host);
+    node.counts.put(Event.LOG_SYNCED, node.store.files.getSyncCount());
     return new LogStatus(
         node.coordinatorHost,
         node.voter,
@@ -161,7 +171,7 @@ public final class CellLog {
     }
   }
 
-  /** Runs timers, sends and syncs. Returns the monotonic time at which to call it again. */
+  /** Runs timers, sends and starts a sync. Returns the monotonic time at which to call it again. */
   public long poll() {
     if (!node.forkEvidence.isEmpty()) {
       return Long.MAX_VALUE;
@@ -178,6 +188,7 @@ public final class CellLog {
     long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
     updateRole(nowNanos);
     node.compactLog();
+    node.store.files.startSync();
     long probeIntervalNanos =
         node.coordinatorHost == LogNode.NO_HOST ? node.timeoutNanos : node.probeNanos;
     if (nowNanos - probedAtNanos >= probeIntervalNanos) {
@@ -193,16 +204,9 @@ public final class CellLog {
     if (message instanceof VoteRequest request) {
       election.onVoteRequest(sender, request, nowNanos);
     } else if (message instanceof VoteGrant grant) {
-      Coordinator elected =
-          election.onVoteGrant(new LogRecord.Boot(sender, frame.senderBootId()), grant, nowNanos);
-      if (elected != null) {
-        coordinator = elected;
-        node.coordinatorHost = node.host;
-      }
+      election.onVoteGrant(new LogRecord.Boot(sender, frame.senderBootId()), grant, nowNanos);
     } else if (message instanceof Reports reports) {
-      if (isCoordinating()) {
-        node.application.onReports(sender, reports.bytes());
-      }
+      node.application.onReports(sender, reports.bytes());
     } else {
       if (frame.senderTerm() > node.store.getTerm()) {
         node.adoptTerm(frame.senderTerm());
@@ -228,9 +232,14 @@ public final class CellLog {
     }
   }
 
+  private void onElected(List<LogRecord.Boot> coldBoots) {
+    coordinator = new Coordinator(node, coldBoots, node.ports.getNanos());
+    node.coordinatorHost = node.host;
+  }
+
   private Follower followCoordinator(int sender, long nowNanos) {
     if (coordinator != null) {
-      node.forkEvidence = "host=" + sender + " also coordinates term=" + coordinator.term;
+      node.haltOnFork("host=" + sender + " also coordinates term=" + coordinator.term);
     }
     node.coordinatorHost = sender;
     election.onCoordinatorHeard(sender, nowNanos);
@@ -252,13 +261,13 @@ public final class CellLog {
     if (follower != null && follower.term != node.store.getTerm()) {
       follower = null;
     }
-    boolean current =
-        coordinator != null
-            ? coordinator.isCurrent()
-            : node.coordinatorHost != LogNode.NO_HOST && follower != null && follower.isCurrent();
-    long currentTerm = current ? node.store.getTerm() : 0;
-    if (currentTerm != announcedTerm) {
-      announcedTerm = currentTerm;
+    if (node.coordinatorHost != LogNode.NO_HOST) {
+      node.candidateHost = LogNode.NO_HOST;
+    }
+    int host = node.coordinatorHost != LogNode.NO_HOST ? node.coordinatorHost : node.candidateHost;
+    if (host != reportHost || (host != LogNode.NO_HOST && node.store.getTerm() != reportTerm)) {
+      reportHost = host;
+      reportTerm = node.store.getTerm();
       node.application.onCoordinatorChanged();
     }
   }
@@ -283,6 +292,7 @@ public final class CellLog {
       node.countEvent(Event.CLOCK_STEP_DOWN);
       return true;
     }
-    return nowNanos - current.getQuorumHeardAtNanos() > 2 * node.timeoutNanos;
+    return current.isDiskStalled()
+        || nowNanos - current.getQuorumHeardAtNanos() > 2 * node.timeoutNanos;
   }
 }

@@ -7,7 +7,7 @@ import io.gridcast.wormhole.api.Encoder;
 /** A message between two boots. One meant for an earlier boot of its receiver is ignored. */
 record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, ControlMessage message)
     implements Encodable {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static ControlFrame readFrom(Decoder decoder) {
     decoder.expectVersion("control frame", VERSION);

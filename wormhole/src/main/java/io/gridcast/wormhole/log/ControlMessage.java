@@ -57,7 +57,7 @@ sealed interface ControlMessage extends Encodable {
    *
    * @param termStartIndex the first record of the coordinator's term
    * @param admitIndex if not 0, the receiver is a voter once it has synced through this index
-   * @param ackRequested whether the receiver must sync and answer now
+   * @param ackRequested whether the receiver must answer now, besides after each sync
    */
   record Append(
       long previousIndex,

@@ -1,21 +1,26 @@
 package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.LogRecord.Boot;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Appends, replicates and commits records for one term. */
 final class Coordinator {
-  /** Followers that sync every round of a busy log. The rest join in when a round is late. */
-  private static final int EAGER_COUNT = Thresholds.QUORUM - 1;
+  /** A round costs 7 syncs and 18 frames whatever it holds, so a busy log collects commands. */
+  private static final int ROUNDS_PER_SECOND = 500;
 
+  private static final int ROUND_BURST = 4;
   private static final int MAX_UNCOMMITTED_RECORDS = 64;
+
+  /** Bounds the records that wait in memory for this host's own disk. */
+  private static final int MAX_UNSYNCED_RECORDS = 4096;
+
   private static final byte[] NO_PAYLOAD = {};
 
   final long term;
@@ -23,22 +28,22 @@ final class Coordinator {
 
   private final LogNode node;
   private final long termStartIndex;
-  private final long hedgeDelayNanos;
+  private final TokenBucket roundBudget;
 
-  /** Ordered by how promptly each answered the last late round. */
   private final List<FollowerProgress> followers = new ArrayList<>();
 
   private long quorumHeardAtNanos;
-  private long roundStartedAtNanos;
-  private long waitingSinceNanos;
-  private boolean hedging = true;
+
+  /** This host has synced its own log through this index. */
+  private long syncedIndex;
 
   /** Appends the term's first record, which names the participants if this is a cold start. */
   Coordinator(LogNode node, List<Boot> coldBoots, long nowNanos) {
     this.node = node;
     term = node.store.getTerm();
     electedAtNanos = nowNanos;
-    hedgeDelayNanos = node.timeoutNanos / 25;
+    roundBudget = new TokenBucket(ROUNDS_PER_SECOND, ROUND_BURST, nowNanos);
+
     quorumHeardAtNanos = nowNanos;
     termStartIndex = node.store.getLastIndex() + 1;
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
@@ -49,15 +54,21 @@ final class Coordinator {
         followers.add(follower);
       }
     }
-    appendRecord(coldBoots, NO_PAYLOAD, nowNanos);
+    syncedIndex = termStartIndex - 1;
+    appendRecord(coldBoots, NO_PAYLOAD);
     if (!coldBoots.isEmpty()) {
       node.becomeVoter();
+      node.runWhenSynced(this::advanceCommitIndex);
     }
   }
 
   /** Returns whether everything from earlier terms has been applied. */
   boolean isCurrent() {
     return node.commitIndex >= termStartIndex;
+  }
+
+  boolean isDiskStalled() {
+    return node.store.getLastIndex() - syncedIndex > MAX_UNSYNCED_RECORDS;
   }
 
   /** Forgets what the host's previous boot acknowledged. */
@@ -69,18 +80,7 @@ final class Coordinator {
   void onAck(int host, Ack ack, long nowNanos) {
     getFollower(host).onAck(ack, nowNanos);
     updateQuorumHeardAt();
-    node.syncStore(); // The coordinator counts itself; poll has normally synced already.
-    long quorumIndex = getQuorumValue(follower -> follower.voter ? follower.matchIndex : 0);
-    // A record of an earlier term commits only through one of this term.
-    if (quorumIndex >= termStartIndex && quorumIndex > node.commitIndex) {
-      if (hedging) {
-        followers.sort(
-            Comparator.comparingLong(follower -> follower.voter ? -follower.matchIndex : 0));
-        hedging = false;
-      }
-      waitingSinceNanos = nowNanos;
-      node.commitThrough(quorumIndex);
-    }
+    advanceCommitIndex();
   }
 
   void onSnapshotAck(int host, SnapshotAck ack, long nowNanos) {
@@ -93,43 +93,37 @@ final class Coordinator {
     return quorumHeardAtNanos;
   }
 
-  /** Starts a round if one is due, sends, and then syncs while the followers do. */
+  /** Commits what a quorum of voters has synced. This host need not be one of them. */
+  private void advanceCommitIndex() {
+    long quorumIndex =
+        getQuorumValue(
+            node.voter ? syncedIndex : 0, follower -> follower.voter ? follower.matchIndex : 0);
+    // A record of an earlier term commits only through one of this term.
+    if (quorumIndex >= termStartIndex) {
+      node.commitThrough(quorumIndex);
+    }
+  }
+
+  /** Starts a round if one is due, and sends. Returns when to call again. */
   long poll(long nowNanos) {
-    appendBootRecord(nowNanos);
+    appendBootRecord();
     long deadlineNanos = startRound(nowNanos);
-    if (node.commitIndex < node.store.getLastIndex() && !hedging) {
-      long hedgeAtNanos = waitingSinceNanos + hedgeDelayNanos;
-      hedging = nowNanos >= hedgeAtNanos;
-      deadlineNanos = hedging ? deadlineNanos : Math.min(deadlineNanos, hedgeAtNanos);
+    for (FollowerProgress follower : followers) {
+      deadlineNanos = Math.min(deadlineNanos, follower.sendDueFrames(nowNanos));
     }
-    hedging |= nowNanos - quorumHeardAtNanos > node.timeoutNanos;
-    for (int rank = 0; rank < followers.size(); rank++) {
-      FollowerProgress follower = followers.get(rank);
-      boolean eager = rank < EAGER_COUNT || hedging || !follower.voter;
-      deadlineNanos = Math.min(deadlineNanos, follower.sendDueFrames(eager, nowNanos));
-    }
-    node.syncStore();
     return deadlineNanos;
   }
 
-  /**
-   * An idle log starts a round at once. A busy one lets commands accumulate until the round in
-   * flight commits, or, on a network with a long round trip, until a short interval has passed.
-   */
+  /** Appends the commands that wait, whatever is in flight. Returns when to call again. */
   private long startRound(long nowNanos) {
     if (!hasAppendablePayload()) {
       return Long.MAX_VALUE;
     }
-    long pipelineAtNanos = roundStartedAtNanos + node.timeoutNanos / 50;
-    if (node.commitIndex < node.store.getLastIndex() && nowNanos < pipelineAtNanos) {
-      return pipelineAtNanos;
+    if (!roundBudget.tryTake(1, nowNanos)) {
+      return nowNanos + roundBudget.getWaitNanos(1, nowNanos);
     }
-    // While rounds are rare their syncs are cheap, and the fastest 3 of all 6 followers answer
-    // sooner.
-    hedging |= nowNanos - roundStartedAtNanos > hedgeDelayNanos;
-    roundStartedAtNanos = nowNanos;
     while (hasAppendablePayload()) {
-      appendRecord(List.of(), node.application.takePayload(), nowNanos);
+      appendRecord(List.of(), node.application.takePayload());
     }
     return Long.MAX_VALUE;
   }
@@ -140,29 +134,32 @@ final class Coordinator {
   }
 
   /** The restart rule: a new boot votes only after the others have committed its id. */
-  private void appendBootRecord(long nowNanos) {
+  private void appendBootRecord() {
     for (FollowerProgress follower : followers) {
       if (follower.answered && !follower.voter && follower.bootRecordIndex == 0) {
-        appendRecord(List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD, nowNanos);
+        appendRecord(List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD);
         follower.bootRecordIndex = node.store.getLastIndex();
       }
     }
   }
 
-  private void appendRecord(List<Boot> boots, byte[] payload, long nowNanos) {
+  private void appendRecord(List<Boot> boots, byte[] payload) {
     LogPosition last = node.store.getLast();
-    if (last.index() == node.commitIndex) {
-      waitingSinceNanos = nowNanos;
-    }
     node.store.appendRecord(
         LogRecord.create(
             last.index() + 1, last.hash(), term, node.getCellMicros(), boots, payload));
+    node.runWhenSynced(
+        () -> {
+          syncedIndex = last.index() + 1;
+          advanceCommitIndex();
+        });
   }
 
-  /** It never moves back: when an eager follower restarts, the others need time to answer. */
+  /** It never moves back, although a follower that restarts loses its answers. */
   private void updateQuorumHeardAt() {
     long heardAtNanos =
         getQuorumValue(
+            Long.MAX_VALUE,
             follower ->
                 follower.voter || follower.bootRecordIndex == termStartIndex
                     ? follower.answeredAtNanos
@@ -170,14 +167,15 @@ final class Coordinator {
     quorumHeardAtNanos = Math.max(quorumHeardAtNanos, heardAtNanos);
   }
 
-  /** Returns the highest value that enough followers reach to form a quorum with this host. */
-  private long getQuorumValue(ToLongFunction<FollowerProgress> getValue) {
-    long[] values = new long[followers.size()];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = getValue.applyAsLong(followers.get(index));
+  /** Returns the highest value that a quorum of hosts reaches. */
+  private long getQuorumValue(long localValue, ToLongFunction<FollowerProgress> getValue) {
+    long[] values = new long[Thresholds.SLOT_COUNT];
+    values[node.host] = localValue;
+    for (FollowerProgress follower : followers) {
+      values[follower.host] = getValue.applyAsLong(follower);
     }
     Arrays.sort(values);
-    return values[values.length - (Thresholds.QUORUM - 1)];
+    return values[values.length - Thresholds.QUORUM];
   }
 
   private FollowerProgress getFollower(int host) {

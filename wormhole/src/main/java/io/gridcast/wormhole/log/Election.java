@@ -7,12 +7,14 @@ import io.gridcast.wormhole.log.ControlMessage.Probe;
 import io.gridcast.wormhole.log.ControlMessage.VoteGrant;
 import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import io.gridcast.wormhole.log.LogRecord.Boot;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Campaigns and votes. A host votes only for a term above every term that it has seen, so it never
@@ -26,17 +28,25 @@ final class Election {
   private static final int COLD_TIMEOUT_COUNT = 4;
 
   /** A cold start needs the grant of each of {@code coldBoots}; the others need a quorum. */
-  private record Campaign(
-      Ballot ballot, long term, Event outcome, List<Boot> coldBoots, Set<Boot> grants) {}
+  private record Campaign(long term, Event outcome, List<Boot> coldBoots, Set<Boot> grants) {}
 
   private final LogNode node;
-  private @Nullable Campaign campaign;
+  private final Consumer<List<Boot>> onElected;
+
+  /** A vote stays open during the next pre-vote, so grants from slow disks still win it. */
+  private final Map<Ballot, Campaign> campaigns = new EnumMap<>(Ballot.class);
+
+  /** While its last promise is being synced, a host neither campaigns nor supports a campaign. */
+  private boolean syncingPromise;
+
   private long coordinatorHeardAtNanos;
   private long campaignAtNanos;
   private long forcedUntilNanos;
 
-  Election(LogNode node, long nowNanos) {
+  /** {@code onElected} takes the participants of a cold start, or an empty list. */
+  Election(LogNode node, Consumer<List<Boot>> onElected, long nowNanos) {
     this.node = node;
+    this.onElected = onElected;
     coordinatorHeardAtNanos = nowNanos - node.timeoutNanos;
     campaignAtNanos = nowNanos;
     forcedUntilNanos = nowNanos;
@@ -48,7 +58,7 @@ final class Election {
     coordinatorHeardAtNanos = nowNanos;
     campaignAtNanos = nowNanos + node.timeoutNanos + rank * node.timeoutNanos / 12;
     forcedUntilNanos = nowNanos;
-    campaign = null;
+    campaigns.clear();
   }
 
   /** The random part separates candidates that split a vote, which would otherwise repeat it. */
@@ -78,45 +88,56 @@ final class Election {
           case VOTE -> node.voter;
           case COLD_VOTE -> !hasCoordinator(nowNanos);
         };
+
     if (!eligible
+        || syncingPromise
         || request.term() <= node.store.getTerm()
         || LogPosition.RECENCY.compare(request.last(), node.store.getLast()) < 0) {
       return;
     }
+    VoteGrant grant = new VoteGrant(request.ballot(), request.term());
     if (request.ballot() == Ballot.PRE_VOTE) {
+
       postponeCampaign(nowNanos + node.heartbeatNanos);
-    } else {
-      promiseTerm(request.ballot(), request.term());
-      node.syncStore();
-      campaign = null;
-      postponeCampaign(nowNanos + node.timeoutNanos);
+      node.sendMessage(candidate, grant);
+      return;
     }
-    node.sendMessage(candidate, new VoteGrant(request.ballot(), request.term()));
+    campaigns.clear();
+    long candidateBootId = node.peers.get(candidate).bootId;
+    promiseTerm(
+        candidate,
+        request.ballot(),
+        request.term(),
+        () -> {
+          postponeCampaign(node.ports.getNanos() + node.timeoutNanos);
+          if (node.peers.get(candidate).bootId == candidateBootId) {
+            node.sendMessage(candidate, grant);
+          }
+        });
   }
 
-  /** Returns the coordinator of the new term if this grant wins it. */
-  @Nullable Coordinator onVoteGrant(Boot grantor, VoteGrant grant, long nowNanos) {
-    Campaign current = campaign;
-    if (current == null || current.ballot() != grant.ballot() || current.term() != grant.term()) {
-      return null;
+  void onVoteGrant(Boot grantor, VoteGrant grant, long nowNanos) {
+    Campaign campaign = campaigns.get(grant.ballot());
+    if (campaign == null || campaign.term() != grant.term()) {
+      return;
     }
-    current.grants().add(grantor);
-    long hostCount = current.grants().stream().mapToInt(Boot::host).distinct().count();
-    if (hostCount < Thresholds.QUORUM || !current.grants().containsAll(current.coldBoots())) {
-      return null;
+    Set<Boot> grants = campaign.grants();
+    grants.add(grantor);
+    if (grants.stream().mapToInt(Boot::host).distinct().count() < Thresholds.QUORUM
+        || !grants.contains(new Boot(node.host, node.bootId))
+        || !grants.containsAll(campaign.coldBoots())) {
+      return;
     }
-    campaign = null;
-    if (current.ballot() == Ballot.PRE_VOTE) {
-      if (current.term() > node.store.getTerm()) {
-        startCampaign(Ballot.VOTE, current.term(), Event.ELECTION_WON, List.of(), nowNanos);
+    campaigns.remove(grant.ballot());
+    if (grant.ballot() == Ballot.PRE_VOTE) {
+      if (grant.term() > node.store.getTerm()) {
+        startCampaign(Ballot.VOTE, grant.term(), Event.ELECTION_WON, List.of(), nowNanos);
       }
-      return null;
+    } else if (grant.term() == node.store.getTerm()) {
+      campaigns.clear();
+      node.countEvent(campaign.outcome());
+      onElected.accept(campaign.coldBoots());
     }
-    if (current.term() != node.store.getTerm()) {
-      return null;
-    }
-    node.countEvent(current.outcome());
-    return new Coordinator(node, current.coldBoots(), nowNanos);
   }
 
   /** Campaigns if the coordinator has been silent, and returns when to call again. */
@@ -126,6 +147,9 @@ final class Election {
     }
     node.coordinatorHost = LogNode.NO_HOST;
     postponeCampaign(nowNanos + node.heartbeatNanos);
+    if (syncingPromise) {
+      return campaignAtNanos;
+    }
     long silentTimeoutCount = (nowNanos - coordinatorHeardAtNanos) / node.timeoutNanos;
     if (silentTimeoutCount >= COLD_TIMEOUT_COUNT && tryColdStart(nowNanos)) {
       return campaignAtNanos;
@@ -159,22 +183,35 @@ final class Election {
 
   private void startCampaign(
       Ballot ballot, long term, Event outcome, List<Boot> coldBoots, long nowNanos) {
-    Set<Boot> grants = new HashSet<>(Set.of(new Boot(node.host, node.bootId)));
-    campaign = new Campaign(ballot, term, outcome, coldBoots, grants);
+    Boot boot = new Boot(node.host, node.bootId);
+    VoteGrant grant = new VoteGrant(ballot, term);
+    campaigns.put(ballot, new Campaign(term, outcome, coldBoots, new HashSet<>()));
     node.broadcastMessage(new VoteRequest(ballot, term, node.store.getLast()));
-    if (ballot != Ballot.PRE_VOTE) {
-      promiseTerm(ballot, term);
-      node.syncStore();
-      // The voters sync too, so a slow disk lengthens the time allowed for their answers.
-      long syncNanos = node.ports.getNanos() - nowNanos;
-      postponeCampaign(
-          nowNanos + 4 * syncNanos + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
+    if (ballot == Ballot.PRE_VOTE) {
+      onVoteGrant(boot, grant, nowNanos);
+      return;
     }
+    campaigns.remove(Ballot.PRE_VOTE);
+    promiseTerm(
+        node.host,
+        ballot,
+        term,
+        () -> {
+          // The voters sync too, so a slow disk lengthens the time allowed for their answers.
+          long syncNanos = node.ports.getNanos() - nowNanos;
+          postponeCampaign(
+              nowNanos + 4 * syncNanos + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
+          onVoteGrant(boot, grant, nowNanos + syncNanos);
+        });
   }
 
-  private void promiseTerm(Ballot ballot, long term) {
+  private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {
     node.adoptTerm(term);
+    node.candidateHost = candidate;
     node.voter &= ballot != Ballot.COLD_VOTE;
+    syncingPromise = true;
+    node.store.files.runWhenSynced(() -> syncingPromise = false);
+    node.runWhenSynced(onDurable);
   }
 
   private long getHighestKnownTerm() {

@@ -20,9 +20,14 @@ final class Follower {
   /** The local log is known to equal the coordinator's through this index. */
   private long matchIndex;
 
+  /** The part of it that is durable, and the part for which a sync was requested. */
+  private long syncedIndex;
+
+  private long syncRequestedIndex;
   private long termStartIndex = Long.MAX_VALUE;
   private long admitIndex;
   private long gapIndex = NO_GAP;
+  private boolean admitted;
   private boolean ackDue;
   private boolean snapshotAckDue;
   private long snapshotIndex;
@@ -87,18 +92,27 @@ final class Follower {
     snapshotAckDue = true;
   }
 
-  /** Syncs and answers once for all the frames that arrived since the last call. */
+  /** Requests one sync and answers once for all the frames that arrived since the last call. */
   void sendAnswers() {
-    if (!node.voter && admitIndex > 0 && matchIndex >= admitIndex) {
+    if (!node.voter && !admitted && admitIndex > 0 && matchIndex >= admitIndex) {
+      admitted = true;
       node.becomeVoter();
-      ackDue = true;
+      node.runWhenSynced(() -> ackDue = true);
       if (admitIndex > termStartIndex) {
         node.countEvent(Event.RESTART_ADMITTED);
       }
     }
+    if (matchIndex > syncRequestedIndex) {
+      long index = matchIndex;
+      syncRequestedIndex = index;
+      node.runWhenSynced(
+          () -> {
+            syncedIndex = index;
+            ackDue = true;
+          });
+    }
     if (ackDue) {
-      node.syncStore();
-      node.sendMessage(coordinatorHost, new Ack(true, matchIndex, node.voter));
+      node.sendMessage(coordinatorHost, new Ack(true, syncedIndex, node.voter));
       ackDue = false;
     }
     if (gapIndex != NO_GAP) {
@@ -129,7 +143,6 @@ final class Follower {
     }
     discardSnapshot();
     matchIndex = Math.max(matchIndex, index);
-    ackDue = true;
   }
 
   private void discardSnapshot() {
@@ -149,12 +162,12 @@ final class Follower {
   }
 
   private void haltOnFork(long index) {
-    node.forkEvidence =
+    node.haltOnFork(
         "host="
             + coordinatorHost
             + " in term="
             + term
             + " contradicts the record committed at index="
-            + index;
+            + index);
   }
 }

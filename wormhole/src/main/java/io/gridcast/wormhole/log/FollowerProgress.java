@@ -33,7 +33,7 @@ final class FollowerProgress {
   private long nextIndex;
   private long windowStartIndex;
   private long sentCommitIndex;
-  private long ackRequestedIndex;
+
   private long ackRequestedAtNanos;
   private long sentAtNanos;
   private long rewoundAtNanos;
@@ -50,7 +50,7 @@ final class FollowerProgress {
     nextIndex = node.store.getLastIndex() + 1;
     windowStartIndex = nextIndex - 1;
     answeredAtNanos = nowNanos;
-    ackRequestedAtNanos = nowNanos - node.probeNanos;
+    ackRequestedAtNanos = nowNanos;
     sentAtNanos = nowNanos - node.heartbeatNanos;
     rewoundAtNanos = sentAtNanos;
   }
@@ -75,7 +75,7 @@ final class FollowerProgress {
       rewoundAtNanos = nowNanos;
       windowStartIndex = resumeIndex;
       nextIndex = resumeIndex + 1;
-      ackRequestedIndex = 0;
+
       if (resumeIndex < node.store.getBaseIndex()) {
         snapshot = node.captureSnapshot();
         snapshotSentBytes = 0;
@@ -96,28 +96,26 @@ final class FollowerProgress {
     }
   }
 
-  /**
-   * Sends what is due, and returns when to call again. An eager follower gets new records at once
-   * and syncs them. Any other gets them together with their commit notice, and syncs rarely.
-   */
-  long sendDueFrames(boolean eager, long nowNanos) {
+  /** Sends what is due, and returns when to call again. */
+  long sendDueFrames(long nowNanos) {
     boolean withinBudget = sendSnapshotChunks(nowNanos);
-    long ackIntervalNanos = eager ? node.timeoutNanos * 3 / 5 : node.probeNanos / 2;
-    boolean ackDue = nowNanos - ackRequestedAtNanos >= ackIntervalNanos;
+    // Each sync is answered anyway. The request finds a lost answer, or a host with a slow disk.
+    boolean ackDue =
+        nowNanos - Math.max(answeredAtNanos, ackRequestedAtNanos) >= node.timeoutNanos * 3 / 5;
     boolean noticeDue =
         sentCommitIndex < Math.min(node.commitIndex, windowStartIndex + WINDOW_RECORDS);
-    while (withinBudget && hasSendableRecord() && (eager || nextIndex <= node.commitIndex)) {
+    while (withinBudget && hasSendableRecord()) {
       boolean catchingUp = nextIndex <= sentCommitIndex;
       withinBudget = !catchingUp || node.budget.isAvailable(Share.CATCH_UP);
       if (withinBudget) {
-        int byteCount = sendAppend(true, eager || ackDue || catchingUp, nowNanos);
+        int byteCount = sendAppend(true, ackDue, nowNanos);
         node.budget.chargeBytes(Share.CATCH_UP, catchingUp ? byteCount : 0);
       }
     }
-    if ((noticeDue && sentCommitIndex < node.commitIndex)
-        || (eager && ackRequestedIndex < nextIndex - 1)
-        || nowNanos - sentAtNanos >= node.heartbeatNanos) {
-      sendAppend(false, ackDue || (eager && matchIndex < nextIndex - 1), nowNanos);
+    if (nowNanos - sentAtNanos >= node.heartbeatNanos) {
+      sendAppend(false, ackDue || !voter || matchIndex < nextIndex - 1, nowNanos);
+    } else if (noticeDue && sentCommitIndex < node.commitIndex) {
+      sendAppend(false, ackDue, nowNanos);
     }
     return withinBudget ? sentAtNanos + node.heartbeatNanos : nowNanos + node.heartbeatNanos / 8;
   }
@@ -128,7 +126,7 @@ final class FollowerProgress {
   }
 
   /** An append without records also finds lost ones: the follower refuses its position. */
-  private int sendAppend(boolean withRecords, boolean ackDue, long nowNanos) {
+  private int sendAppend(boolean withRecords, boolean ackRequested, long nowNanos) {
     LogPosition previous =
         node.store.getPosition(Math.max(nextIndex - 1, node.store.getBaseIndex()));
     List<LogRecord> records = new ArrayList<>();
@@ -139,14 +137,6 @@ final class FollowerProgress {
       LogRecord record = node.store.getRecord(nextIndex++);
       freeBytes -= record.getEncodedSize();
       records.add(record);
-    }
-    long unackedCount = nextIndex - 1 - Math.max(windowStartIndex, ackRequestedIndex);
-    boolean ackRequested =
-        ackDue
-            || unackedCount >= WINDOW_RECORDS / 2
-            || nextIndex > windowStartIndex + WINDOW_RECORDS;
-    if (ackRequested || matchIndex >= nextIndex - 1) {
-      ackRequestedIndex = nextIndex - 1;
     }
     if (ackRequested) {
       ackRequestedAtNanos = nowNanos;

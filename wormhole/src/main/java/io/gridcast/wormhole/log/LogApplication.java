@@ -15,10 +15,13 @@ public interface LogApplication {
 
   void restoreSnapshot(Decoder decoder);
 
-  /** The coordinator was lost or found, so its soft state is gone and must be sent again. */
+  /**
+   * The coordinator or candidate was lost or found, so its soft state is gone and must be sent
+   * again.
+   */
   void onCoordinatorChanged();
 
-  /** On the coordinator: receives what {@code host} passed to {@link CellLog#sendReports}. */
+  /** Receives what {@code host} passed to {@link CellLog#sendReports}. */
   void onReports(int host, byte[] reports);
 
   /** On the coordinator: returns whether {@link #takePayload} would return anything. */

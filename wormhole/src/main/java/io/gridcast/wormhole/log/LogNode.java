@@ -5,6 +5,7 @@ import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,8 @@ final class LogNode {
    * does.
    */
   private static final int MIN_RETAINED_RECORDS = 256;
+
+  private static final String FORK_FILE_NAME = "fork-v1";
 
   final CoreSettings settings;
   final WormholePorts ports;
@@ -36,10 +39,14 @@ final class LogNode {
   boolean voter;
 
   int coordinatorHost = NO_HOST;
+
+  /** The host that this one has voted for in this term, until the term has a coordinator. */
+  int candidateHost = NO_HOST;
+
   long commitIndex;
 
-  /** Why this wormhole halted, or empty. */
-  String forkEvidence = "";
+  /** Why this wormhole halted, in this boot or an earlier one, or empty. */
+  String forkEvidence;
 
   private final Storage storage;
   private long durableSnapshotIndex;
@@ -57,6 +64,7 @@ final class LogNode {
     probeNanos = timeoutNanos * 10;
     peers = new Peers(ports.getNanos());
     budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
+    forkEvidence = new String(storage.read(FORK_FILE_NAME), StandardCharsets.UTF_8);
     Optional<Snapshot> snapshot = Snapshot.parse(storage.read(Snapshot.FILE_NAME));
     snapshot.ifPresent(found -> found.restoreInto(application));
     // Segment sizes differ, so that the hosts do not all pause for a snapshot at the same record.
@@ -88,25 +96,36 @@ final class LogNode {
     counts.merge(event, 1L, Long::sum);
   }
 
-  void syncStore() {
-    if (store.sync()) {
-      countEvent(Event.LOG_SYNCED);
-    }
+  /** Runs {@code callback} when the log and the term are durable, unless the term ends first. */
+  void runWhenSynced(Runnable callback) {
+    long term = store.getTerm();
+    store.files.runWhenSynced(
+        () -> {
+          if (term == store.getTerm()) {
+            callback.run();
+          }
+        });
+  }
+
+  /** Halts for good: after a restart the commit index is gone, and the fork would go unseen. */
+  void haltOnFork(String evidence) {
+    forkEvidence = evidence;
+    storage.write(FORK_FILE_NAME, 0, evidence.getBytes(StandardCharsets.UTF_8), () -> {});
   }
 
   /** Leaves the current term, and with it its coordinator. */
   void adoptTerm(long term) {
     store.writePromise(term, store.isDiskEmpty());
     coordinatorHost = NO_HOST;
+    candidateHost = NO_HOST;
   }
 
-  /** Syncs the log, and only then lets this boot count in quorums. */
+  /** Lets this boot count in quorums once the log is synced. */
   void becomeVoter() {
     if (store.isDiskEmpty()) {
       store.writePromise(store.getTerm(), false);
     }
-    syncStore();
-    voter = true;
+    runWhenSynced(() -> voter = true);
   }
 
   void commitThrough(long index) {

@@ -12,7 +12,7 @@ final class LogStore {
   private static final int PROMISE_ITEM = 0;
   private static final int RECORD_ITEM = 1;
 
-  private final SegmentFiles files;
+  final SegmentFiles files;
   private final List<LogRecord> records = new ArrayList<>();
   private LogPosition base;
   private long term;
@@ -72,7 +72,7 @@ final class LogStore {
         && getPosition(index).hash().equals(hash);
   }
 
-  /** Durable after the next {@link #sync}, and never before the records appended earlier. */
+  /** It is never durable before the records that were appended earlier. */
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;
     diskEmpty = newDiskEmpty;
@@ -90,10 +90,6 @@ final class LogStore {
             .put(record.previousHash())
             .put(record)
             .toBytes());
-  }
-
-  boolean sync() {
-    return files.sync();
   }
 
   /** Moves the base to a committed position, keeping the later records that follow from it. */

@@ -21,7 +21,7 @@ import java.util.zip.CRC32C;
 final class SegmentFiles {
   static final List<String> NAMES = List.of("segment-0", "segment-1");
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int MAX_ITEM_BYTES = 2 * WormholePorts.MAX_FRAME_BYTES;
   private static final int PREALLOCATION_BYTES = 256 << 10;
 
@@ -31,10 +31,14 @@ final class SegmentFiles {
   private final int segmentBytes;
   private final int[] fileSizes = new int[NAMES.size()];
   private final CRC32C crc = new CRC32C();
+  private List<Runnable> unwrittenCallbacks = new ArrayList<>();
+  private List<Runnable> lastWriteCallbacks = new ArrayList<>();
   private Encoder unwritten = new Encoder(256);
   private long generation = -1;
   private int size;
-  private int syncedSize;
+  private int submittedSize;
+  private int activeWriteCount;
+  private long syncCount;
   private int checksum;
 
   SegmentFiles(Storage storage, int segmentBytes) {
@@ -48,10 +52,7 @@ final class SegmentFiles {
     for (int fileIndex = 0; fileIndex < NAMES.size(); fileIndex++) {
       byte[] content = storage.read(NAMES.get(fileIndex));
       fileSizes[fileIndex] = content.length;
-      if (content.length > 0) {
-        storage.sync(NAMES.get(fileIndex)); // What was read may have been in the page cache only.
-        parseSegment(content).ifPresent(segments::add);
-      }
+      parseSegment(content).ifPresent(segments::add);
     }
     segments.sort(Comparator.comparingLong(Segment::generation));
     List<byte[]> items = new ArrayList<>();
@@ -59,7 +60,7 @@ final class SegmentFiles {
       items.addAll(segment.items());
       generation = segment.generation();
       size = segment.size();
-      syncedSize = size;
+      submittedSize = size;
       checksum = segment.checksum();
     }
     return items;
@@ -75,10 +76,10 @@ final class SegmentFiles {
 
   /** Continues in the other file, whose items are discarded. */
   void startNextSegment() {
-    sync();
+    submitWrite();
     generation++;
     size = 0;
-    syncedSize = 0;
+    submittedSize = 0;
     checksum = 0;
     appendItem(new Encoder(1 + Long.BYTES).putByte(VERSION).putLong(generation).toBytes());
   }
@@ -89,10 +90,31 @@ final class SegmentFiles {
     size += item.length + 2 * Integer.BYTES;
   }
 
-  /** Makes all items durable, and returns whether there was anything to write. */
-  boolean sync() {
-    if (size == syncedSize) {
-      return false;
+  long getSyncCount() {
+    return syncCount;
+  }
+
+  /** Runs {@code callback} when all items so far are durable, which may be at once. */
+  void runWhenSynced(Runnable callback) {
+    if (size > submittedSize) {
+      unwrittenCallbacks.add(callback);
+    } else if (activeWriteCount > 0) {
+      lastWriteCallbacks.add(callback);
+    } else {
+      callback.run();
+    }
+  }
+
+  /** Starts a write unless one is in progress, so that one sync serves all items that waited. */
+  void startSync() {
+    if (activeWriteCount == 0) {
+      submitWrite();
+    }
+  }
+
+  private void submitWrite() {
+    if (size == submittedSize) {
+      return;
     }
     int fileIndex = (int) (generation % NAMES.size());
     if (size > fileSizes[fileIndex]) { // In steps, so that no single sync writes much.
@@ -100,11 +122,21 @@ final class SegmentFiles {
       unwritten.putFixedBytes(new byte[paddingBytes]);
       fileSizes[fileIndex] = size + paddingBytes;
     }
-    storage.write(NAMES.get(fileIndex), syncedSize, unwritten.toBytes());
-    storage.sync(NAMES.get(fileIndex));
+    List<Runnable> callbacks = unwrittenCallbacks;
+    lastWriteCallbacks = callbacks;
+    unwrittenCallbacks = new ArrayList<>();
+    activeWriteCount++;
+    storage.write(
+        NAMES.get(fileIndex),
+        submittedSize,
+        unwritten.toBytes(),
+        () -> {
+          activeWriteCount--;
+          syncCount++;
+          callbacks.forEach(Runnable::run);
+        });
     unwritten = new Encoder(256);
-    syncedSize = size;
-    return true;
+    submittedSize = size;
   }
 
   private Optional<Segment> parseSegment(byte[] content) {

@@ -10,7 +10,7 @@ import java.util.zip.CRC32C;
 record Snapshot(LogPosition position, byte[] bytes) {
   static final String FILE_NAME = "snapshot";
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   static Snapshot capture(LogPosition position, LogApplication application) {
     Encoder encoder = new Encoder(application.estimateSnapshotBytes() + 128);

@@ -6,92 +6,184 @@ import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
+import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
-/** The one thread that owns the core and its sockets. Any exception on it ends the wormhole. */
+/**
+ * Serializes all events of the core and its sockets under one lock.
+ *
+ * <p>Two threads share the work. The one that selects also runs the log's syncs, since a hand-off
+ * costs about as much as a fast sync. The other stands by, and selects while a sync is slow.
+ *
+ * <p>An exception leaves the lock held, so no thread uses the core again before the process exits.
+ */
+@SuppressWarnings("LockNotBeforeTry")
 final class EventLoop implements Executor {
   private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_WAIT_MILLIS = 1000;
+  private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A shorter sync keeps the sockets waiting, which also lets their events share a wake-up. */
+  private static final long SLOW_SYNC_NANOS = 5 * MILLISECOND_NANOS;
+
+  /** Bounds how long a sudden stall delays a heartbeat, so that it causes no election. */
+  private static final long STANDBY_NANOS = 20 * MILLISECOND_NANOS;
 
   /** Handles a channel that is ready. */
   interface Handler {
     void onReady(SelectionKey key) throws IOException;
   }
 
+  private record Sync(Runnable blockingTask, Runnable onDone) {}
+
   private final Selector selector = Selector.open();
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Lock lock = new ReentrantLock();
+  private final Condition standby = lock.newCondition();
+  private final Queue<Sync> syncs = new ArrayDeque<>();
+  private LongSupplier poller = () -> Long.MAX_VALUE;
+  private boolean selecting;
+  private boolean syncing;
+
+  private long deadlineNanos = Long.MAX_VALUE;
+
+  /** When the sync in progress counts as slow: at once, if the last one was slow. */
+  private long takeoverAtNanos;
+
+  private boolean lastSyncSlow;
+  private long maxSyncNanos;
   private long maxLatenessNanos;
   private long lateCount;
 
-  EventLoop() throws IOException {}
+  /** Workers wait until the calling thread enters {@link #run}. */
+  EventLoop() throws IOException {
+    lock.lock();
+  }
 
   /** Returns an executor on one thread that lives as long as the process. */
-  Executor startWorker(String name) {
+  static Executor startWorker(String name) {
     return new ThreadPoolExecutor(
         1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), task -> createThread(name, task));
   }
 
-  /** Returns a daemon thread whose failure ends the wormhole. */
-  Thread createThread(String name, Runnable task) {
+  static Thread createThread(String name, Runnable task) {
     Thread thread = new Thread(task, name);
     thread.setDaemon(true);
-    thread.setUncaughtExceptionHandler(
-        (failedThread, failure) ->
-            execute(
-                () -> {
-                  throw new IllegalStateException("thread=" + name + " failed", failure);
-                }));
     return thread;
   }
 
   SelectionKey register(SelectableChannel channel, int operations, Handler handler)
       throws IOException {
-    return channel.configureBlocking(false).register(selector, operations, handler);
+    SelectionKey key = channel.configureBlocking(false).register(selector, operations, handler);
+    selector.wakeup(); // A selection that is in progress does not see the key.
+    return key;
   }
 
-  /** Runs {@code task} on the loop. It may be called from any thread. */
+  /** Runs {@code task} and the poller on the calling worker, which must not hold the lock. */
   @Override
   public void execute(Runnable task) {
-    tasks.add(task);
-    selector.wakeup();
+    lock.lock();
+    task.run();
+    runPoller();
+    if (!syncs.isEmpty() && !syncing) {
+      standby.signal();
+    }
+    lock.unlock();
+  }
+
+  /**
+   * Runs {@code blockingTask} outside the lock, after all earlier ones, and then {@code onDone}.
+   */
+  void submitSync(Runnable blockingTask, Runnable onDone) {
+    syncs.add(new Sync(blockingTask, onDone));
   }
 
   /** Calls {@code poller} after each batch of events and at the time that it returns, for ever. */
-  void run(LongSupplier poller) throws IOException {
-    while (true) {
-      long deadlineNanos = poller.getAsLong();
-      long nowNanos = System.nanoTime();
-      if (deadlineNanos <= nowNanos) {
-        selector.selectNow(EventLoop::dispatchKey);
-      } else {
-        long waitMillis =
-            deadlineNanos == Long.MAX_VALUE
-                ? MAX_WAIT_MILLIS
-                : (deadlineNanos - nowNanos - 1) / MILLISECOND_NANOS + 1;
-        selector.select(EventLoop::dispatchKey, waitMillis);
-      }
-      for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-        task.run();
-      }
-      nowNanos = System.nanoTime();
-      if (nowNanos > deadlineNanos) {
-        maxLatenessNanos = Math.max(maxLatenessNanos, nowNanos - deadlineNanos);
-        lateCount += nowNanos - deadlineNanos > 10 * MILLISECOND_NANOS ? 1 : 0;
-      }
-    }
+  void run(LongSupplier poller) {
+    this.poller = poller;
+    runPoller();
+    createThread("loop", this::runEvents).start();
+    lock.unlock();
+    runEvents();
   }
 
-  WormholeStatus.Lateness getLateness(long maxSyncNanos) {
+  WormholeStatus.Lateness getLateness() {
     return new WormholeStatus.Lateness(maxLatenessNanos / 1000, lateCount, maxSyncNanos / 1000);
   }
 
-  private static void dispatchKey(SelectionKey key) {
+  private void runEvents() {
+    lock.lock();
+    try {
+      while (true) {
+        if (!syncs.isEmpty() && !syncing) {
+          runSync(syncs.remove());
+        } else if (selecting) {
+          standby.awaitNanos(STANDBY_NANOS);
+        } else if (syncing && System.nanoTime() < takeoverAtNanos) {
+          standby.awaitNanos(takeoverAtNanos - System.nanoTime());
+        } else {
+          selectEvents();
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException("the event loop failed", e);
+    }
+  }
+
+  private void runSync(Sync sync) {
+    long startNanos = System.nanoTime();
+    takeoverAtNanos = startNanos + (lastSyncSlow ? 0 : SLOW_SYNC_NANOS);
+    if (lastSyncSlow && !selecting) {
+      standby.signal();
+    }
+    syncing = true;
+    lock.unlock();
+    sync.blockingTask().run();
+    long syncNanos = System.nanoTime() - startNanos;
+    lock.lock();
+    syncing = false;
+    lastSyncSlow = syncNanos > SLOW_SYNC_NANOS;
+    maxSyncNanos = Math.max(maxSyncNanos, syncNanos);
+    sync.onDone().run();
+    runPoller();
+  }
+
+  private void selectEvents() throws IOException {
+    long nowNanos = System.nanoTime();
+    long waitNanos = Math.min(deadlineNanos, nowNanos + MAX_WAIT_NANOS) - nowNanos;
+    selecting = true;
+    lock.unlock();
+    if (waitNanos <= 0) {
+      selector.selectNow(this::dispatchKey);
+    } else {
+      selector.select(this::dispatchKey, (waitNanos - 1) / MILLISECOND_NANOS + 1);
+    }
+    lock.lock();
+    selecting = false;
+    nowNanos = System.nanoTime();
+    if (nowNanos > deadlineNanos) {
+      maxLatenessNanos = Math.max(maxLatenessNanos, nowNanos - deadlineNanos);
+      lateCount += nowNanos - deadlineNanos > 10 * MILLISECOND_NANOS ? 1 : 0;
+    }
+    runPoller();
+  }
+
+  private void runPoller() {
+    long nextDeadlineNanos = poller.getAsLong();
+    if (selecting && nextDeadlineNanos < deadlineNanos) {
+      selector.wakeup();
+    }
+    deadlineNanos = nextDeadlineNanos;
+  }
+
+  private void dispatchKey(SelectionKey key) {
+    lock.lock();
     try {
       if (key.isValid()) {
         ((Handler) key.attachment()).onReady(key);
@@ -99,5 +191,6 @@ final class EventLoop implements Executor {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    lock.unlock();
   }
 }

@@ -11,7 +11,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 
 /** The data directory, which one process at a time may open. */
 final class FileStorage implements Storage, AutoCloseable {
@@ -19,71 +19,65 @@ final class FileStorage implements Storage, AutoCloseable {
   private static final int SYNC_STEP_BYTES = 1 << 20;
 
   private final Path directory;
-  private final Executor worker;
-  private final Executor loop;
-  private final Runnable beforeSync;
-  private final Map<String, FileChannel> channels = new HashMap<>();
-  private long maxSyncNanos;
+  private final BiConsumer<Runnable, Runnable> logWriter;
+  private final BiConsumer<Runnable, Runnable> snapshotWriter;
 
-  /** {@code beforeSync} sends what must not wait for the disk. */
-  FileStorage(Path directory, Executor worker, Executor loop, Runnable beforeSync)
+  /** After the constructor only the tasks of {@code logWriter} use it. */
+  private final Map<String, FileChannel> channels = new HashMap<>();
+
+  /** Each writer runs its first argument in the background, and then its second as an event. */
+  FileStorage(
+      Path directory,
+      BiConsumer<Runnable, Runnable> logWriter,
+      BiConsumer<Runnable, Runnable> snapshotWriter)
       throws IOException {
     this.directory = PrivateFiles.createDirectory(directory);
-    this.worker = worker;
-    this.loop = loop;
-    this.beforeSync = beforeSync;
+    this.logWriter = logWriter;
+    this.snapshotWriter = snapshotWriter;
+    PrivateFiles.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
     if (getChannel("lock").tryLock() == null) {
       throw new IOException("data_directory=" + directory + " is in use by another wormhole");
     }
   }
 
-  long getMaxSyncNanos() {
-    return maxSyncNanos;
-  }
-
   @Override
   public byte[] read(String name) {
-    try {
-      return Files.exists(directory.resolve(name))
-          ? Files.readAllBytes(directory.resolve(name))
-          : new byte[0];
+    Path path = directory.resolve(name);
+    if (!Files.exists(path)) {
+      return new byte[0];
+    }
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(false); // An earlier boot may have left the content in the page cache only.
+      return Files.readAllBytes(path);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read file=" + directory.resolve(name), e);
+      throw new UncheckedIOException("cannot read file=" + path, e);
     }
   }
 
   @Override
-  public void write(String name, int offset, byte[] bytes) {
-    try {
-      writeFully(getChannel(name), ByteBuffer.wrap(bytes), offset);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write file=" + directory.resolve(name), e);
-    }
-  }
-
-  @Override
-  public void sync(String name) {
-    beforeSync.run();
-    long startNanos = System.nanoTime();
-    try {
-      getChannel(name).force(false);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot sync file=" + directory.resolve(name), e);
-    }
-    maxSyncNanos = Math.max(maxSyncNanos, System.nanoTime() - startNanos);
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    logWriter.accept(
+        () -> {
+          try {
+            writeDurably(getChannel(name), ByteBuffer.wrap(bytes), offset);
+          } catch (IOException e) {
+            throw new UncheckedIOException("cannot write file=" + directory.resolve(name), e);
+          }
+        },
+        onDurable);
   }
 
   @Override
   public void replace(String name, byte[] content, Runnable onDurable) {
-    worker.execute(
+    snapshotWriter.accept(
         () -> {
           try {
             replaceFile(name, content);
           } catch (IOException e) {
             throw new UncheckedIOException("cannot replace file=" + directory.resolve(name), e);
           }
-          loop.execute(onDurable);
-        });
+        },
+        onDurable);
   }
 
   @Override
@@ -102,12 +96,11 @@ final class FileStorage implements Storage, AutoCloseable {
             StandardOpenOption.WRITE,
             StandardOpenOption.TRUNCATE_EXISTING)) {
       for (int offset = 0; offset < content.length; offset += SYNC_STEP_BYTES) {
-        writeFully(
+        writeDurably(
             channel,
             ByteBuffer.wrap(content, offset, Math.min(SYNC_STEP_BYTES, content.length - offset))
                 .slice(),
             offset);
-        channel.force(false);
       }
     }
     Files.move(temporary, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
@@ -126,10 +119,11 @@ final class FileStorage implements Storage, AutoCloseable {
     return channel;
   }
 
-  private static void writeFully(FileChannel channel, ByteBuffer buffer, long offset)
+  private static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset)
       throws IOException {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }
+    channel.force(false);
   }
 }

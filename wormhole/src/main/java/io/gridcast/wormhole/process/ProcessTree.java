@@ -4,14 +4,14 @@ import io.gridcast.wormhole.api.TokenBucket;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
+import java.util.StringTokenizer;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -47,36 +47,18 @@ final class ProcessTree {
     }
   }
 
-  /**
-   * Returns the deepest descendant, which no longer changes once the replica has connected. Until
-   * then it returns the root, because a scan of all processes takes tens of milliseconds.
-   *
-   * @param children each process's children; if empty, one scan of all processes fills it
-   */
-  long findReplicaPid(boolean connected, Map<Long, List<Long>> children) {
-    if (!connected || replicaPid != 0) {
-      return connected ? replicaPid : root.pid();
+  /** Returns the deepest descendant once the replica has connected, and until then the root. */
+  long findReplicaPid(boolean connected) {
+    if (connected && replicaPid == 0) {
+      List<ProcessHandle> tree = listTree();
+      replicaPid = tree.get(tree.size() - 1).pid();
     }
-    if (children.isEmpty()) {
-      for (ProcessHandle process : ProcessHandle.current().descendants().toList()) {
-        long parentPid = process.parent().map(ProcessHandle::pid).orElse(0L);
-        children.computeIfAbsent(parentPid, key -> new ArrayList<>()).add(process.pid());
-      }
-    }
-    long pid = root.pid();
-    Queue<Long> breadthFirst = new ArrayDeque<>(List.of(pid));
-    while (!breadthFirst.isEmpty()) {
-      pid = breadthFirst.remove();
-      breadthFirst.addAll(children.getOrDefault(pid, List.of()));
-    }
-    replicaPid = pid;
-    return pid;
+    return connected ? replicaPid : root.pid();
   }
 
   synchronized void killTree() {
     if (root.isAlive()) {
-      root.descendants().forEach(killed::add);
-      killed.add(root.toHandle());
+      killed.addAll(listTree());
       killed.forEach(ProcessHandle::destroyForcibly);
     }
   }
@@ -91,6 +73,33 @@ final class ProcessTree {
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
       }
+    }
+  }
+
+  /** Returns the root and its descendants, breadth first. */
+  private List<ProcessHandle> listTree() {
+    List<ProcessHandle> tree = new ArrayList<>(List.of(root.toHandle()));
+    for (int index = 0; index < tree.size(); index++) {
+      tree.addAll(listChildren(tree.get(index)));
+    }
+    return tree;
+  }
+
+  /** The JDK reads every process of the host to find children, for tens of milliseconds. */
+  private static List<ProcessHandle> listChildren(ProcessHandle parent) {
+    List<ProcessHandle> children = new ArrayList<>();
+    try (DirectoryStream<Path> threads =
+        Files.newDirectoryStream(Path.of("/proc/" + parent.pid() + "/task"))) {
+      for (Path thread : threads) {
+        StringTokenizer pids = new StringTokenizer(Files.readString(thread.resolve("children")));
+        while (pids.hasMoreTokens()) {
+          ProcessHandle.of(Long.parseLong(pids.nextToken())).ifPresent(children::add);
+        }
+      }
+      return children;
+    } catch (IOException | DirectoryIteratorException e) {
+      // A thread has exited meanwhile, or the kernel lacks CONFIG_PROC_CHILDREN.
+      return parent.isAlive() ? parent.children().toList() : children;
     }
   }
 

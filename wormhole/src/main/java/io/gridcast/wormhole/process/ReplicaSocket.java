@@ -165,6 +165,7 @@ final class ReplicaSocket {
   private void setInterest(int operation, boolean enabled) {
     if (key != null && isConnected()) {
       key.interestOps(enabled ? key.interestOps() | operation : key.interestOps() & ~operation);
+      key.selector().wakeup(); // A selection that is in progress does not see the change.
     }
   }
 }

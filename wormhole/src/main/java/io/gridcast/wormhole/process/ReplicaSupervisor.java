@@ -40,8 +40,8 @@ final class ReplicaSupervisor {
   ReplicaSupervisor(WormholeConfig config, EventLoop loop) throws IOException {
     this.config = config;
     this.loop = loop;
-    worker = loop.startWorker("supervisor");
-    directories = new ReplicaDirectories(config, loop.startWorker("eraser"));
+    worker = EventLoop.startWorker("supervisor");
+    directories = new ReplicaDirectories(config, EventLoop.startWorker("eraser"));
   }
 
   void startReplica(ReplicaLaunch launch, ReplicaSocket socket, WormholeCore core) {
@@ -71,7 +71,7 @@ final class ReplicaSupervisor {
                   process.captureOutput(output);
                   reportExit.run();
                 };
-            loop.createThread("output-" + launch.group(), capture).start();
+            EventLoop.createThread("output-" + launch.group(), capture).start();
           } catch (IOException | UncheckedIOException e) {
             output.appendLine(
                 "wormhole: cannot start incarnation=" + launch.incarnation() + ": " + e);
@@ -103,11 +103,10 @@ final class ReplicaSupervisor {
   }
 
   /** Returns 0 if that incarnation has no process. It reads /proc, so not on the event loop. */
-  long findReplicaPid(
-      int group, long incarnation, boolean connected, Map<Long, List<Long>> children) {
+  long findReplicaPid(int group, long incarnation, boolean connected) {
     ProcessTree process = processes.get(group);
     return process != null && process.incarnation == incarnation
-        ? process.findReplicaPid(connected, children)
+        ? process.findReplicaPid(connected)
         : 0;
   }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** The core's ports on the operating system. All methods run on the event loop. */
+/** The core's ports on the operating system. All methods run under the event loop's lock. */
 final class SystemPorts implements WormholePorts {
   /** Beyond this backlog a certificate is dropped, and its clients ask again. */
   private static final int MAX_QUEUED_SIGNATURES = 2048;
@@ -53,7 +53,7 @@ final class SystemPorts implements WormholePorts {
     this.supervisor = supervisor;
     this.auditLog = auditLog;
     this.signer = signer;
-    signingWorker = loop.startWorker("signer");
+    signingWorker = EventLoop.startWorker("signer");
   }
 
   void setCore(WormholeCore core) {

@@ -12,21 +12,20 @@ import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
   private final WormholeConfig config;
   private final EventLoop loop;
-  private final FileStorage storage;
+
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
   private final SystemPorts ports;
@@ -40,12 +39,21 @@ public final class Wormhole {
     channel = new ControlChannel(config, keys.getControlKey(), filter);
     PrivateFiles.createDirectory(config.runDirectory());
     Files.createDirectories(config.logDirectory());
-    Executor diskWorker = loop.startWorker("disk");
+    Executor diskWorker = EventLoop.startWorker("disk");
     supervisor = new ReplicaSupervisor(config, loop);
     ports =
         new SystemPorts(
             loop, channel, supervisor, new AuditLog(config.getAuditFile(), diskWorker), keys);
-    storage = new FileStorage(config.dataDirectory(), diskWorker, loop, ports::flushNotices);
+    FileStorage storage =
+        new FileStorage(
+            config.dataDirectory(),
+            loop::submitSync,
+            (task, onDone) ->
+                diskWorker.execute(
+                    () -> {
+                      task.run();
+                      loop.execute(onDone);
+                    }));
     core = new WormholeCore(config.core(), ports, storage);
     ports.setCore(core);
   }
@@ -55,8 +63,12 @@ public final class Wormhole {
    * without this, so that the cell knows that its disk is empty.
    */
   public static void initializeDataDirectory(WormholeConfig config) throws IOException {
-    try (FileStorage storage =
-        new FileStorage(config.dataDirectory(), Runnable::run, Runnable::run, () -> {})) {
+    BiConsumer<Runnable, Runnable> writer =
+        (task, onDone) -> {
+          task.run();
+          onDone.run();
+        };
+    try (FileStorage storage = new FileStorage(config.dataDirectory(), writer, writer)) {
       WormholeCore.initializeStorage(storage);
     }
   }
@@ -64,7 +76,7 @@ public final class Wormhole {
   /** Runs until the process ends. */
   void run() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::killAllReplicas));
-    loop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
+    EventLoop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
         .start();
     channel.startReceiving(loop, core);
     loop.run(
@@ -92,7 +104,7 @@ public final class Wormhole {
 
   private WormholeStatus getStatus() {
     Set<Integer> connectedGroups = new HashSet<>();
-    Map<Long, List<Long>> children = new HashMap<>();
+
     WormholeStatus status = callOnLoop(() -> captureStatus(connectedGroups));
     status
         .replicas()
@@ -104,8 +116,7 @@ public final class Wormhole {
                     supervisor.findReplicaPid(
                         replica.group(),
                         replica.incarnation(),
-                        connectedGroups.contains(replica.group()),
-                        children),
+                        connectedGroups.contains(replica.group())),
                     replica.dataDirectory(),
                     replica.backpressureCount()));
     return status;
@@ -135,7 +146,7 @@ public final class Wormhole {
         cell,
         replicas,
         channel.getStatus(),
-        loop.getLateness(storage.getMaxSyncNanos()));
+        loop.getLateness());
   }
 
   private long runOnLoop(Runnable task) {

@@ -22,8 +22,7 @@ public final class WormholeMain {
 
   /** Runs the wormhole and exits the JVM: with 2 if it cannot start, and with 1 if it fails. */
   public static void run(String[] args, ControlFilter filter) {
-    Thread.currentThread()
-        .setUncaughtExceptionHandler((thread, failure) -> exitAfterFailure(failure));
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exitAfterFailure(failure));
     try {
       String option = args.length == 2 ? args[0] : "";
       if (!(args.length == 1 && !args[0].startsWith("--"))

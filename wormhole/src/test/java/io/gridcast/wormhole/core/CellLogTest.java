@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -43,10 +45,46 @@ class CellLogTest {
   }
 
   @Test
+  void commitsWithoutElectionWhileCoordinatorAndTwoFollowersHaveSlowDisks() {
+    long term = cell.getCoordinator().getLogStatus().term();
+    List.of(0, 1, 2).forEach(offset -> cell.getFollower(offset).syncNanos = 300_000_000);
+    for (int round = 0; round < 100; round++) {
+      assertCommitsWithin(2);
+      cell.runFor(5);
+    }
+    assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
+  }
+
+  @Test
+  void waitsForFourthSyncWithoutElectionWhenDisksAreSlow() {
+    long term = cell.getCoordinator().getLogStatus().term();
+    List.of(0, 1, 2, 3).forEach(offset -> cell.getFollower(offset).syncNanos = 300_000_000);
+    cell.voteForNextBatch(0, 0);
+    assertThat(cell.waitUntil(310, () -> cell.countBatches(0) == 1)).isGreaterThan(300);
+    assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
+  }
+
+  @Test
+  void electsCandidateWhoseVotersSyncMoreSlowlyThanTimeout() {
+    List.of(2, 3, 4, 5, 6).forEach(offset -> cell.getFollower(offset).syncNanos = 200_000_000);
+    cell.getCoordinator().crash();
+    assertCommitsWithin(700); // The promise, the term's first record and the batch.
+  }
+
+  @Test
+  void replacesCoordinatorWhoseDiskStopsAnswering() {
+    SimulatedHost stalled = cell.getCoordinator();
+    stalled.syncNanos = TimeUnit.HOURS.toNanos(1);
+    cell.runTraffic(0, 25_000);
+    assertThat(cell.getCoordinator()).isNotSameAs(stalled);
+    assertCommitsWithin(5);
+  }
+
+  @Test
   void commitsInTwoRoundTripsOnWideAreaNetwork() {
     SimulatedCell wide =
         new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 100));
-    wide.delayNanos = 10_000_000;
+    wide.getDelayNanos = (sender, receiver) -> 10_000_000;
     wide.startAllHosts();
     // A checkpoint is an entry with a round of its own, which this test does not time.
     wide.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
@@ -59,6 +97,38 @@ class CellLogTest {
       assertThat(wide.hosts).allMatch(host -> host.replicas.get(0).lastIndex == lastIndex);
     }
     assertThat(wide.getCoordinator().getLogStatus().term()).isEqualTo(term);
+  }
+
+  /** Hosts 2s and 2s + 1 are site s, and round trips between sites take 10, 15 or 20 ms. */
+  @Test
+  void commitsWithin150MillisWhenCoordinatorsSiteIsCutOff() {
+    SimulatedCell wide =
+        new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 60));
+    wide.getDelayNanos =
+        (sender, receiver) ->
+            sender / 2 == receiver / 2
+                ? 200_000
+                : (2 + (sender / 2 + receiver / 2) % 3) * 2_500_000;
+    wide.hosts.forEach(host -> host.syncNanos = 1_000_000);
+    wide.startAllHosts();
+    List<Long> outageMillis = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      wide.linkFilter = (sender, receiver) -> true;
+      wide.runTraffic(0, 300 + wide.random.nextInt(100));
+      wide.runFor(round % 2 == 0 ? 0 : wide.random.nextInt(100));
+      int site = wide.getCoordinator().index / 2;
+      wide.linkFilter = (sender, receiver) -> (sender / 2 == site) == (receiver / 2 == site);
+      wide.voteForNextBatch(0, 2);
+      outageMillis.add(
+          wide.waitUntil(
+              499,
+              () ->
+                  wide.hosts.stream()
+                          .filter(host -> host.replicas.get(0).nextNumbers[2] > outageMillis.size())
+                          .count()
+                      >= Thresholds.QUORUM));
+    }
+    assertThat(outageMillis).allMatch(millis -> millis <= 150);
   }
 
   @Test
@@ -177,6 +247,16 @@ class CellLogTest {
     cell.waitUntil(1000, () -> cell.hosts.get(6).getLogStatus().halted());
     cell.runFor(100);
     assertThat(cell.hosts.get(6).replicas).isEmpty();
+
+    cell.hosts.get(6).crash();
+    cell.hosts.get(6).start();
+    cell.runFor(2000);
+    assertThat(cell.hosts.get(6).getLogStatus().halted()).isTrue();
+    assertThat(cell.hosts.get(6).replicas).isEmpty();
+
+    cell.hosts.get(6).crash();
+    cell.hosts.get(6).storage = new MemoryStorage();
+    cell.startAllHosts();
   }
 
   @Test
@@ -205,6 +285,7 @@ class CellLogTest {
     for (int round = 0; round < 30; round++) {
       SimulatedHost host = faulty.hosts.get(faulty.random.nextInt(7));
       int mask = faulty.random.nextInt(128);
+      host.syncNanos = 100_000L << faulty.random.nextInt(10);
       switch (faulty.random.nextInt(8)) {
         case 0 ->
             faulty.linkFilter =
@@ -224,6 +305,7 @@ class CellLogTest {
     }
     faulty.linkFilter = (sender, receiver) -> true;
     faulty.lossFraction = 0;
+    faulty.hosts.forEach(host -> host.syncNanos = 100_000);
     faulty.startAllHosts();
     long batchCount = faulty.countBatches(0);
     faulty.runTraffic(0, 2000);

@@ -1,20 +1,20 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.Storage;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** Files in memory. A crash keeps a random prefix of each file's unsynced writes. */
+/** Files in memory. A crash keeps a random prefix of the write in progress. */
 final class MemoryStorage implements Storage {
-  private record Write(String name, int offset, byte[] bytes) {}
+  private record Write(String name, int offset, byte[] bytes, Runnable onDurable) {}
 
   private final Map<String, byte[]> files = new TreeMap<>();
-  private final List<Write> unsyncedWrites = new ArrayList<>();
+  private final Queue<Write> writes = new ArrayDeque<>();
   private Consumer<Runnable> background = Runnable::run;
 
   void setBackground(Consumer<Runnable> background) {
@@ -28,14 +28,10 @@ final class MemoryStorage implements Storage {
   }
 
   void crash(Random random) {
-    for (Write write : unsyncedWrites) {
-      applyWrite(
-          new Write(
-              write.name(),
-              write.offset(),
-              Arrays.copyOf(write.bytes(), random.nextInt(write.bytes().length + 1))));
+    if (!writes.isEmpty()) {
+      applyWrite(writes.element(), random.nextInt(writes.element().bytes().length + 1));
     }
-    unsyncedWrites.clear();
+    writes.clear();
   }
 
   void flipByte(String name, int offset) {
@@ -48,14 +44,11 @@ final class MemoryStorage implements Storage {
   }
 
   @Override
-  public void write(String name, int offset, byte[] bytes) {
-    unsyncedWrites.add(new Write(name, offset, bytes));
-  }
-
-  @Override
-  public void sync(String name) {
-    unsyncedWrites.stream().filter(write -> write.name().equals(name)).forEach(this::applyWrite);
-    unsyncedWrites.removeIf(write -> write.name().equals(name));
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    writes.add(new Write(name, offset, bytes, onDurable));
+    if (writes.size() == 1) {
+      background.accept(this::completeWrite);
+    }
   }
 
   @Override
@@ -67,11 +60,20 @@ final class MemoryStorage implements Storage {
         });
   }
 
-  private void applyWrite(Write write) {
+  private void completeWrite() {
+    Write write = writes.remove();
+    applyWrite(write, write.bytes().length);
+    if (!writes.isEmpty()) {
+      background.accept(this::completeWrite);
+    }
+    write.onDurable().run();
+  }
+
+  private void applyWrite(Write write, int length) {
     byte[] file = files.getOrDefault(write.name(), new byte[0]);
-    int endOffset = write.offset() + write.bytes().length;
+    int endOffset = write.offset() + length;
     file = file.length < endOffset ? Arrays.copyOf(file, endOffset) : file;
-    System.arraycopy(write.bytes(), 0, file, write.offset(), write.bytes().length);
+    System.arraycopy(write.bytes(), 0, file, write.offset(), length);
     files.put(write.name(), file);
   }
 }

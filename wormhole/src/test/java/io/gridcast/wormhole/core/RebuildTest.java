@@ -175,6 +175,28 @@ class RebuildTest {
   }
 
   @Test
+  void electionsAndRestartsDoNotRefillReactiveBudget() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 10, 0);
+    for (int second = 0; second < 30; second++) {
+      for (int group = 0; group < 10; group++) {
+        sendAccusations(cell, group, group % 7, 0, 1, 2, 3, 4, 5, 6);
+      }
+      cell.runFor(1000);
+      cell.getCoordinator().crash();
+      cell.startAllHosts();
+    }
+
+    // A burst of 7, and then 10 in 180 s.
+    long expectedCount = 7 + cell.nowNanos / 18_000_000_000L;
+    long rebuildCount =
+        cell.getCoordinator().core.getStatus().groups().stream()
+            .flatMap(group -> group.slots().stream())
+            .mapToLong(GroupStatus.Slot::rebuildCount)
+            .sum();
+    assertThat(rebuildCount).isBetween(expectedCount - 1, expectedCount);
+  }
+
+  @Test
   void refusesOrQueuesOrderThatWouldCostQuorum() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.replicaStartNanos = 2_000_000_000;

@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -37,7 +38,7 @@ final class SimulatedCell {
   final List<SimulatedHost> hosts = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, LogEntry>> entries = new TreeMap<>();
   long nowNanos;
-  long delayNanos = 200_000;
+  IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
   double lossFraction;
   BiPredicate<Integer, Integer> linkFilter = (sender, receiver) -> true;
@@ -200,7 +201,8 @@ final class SimulatedCell {
     if (linkFilter.test(sender, receiver) && random.nextDouble() >= lossFraction) {
       boolean disturbed = random.nextDouble() < lossFraction;
       host.scheduleEvent(
-          delayNanos + sender * 1000L, () -> host.core.onControlFrame(sender, frame));
+          getDelayNanos.applyAsInt(sender, receiver) + sender * 1000L,
+          () -> host.core.onControlFrame(sender, frame));
       if (disturbed) { // A late duplicate, which may reach a later boot.
         scheduleTask(
             random.nextLong(300_000_000),

@@ -28,6 +28,7 @@ final class SimulatedHost implements WormholePorts {
   WormholeCore core;
   long clockOffsetMicros;
   long pausedUntilNanos;
+  long syncNanos = 100_000;
   long sentBytes;
   int erasedCount;
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
@@ -44,7 +45,7 @@ final class SimulatedHost implements WormholePorts {
   }
 
   void start() {
-    storage.setBackground(task -> scheduleEvent(2_000_000, task));
+    storage.setBackground(task -> scheduleEvent(syncNanos, task));
     core = new WormholeCore(settings, this, storage);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});

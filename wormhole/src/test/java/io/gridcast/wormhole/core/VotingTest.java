@@ -131,13 +131,7 @@ class VotingTest {
 
   @Test
   void throttlesOnlyGroupThatStopsCheckpointing() {
-    cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    while (!cell.getGroup(0).throttled()) {
-      for (int lane = 0; lane < 7; lane++) {
-        cell.voteForNextBatch(0, lane);
-      }
-      cell.runFor(2);
-    }
+    runUntilThrottled();
     cell.runTraffic(0, 100);
     long lastIndex = cell.getGroup(0).lastIndex();
     cell.runTraffic(0, 100);
@@ -150,6 +144,18 @@ class VotingTest {
                 .get(0)
                 .sendCall(new WormholeCall.CheckpointVote(new Checkpoint(lastIndex, DIGEST_A))));
     cell.waitUntil(50, () -> cell.getGroup(0).lastIndex() > lastIndex + 1);
+  }
+
+  @Test
+  void crashLoopOfThrottledGroupAddsEverFewerViews() {
+    runUntilThrottled();
+    cell.hosts.forEach(host -> host.onReplicaStarted = replica -> replica.checkpointing = false);
+
+    assertThat(countEntriesInCrashLoop(400)).isGreaterThan(500);
+    assertThat(countEntriesInCrashLoop(400)).isLessThan(200);
+
+    cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
+    cell.waitUntil(300_000, () -> !cell.getGroup(0).throttled() && cell.isComplete());
   }
 
   @Test
@@ -191,6 +197,30 @@ class VotingTest {
         .last()
         .extracting(ViewCertificate::nonceRoot)
         .isEqualTo(new Digest(1000, 0, 0, 0));
+  }
+
+  private void runUntilThrottled() {
+    cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
+    while (!cell.getGroup(0).throttled()) {
+      for (int lane = 0; lane < 7; lane++) {
+        cell.voteForNextBatch(0, lane);
+      }
+      cell.runFor(2);
+    }
+  }
+
+  private long countEntriesInCrashLoop(int seconds) {
+    long lastIndex = cell.getGroup(0).lastIndex();
+    for (int second = 0; second < seconds; second++) {
+      for (SimulatedHost host : cell.hosts) {
+        ScriptedReplica replica = host.replicas.get(0);
+        if (replica != null) {
+          host.core.onReplicaExited(0, replica.launch.incarnation());
+        }
+      }
+      cell.runFor(1000);
+    }
+    return cell.getGroup(0).lastIndex() - lastIndex;
   }
 
   private void sendVotes(long number, Digest digest, int... slots) {

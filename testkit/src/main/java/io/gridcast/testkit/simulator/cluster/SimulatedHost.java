@@ -41,7 +41,8 @@ public final class SimulatedHost {
     wormholeDirectory = new SimulatedDirectory(device);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     machine.setRunningProcess(process);
-    WormholeCore.initializeStorage(new WormholeStorage(wormholeDirectory, device, process));
+    WormholeCore.initializeStorage(
+        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()));
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
 

@@ -46,7 +46,11 @@ public final class SimulatedWormhole implements WormholePorts {
         new WormholeCore(
             environment.getSettings().toCoreSettings(host.getIndex()),
             this,
-            new WormholeStorage(directory, host.getDevice(), process));
+            new WormholeStorage(
+                directory,
+                (task, syncCount) ->
+                    process.sendEvent(
+                        process, syncCount * host.getDevice().drawSyncNanos(), task)));
     process.setPoller(nowNanos -> core.poll());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));

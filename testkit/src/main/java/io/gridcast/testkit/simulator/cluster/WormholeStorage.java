@@ -1,21 +1,24 @@
 package io.gridcast.testkit.simulator.cluster;
 
 import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.testkit.simulator.runtime.DiskDevice;
 import io.gridcast.testkit.simulator.runtime.SimulatedDirectory;
-import io.gridcast.testkit.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Storage;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.ObjIntConsumer;
 
 /** A wormhole's files in a simulated directory. */
 final class WormholeStorage implements Storage {
   private final SimulatedDirectory directory;
-  private final DiskDevice device;
-  private final SimulatedProcess process;
+  private final ObjIntConsumer<Runnable> background;
 
-  WormholeStorage(SimulatedDirectory directory, DiskDevice device, SimulatedProcess process) {
+  /** The first is in progress. */
+  private final Queue<Runnable> writes = new ArrayDeque<>();
+
+  /** {@code background} runs a task as an event of the wormhole, after that many sync delays. */
+  WormholeStorage(SimulatedDirectory directory, ObjIntConsumer<Runnable> background) {
     this.directory = directory;
-    this.device = device;
-    this.process = process;
+    this.background = background;
   }
 
   @Override
@@ -24,31 +27,42 @@ final class WormholeStorage implements Storage {
       return new byte[0];
     }
     DiskFile file = directory.openFile(name);
+    file.sync();
+    directory.syncEntry(name);
     byte[] content = new byte[Math.toIntExact(file.getSize())];
     file.read(0, content, 0, content.length);
     return content;
   }
 
   @Override
-  public void write(String name, int offset, byte[] bytes) {
-    directory.openFile(name).write(offset, bytes, 0, bytes.length);
-  }
-
-  @Override
-  public void sync(String name) {
-    directory.openFile(name).sync();
-    directory.syncEntry(name);
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    Runnable completeWrite =
+        () -> {
+          directory.completeBackgroundSync(name);
+          writes.remove();
+          if (!writes.isEmpty()) {
+            writes.element().run();
+          }
+          onDurable.run();
+        };
+    writes.add(
+        () -> {
+          directory.openFile(name).write(offset, bytes, 0, bytes.length);
+          background.accept(completeWrite, 1);
+        });
+    if (writes.size() == 1) {
+      writes.element().run();
+    }
   }
 
   /** The file is replaced some time before the core is told, so a crash can fall in between. */
   @Override
   public void replace(String name, byte[] content, Runnable onDurable) {
-    process.sendEvent(
-        process,
-        3 * device.drawSyncNanos(),
+    background.accept(
         () -> {
           directory.replaceFile(name, content);
-          process.sendEvent(process, device.drawSyncNanos(), onDurable);
-        });
+          background.accept(onDurable, 1);
+        },
+        3);
   }
 }

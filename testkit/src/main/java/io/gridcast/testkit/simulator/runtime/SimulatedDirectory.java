@@ -48,6 +48,13 @@ public final class SimulatedDirectory implements Disk {
     durableFiles.put(name, Objects.requireNonNull(files.get(name), name));
   }
 
+  /** Makes a file and its entry durable, without blocking the caller. */
+  public void completeBackgroundSync(String name) {
+    device.beginOperation();
+    Objects.requireNonNull(files.get(name), name).persistChanges();
+    syncEntry(name);
+  }
+
   /** Replaces a file atomically and durably, without blocking the caller. */
   public void replaceFile(String name, byte[] content) {
     device.beginOperation();

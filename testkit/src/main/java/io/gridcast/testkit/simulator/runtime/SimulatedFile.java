@@ -80,6 +80,10 @@ final class SimulatedFile implements DiskFile {
   public void sync() {
     device.beginOperation();
     device.blockForSync();
+    persistChanges();
+  }
+
+  void persistChanges() {
     unsyncedChanges.forEach(durable::applyChange);
     unsyncedChanges.clear();
   }
