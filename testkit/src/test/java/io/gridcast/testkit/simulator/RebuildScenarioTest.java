@@ -194,6 +194,7 @@ class RebuildScenarioTest {
         Faults.blockTraffic(
             scenario.environment.getLinks().getConditions(), List.of(2), List.of(0, 4, 5, 6));
     client.sendRequest(List.of(2), request);
+    scenario.cell.runFor(10 * Nanos.MILLISECOND); // No other batch may enter its segment first.
     long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
     scenario.runTraffic(50, 1500 * Nanos.MILLISECOND);
     assertThat(scenario.getCoverage("CHECKPOINT_COMMITTED")).isGreaterThan(checkpointCount);
