@@ -5,7 +5,9 @@ package io.gridcast.api;
  *
  * <p>All calls come from one thread, in the agreed order. They must be deterministic and keep all
  * state in the {@link Transaction}: no clock, random source, I/O or mutable field. If a call
- * throws, its effects are discarded and the sender gets the same error reply from every replica.
+ * throws, its effects are discarded and the sender gets the same error reply from every replica. To
+ * learn which keys to read ahead, a replica may first make a call on an empty state, abort it with
+ * an exception, and discard it.
  */
 public interface StateMachine {
   int MAX_PAYLOAD_BYTES = 66 * 1024;

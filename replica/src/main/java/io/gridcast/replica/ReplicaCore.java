@@ -9,6 +9,7 @@ import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.delivery.BatchFetcher;
 import io.gridcast.replica.delivery.DeliveryQueue;
 import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.ProposedBatch;
@@ -41,6 +42,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReplicaContext context;
   private final ReplicaPorts ports;
   private final Executor executor;
+  private final ReadPredictor readPredictor;
   private final RequestPool pool;
   private final Peers peers;
   private final Voter voter;
@@ -65,6 +67,7 @@ public final class ReplicaCore implements ReplicaHandler {
     executor =
         new Executor(
             ports.stateStore(), application, settings.group(), settings.checkpointIntervalMicros());
+    readPredictor = new ReadPredictor(application);
     Authenticator authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     voter = new Voter(context, peers, pool, executor.getSessions(), authenticator);
@@ -123,7 +126,8 @@ public final class ReplicaCore implements ReplicaHandler {
     } else if (notice instanceof WormholeNotice.Welcome welcome) {
       welcomeNanos = nowNanos;
       installView(welcome.view(), nowNanos);
-      delivery = new DeliveryQueue(context, executor, fetcher, voter::isOpen, welcome);
+      delivery =
+          new DeliveryQueue(context, executor, readPredictor, fetcher, voter::isOpen, welcome);
     }
   }
 

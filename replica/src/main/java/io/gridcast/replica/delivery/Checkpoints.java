@@ -96,6 +96,9 @@ public final class Checkpoints {
                 + ": the application is not deterministic, or the log has forked");
       }
     }
+    if (!expectedRoots.isEmpty()) {
+      store.expediteCheckpoints(); // A joiner's admission, or a rebuild, may be waiting for them.
+    }
     if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, latestCommitted.index())) {
       voteForOldestUncommitted();
     }

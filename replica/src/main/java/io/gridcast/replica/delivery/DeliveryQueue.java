@@ -5,6 +5,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.ProposedBatch;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -42,6 +43,7 @@ public final class DeliveryQueue {
   private final Predicate<Digest> isOpenVote;
   private final WormholeNotice.Welcome welcome;
   private final Checkpoints checkpoints;
+  private final Prefetcher prefetcher;
   private final SyncReporter syncReporter;
   private final AppliedReporter appliedReporter;
   private final BatchRetention retention = new BatchRetention();
@@ -55,6 +57,7 @@ public final class DeliveryQueue {
   public DeliveryQueue(
       ReplicaContext context,
       Executor executor,
+      ReadPredictor predictor,
       BatchFetcher fetcher,
       Predicate<Digest> isOpenVote,
       WormholeNotice.Welcome welcome) {
@@ -64,6 +67,7 @@ public final class DeliveryQueue {
     this.isOpenVote = isOpenVote;
     this.welcome = welcome;
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
+    this.prefetcher = new Prefetcher(context.getPorts().stateStore(), predictor);
     this.syncReporter = new SyncReporter(context, checkpoints);
     this.appliedReporter = new AppliedReporter(context, executor);
     context.getPorts().stateStore().startRestore(welcome.checkpoint());
@@ -121,7 +125,8 @@ public final class DeliveryQueue {
         context.pollBy(nowNanos);
         break;
       }
-      int entryWorkCount = applyOldestEntry(listener, nowNanos);
+      startPrefetches();
+      int entryWorkCount = prefetcher.isOldestLoaded() ? applyOldestEntry(listener, nowNanos) : 0;
       if (entryWorkCount == 0) {
         break;
       }
@@ -180,6 +185,23 @@ public final class DeliveryQueue {
     return true;
   }
 
+  private void startPrefetches() {
+    while (prefetcher.getPendingCount() < queue.size() && prefetcher.needsEntry()) {
+      Queued next = queue.stream().skip(prefetcher.getPendingCount()).findFirst().orElseThrow();
+      List<SignedRequest> requests = List.of();
+      if (next.batch != null) {
+        requests = next.batch.getRequests();
+      } else if (next.entry instanceof LogEntry.BatchCommitted commit) {
+        byte[] bytes = context.getPorts().batchLog().read(commit.digest());
+        if (bytes == null) {
+          return;
+        }
+        requests = Decoder.decode(bytes, Batch::readFrom).requests();
+      }
+      prefetcher.startPrefetch(next.entry, requests);
+    }
+  }
+
   /** Returns the amount of work done, or 0 if the entry's batch is missing. */
   private int applyOldestEntry(Executor.Listener listener, long nowNanos) {
     Queued oldest = queue.getFirst();
@@ -203,6 +225,7 @@ public final class DeliveryQueue {
       retention.onApplied(commit, bytes.length);
     }
     queue.removeFirst();
+    prefetcher.onOldestApplied();
     appliedReporter.reportBefore(entry, nowNanos);
     executor.applyEntry(entry, requests, listener);
     syncReporter.onApplied(entry);

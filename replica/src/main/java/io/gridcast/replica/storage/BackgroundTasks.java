@@ -1,15 +1,25 @@
 package io.gridcast.replica.storage;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the store's tasks on workers, and carries their first failure to the ordering thread. */
 public final class BackgroundTasks implements Executor {
+  private static final int MAX_TASKS_PER_LIST = 3;
+
   private final Executor workers;
   private final Runnable wakeOrdering;
-  private final Deque<Runnable> serialTasks = new ArrayDeque<>();
+
+  /** Without a lock, for which the ordering thread would wait while a worker is preempted. */
+  private final Queue<Runnable> serialTasks = new ConcurrentLinkedQueue<>();
+
+  private final AtomicInteger serialTaskCount = new AtomicInteger();
   private volatile @Nullable RuntimeException failure;
 
   public BackgroundTasks(Executor workers, Runnable wakeOrdering) {
@@ -35,11 +45,32 @@ public final class BackgroundTasks implements Executor {
   }
 
   /** Runs {@code task} after all tasks that were given to this method before. */
-  synchronized void executeSerially(Runnable task) {
+  void executeSerially(Runnable task) {
     serialTasks.add(task);
-    if (serialTasks.size() == 1) {
-      startSerialTask(task);
+    if (serialTaskCount.getAndIncrement() == 0) {
+      startSerialTask();
     }
+  }
+
+  /**
+   * Runs {@code action} for each item on a few workers, and then wakes the ordering thread. Returns
+   * a condition that holds from then on.
+   */
+  <T> BooleanSupplier executeForEach(List<T> items, Consumer<T> action) {
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicInteger remainingCount = new AtomicInteger(items.size());
+    for (int task = 0; task < Math.min(MAX_TASKS_PER_LIST, items.size()); task++) {
+      execute(
+          () -> {
+            for (int index; (index = nextIndex.getAndIncrement()) < items.size(); ) {
+              action.accept(items.get(index));
+              if (remainingCount.decrementAndGet() == 0) {
+                wakeOrdering.run();
+              }
+            }
+          });
+    }
+    return () -> remainingCount.get() == 0;
   }
 
   /** Ends the incarnation at the ordering thread's next poll. */
@@ -57,18 +88,13 @@ public final class BackgroundTasks implements Executor {
     }
   }
 
-  private void startSerialTask(Runnable task) {
+  private void startSerialTask() {
     execute(
         () -> {
-          task.run();
-          finishSerialTask();
+          serialTasks.remove().run();
+          if (serialTaskCount.decrementAndGet() > 0) {
+            startSerialTask();
+          }
         });
-  }
-
-  private synchronized void finishSerialTask() {
-    serialTasks.remove();
-    if (!serialTasks.isEmpty()) {
-      startSerialTask(serialTasks.getFirst());
-    }
   }
 }

@@ -2,11 +2,17 @@ package io.gridcast.replica.storage;
 
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.replica.storage.tree.Memtable;
+import io.gridcast.replica.storage.tree.Node;
+import io.gridcast.replica.storage.tree.NodeCache;
 import io.gridcast.replica.storage.tree.NodeRef;
+import io.gridcast.replica.storage.tree.NodeStore;
 import io.gridcast.replica.storage.tree.TreeMerger;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
+import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CheckpointWriter {
   private final NodeFile nodeFile;
+  private final NodeCache cache;
   private final StoreOptions options;
   private final BackgroundTasks tasks;
   private final Runnable wakeOrdering;
@@ -25,12 +32,20 @@ public final class CheckpointWriter {
   /** Only serial tasks use this. */
   private final NavigableMap<Long, NodeRef> retainedRoots = new TreeMap<>();
 
-  /** A checkpoint that is durable. */
-  record SyncedTree(long index, NodeRef root) {}
+  /** Checkpoints through this index are not paced. Only the ordering thread writes it. */
+  private volatile long expeditedIndex;
+
+  /** A checkpoint that is durable, and the nodes of its predecessor that it has replaced. */
+  record SyncedTree(long index, NodeRef root, Set<Digest> replacedNodes) {}
 
   public CheckpointWriter(
-      NodeFile nodeFile, StoreOptions options, BackgroundTasks tasks, Runnable wakeOrdering) {
+      NodeFile nodeFile,
+      NodeCache cache,
+      StoreOptions options,
+      BackgroundTasks tasks,
+      Runnable wakeOrdering) {
     this.nodeFile = nodeFile;
+    this.cache = cache;
     this.options = options;
     this.tasks = tasks;
     this.wakeOrdering = wakeOrdering;
@@ -39,7 +54,10 @@ public final class CheckpointWriter {
   /** Completes a restore whose nodes are all stored, and that no task still writes to. */
   public void adoptCheckpoint(Checkpoint checkpoint) {
     tasks.executeSerially(
-        () -> publishTree(checkpoint.index(), nodeFile.adoptTree(checkpoint.root())));
+        () ->
+            publishTree(
+                new SyncedTree(
+                    checkpoint.index(), nodeFile.adoptTree(checkpoint.root()), Set.of())));
   }
 
   /** Verifies about {@code maxBytes} of the retained checkpoints. */
@@ -49,14 +67,20 @@ public final class CheckpointWriter {
 
   /** Merges {@code changes}, which nobody may change afterwards, into the newest checkpoint. */
   void writeCheckpoint(long index, Memtable changes) {
+    expediteThrough(index - 1);
     tasks.executeSerially(
         () -> {
+          MergeStore store = new MergeStore(index);
           NodeRef previousRoot = retainedRoots.lastEntry().getValue();
-          NodeRef root = TreeMerger.mergeChanges(nodeFile, options, previousRoot, changes);
+          NodeRef root = TreeMerger.mergeChanges(store, options, previousRoot, changes);
           nodeFile.retainTree(root);
           nodeFile.syncWrites();
-          publishTree(index, root);
+          publishTree(new SyncedTree(index, root, store.replacedNodes));
         });
+  }
+
+  void expediteThrough(long index) {
+    expeditedIndex = index;
   }
 
   void releaseCheckpoint(long index) {
@@ -77,9 +101,37 @@ public final class CheckpointWriter {
     return syncedTrees.poll();
   }
 
-  private void publishTree(long index, NodeRef root) {
-    retainedRoots.put(index, root);
-    syncedTrees.add(new SyncedTree(index, root));
+  private void publishTree(SyncedTree tree) {
+    retainedRoots.put(tree.index(), tree.root());
+    syncedTrees.add(tree);
     wakeOrdering.run();
+  }
+
+  /**
+   * The node file, as one merge uses it. All members checkpoint at the same moment, so a burst of
+   * writes would delay the syncs of every quorum.
+   */
+  private final class MergeStore implements NodeStore {
+    final Set<Digest> replacedNodes = new HashSet<>();
+    private final long index;
+
+    MergeStore(long index) {
+      this.index = index;
+    }
+
+    @Override
+    public Node readNode(Digest digest) {
+      replacedNodes.add(digest);
+      Node cached = cache.findNode(digest);
+      return cached != null ? cached : nodeFile.readNode(digest);
+    }
+
+    @Override
+    public Digest writeNode(byte[] bytes) {
+      if (index > expeditedIndex) {
+        nodeFile.paceWrites();
+      }
+      return nodeFile.writeNode(bytes);
+    }
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
 final class DirectFile implements AutoCloseable {
   private static final int ALIGNMENT_BYTES = 4096;
-  private static final int BUFFER_UNIT_BYTES = 1280 * 1024;
+  private static final int BUFFER_UNIT_BYTES = 640 * 1024;
 
   private final FileChannel channel;
 
@@ -45,7 +45,7 @@ final class DirectFile implements AutoCloseable {
     }
   }
 
-  static boolean supportsRange(long position, int length) {
+  static boolean isAligned(long position, int length) {
     return position % ALIGNMENT_BYTES == 0 && length % ALIGNMENT_BYTES == 0;
   }
 
@@ -60,10 +60,12 @@ final class DirectFile implements AutoCloseable {
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
   boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
-    ByteBuffer buffer = takeBuffer(length).limit(length);
-    boolean complete = channel.read(buffer, position) == length;
+    int skippedBytes = (int) (position % ALIGNMENT_BYTES);
+    int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+    ByteBuffer buffer = takeBuffer(alignedLength).limit(alignedLength);
+    boolean complete = channel.read(buffer, position - skippedBytes) >= skippedBytes + length;
     if (complete) {
-      buffer.flip();
+      buffer.position(skippedBytes);
       for (ByteBuffer piece : pieces) {
         piece.put(buffer.limit(buffer.position() + piece.remaining()));
       }

@@ -20,12 +20,17 @@ public interface DiskFile extends AutoCloseable {
     write(position, joined.array(), 0, joined.capacity());
   }
 
-  /** Fills the array-backed {@code pieces} up to the end of file, and may bypass the page cache. */
-  default void readBulk(long position, List<ByteBuffer> pieces) {
+  /**
+   * Fills the array-backed {@code pieces} up to the end of file, and may bypass the page cache.
+   *
+   * @return whether they may have come from the device, not from memory
+   */
+  default boolean readBulk(long position, List<ByteBuffer> pieces) {
     for (ByteBuffer piece : pieces) {
-      position +=
-          read(position, piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+      read(position, piece.array(), piece.arrayOffset() + piece.position(), piece.remaining());
+      position += piece.remaining();
     }
+    return true;
   }
 
   /** Shortens the file to {@code size}. Does nothing if it is not longer. */
@@ -33,6 +38,11 @@ public interface DiskFile extends AutoCloseable {
 
   /** Blocks until the content and size are durable. */
   void sync();
+
+  /** Syncs, and then leaves the device to other processes for a multiple of the time it took. */
+  default void syncAndYield() {
+    sync();
+  }
 
   @Override
   void close();

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a {@link FileChannel}. */
@@ -15,6 +17,9 @@ final class FileSystemFile implements DiskFile {
 
   /** A small state stays in the page cache, and needs no buffers for direct I/O. */
   private static final long MIN_DIRECT_POSITION = 16 << 20;
+
+  private static final int YIELD_FACTOR = 15;
+  private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final Path path;
   private final FileChannel channel;
@@ -69,7 +74,10 @@ final class FileSystemFile implements DiskFile {
   @Override
   public void writeBulk(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
-    DirectFile direct = selectDirectFile(position, length);
+    DirectFile direct =
+        position >= MIN_DIRECT_POSITION && DirectFile.isAligned(position, length)
+            ? getDirectFile()
+            : null;
     try {
       if (direct == null) {
         DiskFile.super.writeBulk(position, pieces);
@@ -82,20 +90,20 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public void readBulk(long position, List<ByteBuffer> pieces) {
+  public boolean readBulk(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
-    DirectFile direct = selectDirectFile(position, length);
+    // Cached data costs no disk time. Other data bypasses the cache, whose read-ahead can turn the
+    // read of one node into megabytes.
+    boolean isUncached = position >= MIN_DIRECT_POSITION && !pageCache.isCached(position, length);
+    DirectFile direct = isUncached ? getDirectFile() : null;
     try {
-      // Cached data costs no disk time. Other data bypasses the cache and its read-ahead, which
-      // would also load the ranges that the joiner takes from other sources.
-      if (direct == null
-          || pageCache.isCached(position, length)
-          || !direct.readPieces(position, pieces, length)) {
+      if (direct == null || !direct.readPieces(position, pieces, length)) {
         DiskFile.super.readBulk(position, pieces);
       }
     } catch (IOException e) {
       throw wrapFailure("read", e);
     }
+    return isUncached;
   }
 
   @Override
@@ -117,6 +125,14 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
+  public void syncAndYield() {
+    long startNanos = System.nanoTime();
+    sync();
+    LockSupport.parkNanos(
+        Math.min(MAX_YIELD_NANOS, YIELD_FACTOR * (System.nanoTime() - startNanos)));
+  }
+
+  @Override
   public synchronized void close() {
     directOpenAttempted = true;
     try {
@@ -129,10 +145,7 @@ final class FileSystemFile implements DiskFile {
     }
   }
 
-  private synchronized @Nullable DirectFile selectDirectFile(long position, int length) {
-    if (position < MIN_DIRECT_POSITION || !DirectFile.supportsRange(position, length)) {
-      return null;
-    }
+  private synchronized @Nullable DirectFile getDirectFile() {
     if (!directOpenAttempted) {
       directOpenAttempted = true;
       directFile = DirectFile.tryOpen(path);

@@ -1,7 +1,8 @@
 package io.gridcast.replica.storage;
 
+import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.replica.storage.tree.Memtable;
-import io.gridcast.replica.storage.tree.NodeStore;
+import io.gridcast.replica.storage.tree.NodeCache;
 import io.gridcast.replica.storage.tree.TreeReader;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
@@ -11,6 +12,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +23,9 @@ public final class MerkleStateStore implements StateStore {
   /** One checkpoint is written while the next waits, which keeps the writer busy. */
   private static final int MAX_FROZEN_MEMTABLES = 2;
 
-  private final NodeStore nodeStore;
-  private final StoreOptions options;
+  private final NodeFile nodeFile;
+  private final NodeCache cache;
+  private final BackgroundTasks tasks;
   private final CheckpointWriter writer;
   private final StateTransfer transfer;
   private final Deque<Memtable> frozenNewestFirst = new ArrayDeque<>();
@@ -32,9 +35,14 @@ public final class MerkleStateStore implements StateStore {
   private long lastStartedIndex;
 
   public MerkleStateStore(
-      NodeStore nodeStore, StoreOptions options, CheckpointWriter writer, StateTransfer transfer) {
-    this.nodeStore = nodeStore;
-    this.options = options;
+      NodeFile nodeFile,
+      NodeCache cache,
+      BackgroundTasks tasks,
+      CheckpointWriter writer,
+      StateTransfer transfer) {
+    this.nodeFile = nodeFile;
+    this.cache = cache;
+    this.tasks = tasks;
     this.writer = writer;
     this.transfer = transfer;
   }
@@ -81,6 +89,27 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public long getDeviceReadCount() {
+    return nodeFile.getDeviceReadCount();
+  }
+
+  @Override
+  public BooleanSupplier startPrefetch(List<byte[]> keys) {
+    TreeReader reader = getTree();
+    List<byte[]> uncachedKeys =
+        keys.stream().filter(key -> memtable.get(key) == null && !reader.isCached(key)).toList();
+    return tasks.executeForEach(
+        uncachedKeys,
+        key -> {
+          try {
+            reader.get(key);
+          } catch (DamagedStateException e) {
+            // This tree may have been released meanwhile. The ordering thread reports real damage.
+          }
+        });
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     checkLength("keyBytes", key, MAX_KEY_BYTES);
     checkLength("valueBytes", value, MAX_VALUE_BYTES);
@@ -122,6 +151,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public void expediteCheckpoints() {
+    writer.expediteThrough(lastStartedIndex);
+  }
+
+  @Override
   public @Nullable Checkpoint pollSyncedCheckpoint() {
     Checkpoint checkpoint = isRestored() ? switchToSyncedTree() : null;
     if (checkpoint != null) {
@@ -148,13 +182,13 @@ public final class MerkleStateStore implements StateStore {
             tree.getRoot().treeBytes(), restore.fetchedBytes(), 0, restore.rejectedCount());
   }
 
-  /** Starts with an empty cache, so that nodes of old checkpoints never accumulate on the heap. */
   private @Nullable Checkpoint switchToSyncedTree() {
     CheckpointWriter.SyncedTree synced = writer.pollSyncedTree();
     if (synced == null) {
       return null;
     }
-    tree = new TreeReader(nodeStore, synced.root(), options.cacheBytes());
+    tree = new TreeReader(cache, synced.root());
+    cache.removeNodes(synced.replacedNodes());
     treeIndex = synced.index();
     return new Checkpoint(synced.index(), synced.root().digest());
   }

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,26 +19,31 @@ final class PageCacheProbe {
   private static final int WINDOW_BYTES = 16 << 20;
 
   private final Path path;
-  private final Map<Long, MappedByteBuffer> windows = new HashMap<>();
+  private final Map<Long, MappedByteBuffer> windows = new ConcurrentHashMap<>();
 
   PageCacheProbe(Path path) {
     this.path = path;
   }
 
-  /** Returns false also where it cannot tell: in the file's last, incomplete window. */
+  /** Looks only at the window in which the range starts. Returns false if it cannot tell. */
   boolean isCached(long position, int length) {
-    MappedByteBuffer window = mapWindow(position - position % WINDOW_BYTES);
     int offset = (int) (position % WINDOW_BYTES);
-    return window != null
-        && window.slice(offset, Math.min(length, WINDOW_BYTES - offset)).isLoaded();
+    int probedBytes = Math.min(length, WINDOW_BYTES - offset);
+    MappedByteBuffer window = mapWindow(position - offset, offset + probedBytes);
+    return window != null && window.slice(offset, probedBytes).isLoaded();
   }
 
-  private synchronized @Nullable MappedByteBuffer mapWindow(long position) {
+  /** The file's last window is incomplete, so it is mapped again after the file has grown. */
+  private @Nullable MappedByteBuffer mapWindow(long position, int minBytes) {
     MappedByteBuffer window = windows.get(position);
-    if (window == null) {
+    if (window == null || window.capacity() < minBytes) {
       // Read-only, because mapping through a writable channel may change the file's size.
       try (FileChannel channel = FileChannel.open(path, READ, NOFOLLOW_LINKS)) {
-        window = channel.map(FileChannel.MapMode.READ_ONLY, position, WINDOW_BYTES);
+        long windowBytes = Math.min(WINDOW_BYTES, channel.size() - position);
+        if (windowBytes < minBytes) {
+          return null;
+        }
+        window = channel.map(FileChannel.MapMode.READ_ONLY, position, windowBytes);
       } catch (IOException e) {
         return null;
       }

@@ -4,6 +4,7 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,15 @@ public interface StateStore {
    */
   List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount);
 
+  /** Returns how many reads of the state, by any thread, have waited for the device. */
+  long getDeviceReadCount();
+
+  /**
+   * Starts to load {@code keys} into the cache, in the background. Returns a condition that holds
+   * once that has ended.
+   */
+  BooleanSupplier startPrefetch(List<byte[]> keys);
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
@@ -63,6 +73,9 @@ public interface StateStore {
 
   /** Freezes the writes so far, in constant time, and builds their checkpoint in the background. */
   void startCheckpoint(long index);
+
+  /** Writes the started checkpoints at full speed. Without this call the newest one is paced. */
+  void expediteCheckpoints();
 
   /** Returns, once each and in order, the started checkpoints that are synced, or null. */
   @Nullable Checkpoint pollSyncedCheckpoint();

@@ -9,6 +9,7 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StateTransfer;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.replica.storage.tree.NodeCache;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,9 @@ public final class StateService implements TransferHandler {
     Mailbox mailbox = new Mailbox(ports.wakeTransfer());
     context =
         new TransferContext(slot, options, ports, nodeFile, tasks, mailbox, new TransferCounters());
-    writer = new CheckpointWriter(nodeFile, options, tasks, ports.wakeOrdering());
-    store = new MerkleStateStore(nodeFile, options, writer, new OrderingCalls());
+    NodeCache cache = new NodeCache(nodeFile, options.cacheBytes());
+    writer = new CheckpointWriter(nodeFile, cache, options, tasks, ports.wakeOrdering());
+    store = new MerkleStateStore(nodeFile, cache, tasks, writer, new OrderingCalls());
     server = new NodeServer(context);
     nodeFile.startScan(tasks, () -> mailbox.postAction(nowNanos -> scanned = true));
   }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** A state without checkpoints, for tests of what is applied to it. */
 final class InMemoryStateStore implements StateStore {
@@ -62,8 +63,23 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public long getMemtableBytes() {
+  }
+
+  @Override
+  public long getDeviceReadCount() {
     return 0;
   }
+
+  @Override
+  }
+
+  @Override
+  public BooleanSupplier startPrefetch(List<byte[]> keys) {
+    return () -> true;
+  }
+
+  @Override
+  public void expediteCheckpoints() {}
 
   @Override
   public boolean canStartCheckpoint() {

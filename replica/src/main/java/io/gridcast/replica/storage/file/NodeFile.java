@@ -135,6 +135,19 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     }
   }
 
+  /** Syncs, and leaves the device to others, once a small amount has been written. */
+  public void paceWrites() {
+    if (unsyncedBytes.get() >= options.pacedSyncIntervalBytes()) {
+      unsyncedBytes.set(0);
+      file.syncAndYield();
+    }
+  }
+
+  /** Returns how many calls of {@link #readNode} have waited for the device. */
+  public long getDeviceReadCount() {
+    return records.getDeviceReadCount();
+  }
+
   /** Retains and syncs a restored tree, whose nodes are all stored, and frees every other node. */
   public NodeRef adoptTree(Digest rootDigest) {
     NodeRef root =
@@ -179,8 +192,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
         return;
       }
       Extent extent = Objects.requireNonNull(findExtent(digest));
-      NodeSlice node = records.verifyRecord(extent.firstBlock());
-      if (node == null || !node.digest().equals(digest)) {
+      if (!records.isRecordIntact(extent, digest)) {
         throw createDamageException(digest);
       }
       scrubbedBytes += extent.nodeBytes();
@@ -215,7 +227,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
 
   private void scanBlocks(int firstBlock, int endBlock) {
     for (int block = firstBlock; block < endBlock; ) {
-      NodeSlice node = records.verifyRecord(block);
+      NodeSlice node = records.scanRecord(block);
       if (node == null) {
         block++; // A stale header's length may span live records, so it is not skipped.
       } else {

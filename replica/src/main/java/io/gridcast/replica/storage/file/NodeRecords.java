@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ final class NodeRecords {
   private final int blockBytes;
   private final long nonce;
   private final byte[] zeroBlock;
+  private final AtomicLong deviceReadCount = new AtomicLong();
+
+  private record Header(int nodeBytes, Digest digest) {}
 
   /** A node in memory, and its extent in the file. */
   record PlacedNode(NodeSlice node, Extent extent) {}
@@ -84,25 +88,50 @@ final class NodeRecords {
   /** Returns the node in the record at {@code block}, or null if it does not match the digest. */
   @Nullable NodeSlice readNode(int block, int nodeBytes, Digest digest) {
     NodeSlice node = new NodeSlice(digest, new byte[nodeBytes], 0, nodeBytes);
-    int readBytes = file.read(getPosition(block) + HEADER_BYTES, node.array(), 0, nodeBytes);
-    return readBytes == nodeBytes && node.matchesDigest() ? node : null;
+    if (file.readBulk(getPosition(block) + HEADER_BYTES, List.of(node.wrapBytes()))) {
+      deviceReadCount.incrementAndGet();
+    }
+    return node.matchesDigest() ? node : null;
   }
 
-  /** Returns the node of the intact record that starts at {@code block}, if there is one. */
-  @Nullable NodeSlice verifyRecord(int block) {
-    byte[] header = new byte[HEADER_BYTES];
-    int headerBytes = file.read(getPosition(block), header, 0, HEADER_BYTES);
-    Decoder decoder = new Decoder(header);
-    if (headerBytes < HEADER_BYTES || decoder.getInt() != MAGIC_AND_VERSION) {
-      return null;
-    }
-    int nodeBytes = decoder.getInt();
+  long getDeviceReadCount() {
+    return deviceReadCount.get();
+  }
+
+  /** Returns whether a scan would find the record of {@code digest} at {@code extent}. */
+  boolean isRecordIntact(Extent extent, Digest digest) {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    NodeSlice node = new NodeSlice(digest, new byte[extent.nodeBytes()], 0, extent.nodeBytes());
+    file.readBulk(getPosition(extent.firstBlock()), List.of(header, node.wrapBytes()));
+    return new Header(node.length(), digest).equals(decodeHeader(header.array()))
+        && node.matchesDigest();
+  }
+
+  /**
+   * Returns the node of the intact record that starts at {@code block}, if there is one. It reads
+   * through the page cache, whose read-ahead suits a scan.
+   */
+  @Nullable NodeSlice scanRecord(int block) {
+    byte[] headerBytes = new byte[HEADER_BYTES];
+    file.read(getPosition(block), headerBytes, 0, HEADER_BYTES);
+    Header header = decodeHeader(headerBytes);
     int blocksLeft = BlockAllocator.REGION_BLOCKS - block % BlockAllocator.REGION_BLOCKS;
-    if (nodeBytes <= 0 || nodeBytes > Node.MAX_BYTES || countBlocks(nodeBytes) > blocksLeft) {
+    if (header == null || countBlocks(header.nodeBytes) > blocksLeft) {
       return null;
     }
+    NodeSlice node = new NodeSlice(header.digest, new byte[header.nodeBytes], 0, header.nodeBytes);
+    int readBytes = file.read(getPosition(block) + HEADER_BYTES, node.array(), 0, node.length());
+    return readBytes == node.length() && node.matchesDigest() ? node : null;
+  }
+
+  private static @Nullable Header decodeHeader(byte[] bytes) {
+    Decoder decoder = new Decoder(bytes);
+    boolean hasMagic = decoder.getInt() == MAGIC_AND_VERSION;
+    int nodeBytes = decoder.getInt();
     decoder.getLong(); // The nonce only has to be present.
-    return readNode(block, nodeBytes, Digest.readFrom(decoder));
+    return hasMagic && nodeBytes > 0 && nodeBytes <= Node.MAX_BYTES
+        ? new Header(nodeBytes, Digest.readFrom(decoder))
+        : null;
   }
 
   private ByteBuffer encodeHeader(NodeSlice node) {

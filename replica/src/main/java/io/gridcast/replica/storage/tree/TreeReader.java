@@ -4,23 +4,19 @@ import io.gridcast.wormhole.api.Digest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one version of the tree through a bounded cache. One thread uses it. */
+/** Reads one version of the tree. Any thread may use it. */
 public final class TreeReader {
-  private final NodeStore store;
+  private final NodeCache cache;
   private final NodeRef root;
-  private final int maxCacheBytes;
-  private final Map<Digest, Node> cache = new LinkedHashMap<>(16, 0.75f, true);
-  private int cacheBytes;
 
-  public TreeReader(NodeStore store, NodeRef root, int maxCacheBytes) {
-    this.store = store;
+  public TreeReader(NodeCache cache, NodeRef root) {
+    this.cache = cache;
     this.root = root;
-    this.maxCacheBytes = maxCacheBytes;
   }
 
   public NodeRef getRoot() {
@@ -28,16 +24,16 @@ public final class TreeReader {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    if (root.isEmpty()) {
-      return null;
-    }
-    Node node = loadNode(root);
-    int index = node.findFloor(key);
-    while (index >= 0 && node.getLevel() > 0) {
-      node = loadNode(node.getChild(index));
-      index = node.findFloor(key);
-    }
-    return index >= 0 && node.compareKey(index, key) == 0 ? node.getValue(index) : null;
+    Node node = root.isEmpty() ? null : descendToKey(key, cache::loadNode);
+    int index = node == null ? -1 : node.findFloor(key);
+    return node != null && index >= 0 && node.compareKey(index, key) == 0
+        ? node.getValue(index)
+        : null;
+  }
+
+  /** Returns whether {@link #get} would find every node that it needs in the cache. */
+  public boolean isCached(byte[] key) {
+    return root.isEmpty() || descendToKey(key, cache::findNode) != null;
   }
 
   /** Iterates over the entries with {@code fromKey <= key < toKey}, reading nodes on demand. */
@@ -45,16 +41,14 @@ public final class TreeReader {
     return new RangeIterator(fromKey, toKey);
   }
 
-  private Node loadNode(NodeRef ref) {
-    Node node = cache.get(ref.digest());
-    if (node == null) {
-      node = store.readNode(ref.digest());
-      cache.put(ref.digest(), node);
-      cacheBytes += node.getByteCount();
-      for (Iterator<Node> eldest = cache.values().iterator(); cacheBytes > maxCacheBytes; ) {
-        cacheBytes -= eldest.next().getByteCount();
-        eldest.remove();
-      }
+  /**
+   * Returns the leaf in which {@code key} belongs, the root if {@code key} precedes all keys, or
+   * null if {@code nodes} lacks a node on the path.
+   */
+  private @Nullable Node descendToKey(byte[] key, Function<Digest, @Nullable Node> nodes) {
+    Node node = nodes.apply(root.digest());
+    for (int index; node != null && node.getLevel() > 0 && (index = node.findFloor(key)) >= 0; ) {
+      node = nodes.apply(node.getChild(index).digest());
     }
     return node;
   }
@@ -111,7 +105,7 @@ public final class TreeReader {
     }
 
     private void pushNode(NodeRef ref) {
-      Node node = loadNode(ref);
+      Node node = cache.loadNode(ref.digest());
       int index = Math.max(0, node.findFloor(fromKey));
       boolean belowRange = node.getLevel() == 0 && node.compareKey(index, fromKey) < 0;
       path.push(new PathElement(node, belowRange ? index + 1 : index));

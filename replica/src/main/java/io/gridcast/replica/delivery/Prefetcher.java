@@ -1,0 +1,75 @@
+package io.gridcast.replica.delivery;
+
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.ReadPredictor;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Loads what queued entries will read, on workers, while the state is not in memory. Otherwise a
+ * rebuilt member would wait for one read at a time, cast no vote meanwhile, and fall behind the
+ * members that have the state cached.
+ */
+final class Prefetcher {
+  /** What is loaded for the next entries must stay in the node cache until they are applied. */
+  private static final int MAX_PENDING_KEYS = 256;
+
+  private static final int MAX_PENDING_ENTRIES = 16;
+
+  /** A prediction costs as much as a call, so each read from the device pays for this many keys. */
+  private static final int KEYS_PER_DEVICE_READ = 16;
+
+  private static final int MAX_CREDIT_KEYS = 4 * MAX_PENDING_KEYS;
+
+  private record Pending(int keyCount, BooleanSupplier isLoaded) {}
+
+  private final StateStore store;
+  private final ReadPredictor predictor;
+  private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private int pendingKeyCount;
+  private long deviceReadCount;
+  private long creditKeys;
+
+  Prefetcher(StateStore store, ReadPredictor predictor) {
+    this.store = store;
+    this.predictor = predictor;
+  }
+
+  /** Returns whether {@link #startPrefetch} should be called for one more entry. */
+  boolean needsEntry() {
+    long newReadCount = store.getDeviceReadCount() - deviceReadCount;
+    deviceReadCount += newReadCount;
+    creditKeys = Math.min(MAX_CREDIT_KEYS, creditKeys + newReadCount * KEYS_PER_DEVICE_READ);
+    return creditKeys > 0
+        && pending.size() < MAX_PENDING_ENTRIES
+        && pendingKeyCount < MAX_PENDING_KEYS;
+  }
+
+  /** Returns the number of the oldest unapplied entries for which a prefetch has started. */
+  int getPendingCount() {
+    return pending.size();
+  }
+
+  /** Starts to load for the entry that follows the pending ones. */
+  void startPrefetch(LogEntry entry, List<SignedRequest> requests) {
+    List<byte[]> keys = predictor.predictKeys(entry, requests);
+    creditKeys -= Math.max(1, keys.size());
+    keys = keys.subList(0, Math.min(keys.size(), 2 * MAX_PENDING_KEYS));
+    pending.add(new Pending(keys.size(), store.startPrefetch(keys)));
+    pendingKeyCount += keys.size();
+  }
+
+  /** Returns false while the oldest unapplied entry is being loaded. The store wakes the caller. */
+  boolean isOldestLoaded() {
+    return pending.isEmpty() || pending.getFirst().isLoaded.getAsBoolean();
+  }
+
+  void onOldestApplied() {
+    if (!pending.isEmpty()) {
+      pendingKeyCount -= pending.remove().keyCount;
+    }
+  }
+}
