@@ -13,8 +13,13 @@ public interface DiskFile extends AutoCloseable {
   /** Writes all {@code length} bytes. A gap after the end of file reads as zeros. */
   void write(long position, byte[] source, int offset, int length);
 
-  /** Writes the array-backed {@code pieces} back to back, and may bypass the page cache. */
+  /** Writes like {@link #writePieces}, but may bypass the page cache. */
   default void writeBulk(long position, List<ByteBuffer> pieces) {
+    writePieces(position, pieces);
+  }
+
+  /** Writes the array-backed {@code pieces} back to back. */
+  default void writePieces(long position, List<ByteBuffer> pieces) {
     ByteBuffer joined = ByteBuffer.allocate(pieces.stream().mapToInt(ByteBuffer::remaining).sum());
     pieces.forEach(joined::put);
     write(position, joined.array(), 0, joined.capacity());

@@ -80,7 +80,7 @@ final class FileSystemFile implements DiskFile {
             : null;
     try {
       if (direct == null) {
-        DiskFile.super.writeBulk(position, pieces);
+        writePieces(position, pieces);
       } else {
         direct.writePieces(position, pieces, length);
       }

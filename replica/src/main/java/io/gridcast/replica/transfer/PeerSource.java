@@ -39,6 +39,7 @@ final class PeerSource implements LinkListener {
   private RequestWindow window = new RequestWindow();
   private int taskCount;
   private int nextRequestId;
+  private long lastRequestNanos;
   private long lastResponseNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
@@ -63,8 +64,25 @@ final class PeerSource implements LinkListener {
     return lastResponseNanos;
   }
 
-  boolean hasRunningTasks() {
-    return taskCount > 0;
+  /** Returns the number of answered requests that are being verified and written. */
+  int getTaskCount() {
+    return taskCount;
+  }
+
+  long getLastRequestNanos() {
+    return lastRequestNanos;
+  }
+
+  /** Returns the recent latency, or the age of the oldest unanswered request if that is more. */
+  long estimateLatencyNanos(long nowNanos) {
+    if (!open) {
+      return Long.MAX_VALUE;
+    }
+    long waitedNanos =
+        unansweredRequests.isEmpty()
+            ? 0
+            : nowNanos - unansweredRequests.values().iterator().next().sentNanos;
+    return Math.max(window.getSmoothedLatencyNanos(), waitedNanos);
   }
 
   void updateView(View view, long nowNanos) {
@@ -173,6 +191,7 @@ final class PeerSource implements LinkListener {
     unansweredRequests.put(
         nextRequestId,
         new PendingRequest(nodes, nowNanos, idleBuffers, context.options().requestBytes()));
+    lastRequestNanos = nowNanos;
     link.send(new NodeRequest(nextRequestId++, digests).encode());
     return true;
   }

@@ -11,6 +11,7 @@ final class RequestWindow {
   private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
   private long minLatencyNanos = Long.MAX_VALUE;
+  private long smoothedLatencyNanos;
 
   /** It starts at one, so that a silent source holds up only one request. */
   private int size = 1;
@@ -19,7 +20,12 @@ final class RequestWindow {
     return size;
   }
 
+  long getSmoothedLatencyNanos() {
+    return smoothedLatencyNanos;
+  }
+
   void recordResponse(long latencyNanos) {
+    smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 4;
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
     int change = latencyNanos - minLatencyNanos > MAX_QUEUEING_NANOS ? -1 : 1;
     size = Math.max(1, Math.min(NodeRequest.WINDOW, size + change));

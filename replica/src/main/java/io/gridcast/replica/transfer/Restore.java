@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,14 @@ final class Restore {
 
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long PREDECESSOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** With this many answers waiting for the own disk, more sources would not be faster. */
+  private static final int DISK_BOUND_TASKS = 3;
+
+  private static final int PREFERRED_SOURCE_COUNT = 3;
+
+  /** Each source is asked at least this often, which keeps its latency known. */
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RestoreQueue queue;
   private final List<PeerSource> peers = new ArrayList<>();
@@ -72,8 +81,7 @@ final class Restore {
       return false;
     }
     peers.forEach(peer -> peer.disconnect(nowNanos));
-    if (peers.stream().anyMatch(PeerSource::hasRunningTasks)
-        || (predecessor != null && predecessor.hasRunningTasks())) {
+    if (countTasks() > 0 || (predecessor != null && predecessor.hasRunningTasks())) {
       return false;
     }
     if (predecessor != null) {
@@ -82,12 +90,36 @@ final class Restore {
     return true;
   }
 
-  /** Sources take turns, so that all are used even when few nodes are known. */
+  /**
+   * Sources take turns, so that all are used even when few nodes are known. While the own disk is
+   * the limit, only the quickest are used, which spares those that would read from their disks.
+   */
   private void sendRequests(long nowNanos) {
+    long maxLatencyNanos =
+        countTasks() < DISK_BOUND_TASKS ? Long.MAX_VALUE : getPreferredLatencyNanos(nowNanos);
     for (int refusalCount = 0;
         refusalCount < peers.size();
         nextPeerIndex = (nextPeerIndex + 1) % peers.size()) {
-      refusalCount = peers.get(nextPeerIndex).trySendRequest(nowNanos) ? 0 : refusalCount + 1;
+      PeerSource peer = peers.get(nextPeerIndex);
+      boolean isEligible =
+          peer.estimateLatencyNanos(nowNanos) <= maxLatencyNanos
+              || nowNanos - peer.getLastRequestNanos() >= PROBE_INTERVAL_NANOS;
+      refusalCount = isEligible && peer.trySendRequest(nowNanos) ? 0 : refusalCount + 1;
     }
+  }
+
+  private long getPreferredLatencyNanos(long nowNanos) {
+    long[] latencies = new long[peers.size()];
+    Arrays.setAll(latencies, index -> peers.get(index).estimateLatencyNanos(nowNanos));
+    Arrays.sort(latencies);
+    return latencies[PREFERRED_SOURCE_COUNT - 1];
+  }
+
+  private int countTasks() {
+    int taskCount = 0;
+    for (PeerSource peer : peers) {
+      taskCount += peer.getTaskCount();
+    }
+    return taskCount;
   }
 }

@@ -22,9 +22,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class TreeEraser {
   /** Freeing a large file at once stalls every sync on its file system. */
-  private static final long TRUNCATE_STEP_BYTES = 16 << 20;
+  private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
-  private static final long TRUNCATE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long TRUNCATE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
   private TreeEraser() {}
 
@@ -81,7 +81,7 @@ final class TreeEraser {
       try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
         // The step grows with the file, so that a huge sparse one cannot occupy the eraser for
         // long.
-        long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / 1024);
+        long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / 2048);
         for (long size = file.size() - stepBytes; size > 0; size -= stepBytes) {
           file.truncate(size);
           LockSupport.parkNanos(TRUNCATE_PAUSE_NANOS);

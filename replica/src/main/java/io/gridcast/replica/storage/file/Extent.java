@@ -5,4 +5,4 @@ package io.gridcast.replica.storage.file;
  *
  * @param checksum the CRC-32 of the node, computed when it matched its digest
  */
-public record Extent(int firstBlock, int nodeBytes, int checksum) {}
+public record Extent(int firstSector, int nodeBytes, int checksum) {}

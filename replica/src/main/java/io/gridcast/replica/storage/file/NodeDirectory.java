@@ -29,20 +29,37 @@ final class NodeDirectory {
     return getShard(digest).findExtent(digest);
   }
 
-  /** Returns the first blocks of new records, which {@link #addNode} must then name. */
+  /**
+   * Reserves adjacent records that start a block and share none with others. Returns their first
+   * sectors, which {@link #addNode} must then name.
+   */
   synchronized int[] allocateRecords(List<NodeSlice> nodes) {
-    return nodes.stream()
-        .mapToInt(node -> allocator.allocateRun(records.countBlocks(node.length())))
-        .toArray();
+    int totalSectorCount = 0;
+    for (NodeSlice node : nodes) {
+      totalSectorCount += records.countSectors(node.length());
+    }
+    int[] firstSectors = new int[nodes.size()];
+    int sector = allocator.findFreeRun(totalSectorCount);
+    for (int index = 0; index < firstSectors.length; index++) {
+      int sectorCount = records.countSectors(nodes.get(index).length());
+      allocator.reserveRecord(sector, sectorCount);
+      firstSectors[index] = sector;
+      sector += sectorCount;
+    }
+    return firstSectors;
   }
 
-  /** Adds a node that is in the file, with no references. A second copy's space is freed. */
+  /** Adds a node that has been written, with no references. A second copy's space is freed. */
   synchronized void addNode(Digest digest, Extent extent) {
-    if (getShard(digest).addEntry(digest, extent)) {
-      allocator.reserveRun(extent.firstBlock(), records.countBlocks(extent.nodeBytes()));
-    } else {
+    if (!getShard(digest).addEntry(digest, extent)) {
       freeExtent(extent);
     }
+  }
+
+  /** Adds a node that a scan has found. */
+  synchronized void addScannedNode(Digest digest, Extent extent) {
+    allocator.reserveRecord(extent.firstSector(), records.countSectors(extent.nodeBytes()));
+    addNode(digest, extent);
   }
 
   /** Adds {@code delta} to a node's reference count, and returns the new count. */
@@ -82,13 +99,13 @@ final class NodeDirectory {
     return null;
   }
 
-  /** Returns the position after the last record. */
+  /** Returns the position after the last block in use. */
   synchronized long getEndPosition() {
-    return records.getPosition(allocator.getEndBlock());
+    return records.getPosition(allocator.getEndSector());
   }
 
   private void freeExtent(Extent extent) {
-    allocator.freeRun(extent.firstBlock(), records.countBlocks(extent.nodeBytes()));
+    allocator.freeRecord(extent.firstSector(), records.countSectors(extent.nodeBytes()));
   }
 
   private NodeIndex getShard(Digest digest) {

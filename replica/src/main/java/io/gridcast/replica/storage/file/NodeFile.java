@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,15 +48,17 @@ public final class NodeFile implements NodeStore, AutoCloseable {
 
   /** Finds the intact records, then runs {@code onComplete}. Nothing may be written until then. */
   public void startScan(Executor workers, Runnable onComplete) {
-    int endBlock =
-        (int) Math.min(file.getSize() / options.blockBytes() + 1, BlockAllocator.MAX_BLOCKS);
-    int regionCount = (endBlock - 1) / BlockAllocator.REGION_BLOCKS + 1;
+    long blockCount =
+        Math.min(file.getSize() / options.blockBytes() + 1, BlockAllocator.MAX_BLOCKS);
+    int endSector = (int) blockCount * BlockAllocator.SECTORS_PER_BLOCK;
+    int regionCount = (endSector - 1) / BlockAllocator.REGION_SECTORS + 1;
     AtomicInteger remainingCount = new AtomicInteger(regionCount);
     for (int region = 0; region < regionCount; region++) {
-      int firstBlock = region * BlockAllocator.REGION_BLOCKS;
+      int firstSector = region * BlockAllocator.REGION_SECTORS;
       workers.execute(
           () -> {
-            scanBlocks(firstBlock, Math.min(endBlock, firstBlock + BlockAllocator.REGION_BLOCKS));
+            scanSectors(
+                firstSector, Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS));
             if (remainingCount.decrementAndGet() == 0) {
               onComplete.run();
             }
@@ -83,7 +84,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     Extent extent = findExtent(digest);
     return extent == null
         ? null
-        : records.readNode(extent.firstBlock(), extent.nodeBytes(), digest);
+        : records.readNode(extent.firstSector(), extent.nodeBytes(), digest);
   }
 
   /**
@@ -117,15 +118,13 @@ public final class NodeFile implements NodeStore, AutoCloseable {
   @Override
   public Digest writeNode(byte[] bytes) {
     Digest digest = Digest.compute(bytes);
-    storeNodes(
-        List.of(new NodeSlice(digest, bytes, 0, bytes.length)),
-        nodes -> nodes.forEach(records::writeRecord));
+    storeNodes(List.of(new NodeSlice(digest, bytes, 0, bytes.length)), /* isBulk= */ false);
     return digest;
   }
 
   /** Stores, in bulk, nodes that the caller has matched with their digests. */
   public void writeVerifiedNodes(List<NodeSlice> nodes) {
-    storeNodes(nodes, records::writeRecords);
+    storeNodes(nodes, /* isBulk= */ true);
   }
 
   /** Makes the nodes that this thread wrote durable. It costs nothing if there are none. */
@@ -179,7 +178,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
   /** Returns the free space at the end of the file to the file system, if there is much. */
   public void truncateFreeTail() {
     long endPosition = directory.getEndPosition();
-    if (file.getSize() - endPosition >= records.getPosition(MIN_TRUNCATED_BLOCKS)) {
+    if (file.getSize() - endPosition >= (long) MIN_TRUNCATED_BLOCKS * options.blockBytes()) {
       file.truncate(endPosition);
     }
   }
@@ -205,34 +204,39 @@ public final class NodeFile implements NodeStore, AutoCloseable {
   }
 
   /** Skips nodes that are stored already. A node becomes visible only once it is written. */
-  private void storeNodes(List<NodeSlice> nodes, Consumer<List<PlacedNode>> writer) {
+  private void storeNodes(List<NodeSlice> nodes, boolean isBulk) {
     List<NodeSlice> newNodes =
         nodes.stream().filter(node -> findExtent(node.digest()) == null).toList();
+    if (newNodes.isEmpty()) {
+      return;
+    }
     int[] checksums = newNodes.stream().mapToInt(NodeSlice::computeChecksum).toArray();
-    int[] firstBlocks = directory.allocateRecords(newNodes);
+    int[] firstSectors = directory.allocateRecords(newNodes);
     List<PlacedNode> placedNodes = new ArrayList<>();
     long byteCount = 0;
-    for (int index = 0; index < firstBlocks.length; index++) {
+    for (int index = 0; index < firstSectors.length; index++) {
       NodeSlice node = newNodes.get(index);
       placedNodes.add(
-          new PlacedNode(node, new Extent(firstBlocks[index], node.length(), checksums[index])));
+          new PlacedNode(node, new Extent(firstSectors[index], node.length(), checksums[index])));
       byteCount += node.length();
     }
-    writer.accept(placedNodes);
+    records.writeRecords(placedNodes, isBulk);
     placedNodes.forEach(placed -> directory.addNode(placed.node().digest(), placed.extent()));
     if (unsyncedBytes.addAndGet(byteCount) >= options.syncIntervalBytes()) {
       syncWrites();
     }
   }
 
-  private void scanBlocks(int firstBlock, int endBlock) {
-    for (int block = firstBlock; block < endBlock; ) {
-      NodeSlice node = records.scanRecord(block);
+  private void scanSectors(int firstSector, int endSector) {
+    for (int sector = firstSector; sector < endSector; ) {
+      NodeSlice node = records.scanRecord(sector);
       if (node == null) {
-        block++; // A stale header's length may span live records, so it is not skipped.
+        // A stale header's length may span live records, so it is not skipped.
+        sector = records.findHeader(sector + 1, endSector);
       } else {
-        directory.addNode(node.digest(), new Extent(block, node.length(), node.computeChecksum()));
-        block += records.countBlocks(node.length());
+        directory.addScannedNode(
+            node.digest(), new Extent(sector, node.length(), node.computeChecksum()));
+        sector += records.countSectors(node.length());
       }
     }
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * objects, and large tables are off the heap, so garbage collection does not grow with the state.
  */
 final class NodeIndex {
-  /** Four words of digest, block and length, checksum and reference count. */
+  /** Four words of digest, sector and length, checksum and reference count. */
   private static final int ENTRY_WORDS = 6;
 
   private static final int LOCATION_WORD = 4;
@@ -55,7 +55,7 @@ final class NodeIndex {
     if (isOccupied(bucket)) {
       return false;
     }
-    long location = (long) extent.firstBlock() << 32 | extent.nodeBytes();
+    long location = (long) extent.firstSector() << 32 | extent.nodeBytes();
     long count = (long) extent.checksum() << 32;
     table.put(
         bucket * ENTRY_WORDS,

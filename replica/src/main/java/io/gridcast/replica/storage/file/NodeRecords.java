@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The format of the node file: self-describing records, each a header and a node, padded to whole
- * blocks. There is no other metadata, so nothing else can be stale or torn.
+ * sectors. There is no other metadata, so nothing else can be stale or torn.
  */
 final class NodeRecords {
   /** Magic and version, node length, nonce, digest. */
@@ -21,8 +21,10 @@ final class NodeRecords {
 
   private static final int MAGIC_AND_VERSION = 'G' << 24 | 'C' << 16 | 'N' << 8 | 1;
 
+  private static final int SEARCH_SECTORS = 64;
+
   private final DiskFile file;
-  private final int blockBytes;
+  private final int sectorBytes;
   private final long nonce;
   private final byte[] zeroBlock;
   private final AtomicLong deviceReadCount = new AtomicLong();
@@ -38,42 +40,45 @@ final class NodeRecords {
    */
   NodeRecords(DiskFile file, int blockBytes, long nonce) {
     this.file = file;
-    this.blockBytes = blockBytes;
+    this.sectorBytes = blockBytes / BlockAllocator.SECTORS_PER_BLOCK;
     this.nonce = nonce;
     zeroBlock = new byte[blockBytes];
   }
 
-  int countBlocks(int nodeBytes) {
-    return (HEADER_BYTES + nodeBytes + blockBytes - 1) / blockBytes;
+  int countSectors(int nodeBytes) {
+    return (HEADER_BYTES + nodeBytes + sectorBytes - 1) / sectorBytes;
   }
 
-  long getPosition(int block) {
-    return (long) block * blockBytes;
+  long getPosition(int sector) {
+    return (long) sector * sectorBytes;
   }
 
-  /** Writes one record through the page cache, from which it is likely to be read again. */
-  void writeRecord(PlacedNode placed) {
-    ByteBuffer record = ByteBuffer.allocate(countBlocks(placed.node().length()) * blockBytes);
-    record.put(encodeHeader(placed.node())).put(placed.node().wrapBytes());
-    file.write(getPosition(placed.extent().firstBlock()), record.array(), 0, record.capacity());
-  }
-
-  /** Writes records with one bulk write for each run of adjacent ones. */
-  void writeRecords(List<PlacedNode> nodes) {
-    for (List<PlacedNode> run : splitIntoRuns(nodes)) {
-      List<ByteBuffer> pieces = new ArrayList<>();
-      for (PlacedNode placed : run) {
-        pieces.add(encodeHeader(placed.node()));
-        pieces.add(placed.node().wrapBytes());
-        pieces.add(ByteBuffer.wrap(zeroBlock, 0, countPaddingBytes(placed)));
-      }
-      file.writeBulk(getPosition(run.get(0).extent().firstBlock()), pieces);
+  /**
+   * Writes adjacent records that start a block, and zeros up to the end of their last block.
+   *
+   * @param isBulk whether to bypass the page cache, since they are unlikely to be read soon
+   */
+  void writeRecords(List<PlacedNode> nodes, boolean isBulk) {
+    List<ByteBuffer> pieces = new ArrayList<>();
+    int byteCount = 0;
+    for (PlacedNode placed : nodes) {
+      pieces.add(encodeHeader(placed.node()));
+      pieces.add(placed.node().wrapBytes());
+      pieces.add(ByteBuffer.wrap(zeroBlock, 0, countPaddingBytes(placed)));
+      byteCount += countSectors(placed.node().length()) * sectorBytes;
+    }
+    pieces.add(ByteBuffer.wrap(zeroBlock, 0, Math.floorMod(-byteCount, zeroBlock.length)));
+    long position = getPosition(nodes.get(0).extent().firstSector());
+    if (isBulk) {
+      file.writeBulk(position, pieces);
+    } else {
+      file.writePieces(position, pieces);
     }
   }
 
   /** Fills the nodes, without verifying them, with one bulk read for each run of adjacent ones. */
   void readRecords(List<PlacedNode> nodes) {
-    byte[] discarded = new byte[Math.max(blockBytes, HEADER_BYTES)];
+    byte[] discarded = new byte[Math.max(zeroBlock.length, HEADER_BYTES)];
     for (List<PlacedNode> run : splitIntoRuns(nodes)) {
       List<ByteBuffer> pieces = new ArrayList<>();
       for (PlacedNode placed : run) {
@@ -81,14 +86,14 @@ final class NodeRecords {
         pieces.add(placed.node().wrapBytes());
         pieces.add(ByteBuffer.wrap(discarded, 0, countPaddingBytes(placed)));
       }
-      file.readBulk(getPosition(run.get(0).extent().firstBlock()), pieces);
+      file.readBulk(getPosition(run.get(0).extent().firstSector()), pieces);
     }
   }
 
-  /** Returns the node in the record at {@code block}, or null if it does not match the digest. */
-  @Nullable NodeSlice readNode(int block, int nodeBytes, Digest digest) {
+  /** Returns the node in the record at {@code sector}, or null if it does not match the digest. */
+  @Nullable NodeSlice readNode(int sector, int nodeBytes, Digest digest) {
     NodeSlice node = new NodeSlice(digest, new byte[nodeBytes], 0, nodeBytes);
-    if (file.readBulk(getPosition(block) + HEADER_BYTES, List.of(node.wrapBytes()))) {
+    if (file.readBulk(getPosition(sector) + HEADER_BYTES, List.of(node.wrapBytes()))) {
       deviceReadCount.incrementAndGet();
     }
     return node.matchesDigest() ? node : null;
@@ -102,26 +107,40 @@ final class NodeRecords {
   boolean isRecordIntact(Extent extent, Digest digest) {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     NodeSlice node = new NodeSlice(digest, new byte[extent.nodeBytes()], 0, extent.nodeBytes());
-    file.readBulk(getPosition(extent.firstBlock()), List.of(header, node.wrapBytes()));
+    file.readBulk(getPosition(extent.firstSector()), List.of(header, node.wrapBytes()));
     return new Header(node.length(), digest).equals(decodeHeader(header.array()))
         && node.matchesDigest();
   }
 
   /**
-   * Returns the node of the intact record that starts at {@code block}, if there is one. It reads
+   * Returns the node of the intact record that starts at {@code sector}, if there is one. It reads
    * through the page cache, whose read-ahead suits a scan.
    */
-  @Nullable NodeSlice scanRecord(int block) {
+  @Nullable NodeSlice scanRecord(int sector) {
     byte[] headerBytes = new byte[HEADER_BYTES];
-    file.read(getPosition(block), headerBytes, 0, HEADER_BYTES);
+    file.read(getPosition(sector), headerBytes, 0, HEADER_BYTES);
     Header header = decodeHeader(headerBytes);
-    int blocksLeft = BlockAllocator.REGION_BLOCKS - block % BlockAllocator.REGION_BLOCKS;
-    if (header == null || countBlocks(header.nodeBytes) > blocksLeft) {
+    int sectorsLeft = BlockAllocator.REGION_SECTORS - sector % BlockAllocator.REGION_SECTORS;
+    if (header == null || countSectors(header.nodeBytes) > sectorsLeft) {
       return null;
     }
     NodeSlice node = new NodeSlice(header.digest, new byte[header.nodeBytes], 0, header.nodeBytes);
-    int readBytes = file.read(getPosition(block) + HEADER_BYTES, node.array(), 0, node.length());
+    int readBytes = file.read(getPosition(sector) + HEADER_BYTES, node.array(), 0, node.length());
     return readBytes == node.length() && node.matchesDigest() ? node : null;
+  }
+
+  /** Returns the first sector in the range that starts like a record, or {@code endSector}. */
+  int findHeader(int firstSector, int endSector) {
+    ByteBuffer chunk = ByteBuffer.allocate(SEARCH_SECTORS * sectorBytes);
+    for (int sector = firstSector; sector < endSector; sector += SEARCH_SECTORS) {
+      int readBytes = file.read(getPosition(sector), chunk.array(), 0, chunk.capacity());
+      for (int offset = 0; offset + Integer.BYTES <= readBytes; offset += sectorBytes) {
+        if (chunk.getInt(offset) == MAGIC_AND_VERSION) {
+          return Math.min(endSector, sector + offset / sectorBytes);
+        }
+      }
+    }
+    return endSector;
   }
 
   private static @Nullable Header decodeHeader(byte[] bytes) {
@@ -140,18 +159,20 @@ final class NodeRecords {
   }
 
   private int countPaddingBytes(PlacedNode placed) {
-    return countBlocks(placed.node().length()) * blockBytes - HEADER_BYTES - placed.node().length();
+    return countSectors(placed.node().length()) * sectorBytes
+        - HEADER_BYTES
+        - placed.node().length();
   }
 
   private List<List<PlacedNode>> splitIntoRuns(List<PlacedNode> nodes) {
     List<List<PlacedNode>> runs = new ArrayList<>();
-    int endBlock = -1;
+    int endSector = -1;
     for (PlacedNode placed : nodes) {
-      if (placed.extent().firstBlock() != endBlock) {
+      if (placed.extent().firstSector() != endSector) {
         runs.add(new ArrayList<>());
       }
       runs.get(runs.size() - 1).add(placed);
-      endBlock = placed.extent().firstBlock() + countBlocks(placed.extent().nodeBytes());
+      endSector = placed.extent().firstSector() + countSectors(placed.extent().nodeBytes());
     }
     return runs;
   }
