@@ -14,6 +14,7 @@ public final class MemoryDisk implements Disk {
   private Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private long writtenBytes;
   private int syncCount;
+  private int yieldCount;
 
   @Override
   public List<String> listFiles() {
@@ -41,6 +42,10 @@ public final class MemoryDisk implements Disk {
 
   public int getSyncCount() {
     return syncCount;
+  }
+
+  public int getYieldCount() {
+    return yieldCount;
   }
 
   public long getTotalBytes() {
@@ -108,6 +113,12 @@ public final class MemoryDisk implements Disk {
     public void sync() {
       durableBytes = bytes.clone();
       syncCount++;
+    }
+
+    @Override
+    public void syncAndYield() {
+      sync();
+      yieldCount++;
     }
 
     @Override

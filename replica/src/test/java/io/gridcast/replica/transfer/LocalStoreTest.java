@@ -125,6 +125,44 @@ class LocalStoreTest {
   }
 
   @Test
+  void pacesALargeCheckpointUnlessAnotherFollowsOrItIsExpedited() {
+    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    StateModel model = new StateModel(cluster.random, 2000);
+    model.putEntries(2000, replica.store);
+    cluster.writeCheckpoint(replica, 1);
+    int yieldCount = replica.disk.getYieldCount();
+    assertThat(replica.disk.getWrittenBytes() / yieldCount)
+        .isLessThan(2L * StoreOptions.TINY.pacedSyncIntervalBytes());
+
+    model.putEntries(2000, replica.store);
+    replica.store.startCheckpoint(2);
+    model.putEntries(2000, replica.store);
+    replica.store.startCheckpoint(3);
+    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
+    replica.store.expediteCheckpoints();
+    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
+    assertThat(replica.disk.getYieldCount()).isEqualTo(yieldCount);
+  }
+
+  @Test
+  void keepsUnchangedNodesCachedAcrossACheckpoint() {
+    TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    for (byte key = 0; key < 8; key++) {
+      replica.store.put(new byte[] {key}, new byte[20_000]);
+    }
+    cluster.writeCheckpoint(replica, 1);
+    assertThat(replica.store.get(new byte[] {0})).hasSize(20_000);
+    replica.store.put(new byte[] {7}, new byte[19_000]);
+    cluster.writeCheckpoint(replica, 2);
+
+    long readCount = replica.store.getDeviceReadCount();
+    assertThat(replica.store.get(new byte[] {0})).hasSize(20_000);
+    assertThat(replica.store.getDeviceReadCount() - readCount).as("the new root").isEqualTo(1);
+  }
+
+  @Test
   void returnsToEmptyRootAndFreesFileWhenEverythingIsDeleted() {
     TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);

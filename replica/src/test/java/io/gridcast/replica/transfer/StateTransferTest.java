@@ -137,6 +137,21 @@ class StateTransferTest {
         .isBetween(1L, 1100L);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void keepsRestoredRecordsThatShareABlockWithFreedOnes(long seed) {
+    startSources(seed, 2);
+    Replica joiner = restoreJoiner(new MemoryDisk());
+    assertThat(joiner.disk.getTotalBytes()).isLessThan(sources.get(0).disk.getTotalBytes());
+    for (long index = 2; index < 30; index++) {
+      model.writeEntries(100, joiner.store);
+      checkpoint = cluster.writeCheckpoint(joiner, index);
+      joiner.store.releaseCheckpoint(index - 1);
+    }
+    joiner.disk.losePower(cluster.random);
+    assertThat(restoreJoiner(joiner.disk).store.getStatistics().fetchedBytes()).isZero();
+  }
+
   @Test
   void detectsDamageOnReadAndNeverServesIt() {
     startSources(1, 2);
