@@ -1,5 +1,7 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -15,11 +17,19 @@ final class HeapGovernor {
   /** A full collection pauses ordering, so frequent ones would reach the 99th percentile. */
   private static final long SOFT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** During a rebuild the quorum may need every member, so that it cannot hide a pause. */
+  private static final long REBUILD_ALLOWANCE_BYTES = 2 * HARD_ALLOWANCE_BYTES;
+
+  /** Scaled, this spreads the postponed collections of a group half a second apart. */
+  private static final long REBUILD_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final LongSupplier usedBytes;
   private final Runnable fullCollection;
   private final double scale;
   private long liveBytes;
   private long collectedAtNanos;
+  private boolean hasJoiner;
+  private long postponedUntilNanos;
 
   /** Creates a governor whose allowances and interval are multiplied by {@code scale}. */
   HeapGovernor(LongSupplier usedBytes, Runnable fullCollection, double scale, long nowNanos) {
@@ -28,6 +38,7 @@ final class HeapGovernor {
     this.fullCollection = fullCollection;
     liveBytes = usedBytes.getAsLong();
     collectedAtNanos = nowNanos;
+    postponedUntilNanos = nowNanos;
   }
 
   /**
@@ -43,14 +54,27 @@ final class HeapGovernor {
         System.nanoTime());
   }
 
+  void updateView(View view) {
+    hasJoiner = view.slots().stream().anyMatch(member -> member.state() == Member.State.JOINING);
+  }
+
   /** Collects if the heap exceeds twice the last live size by more than the allowance. */
   void collectIfDue(long nowNanos) {
-    boolean recent = nowNanos - collectedAtNanos < scale * SOFT_INTERVAL_NANOS;
-    if (usedBytes.getAsLong()
-        > 2 * liveBytes + scale * (recent ? HARD_ALLOWANCE_BYTES : SOFT_ALLOWANCE_BYTES)) {
+    if (hasJoiner) {
+      postponedUntilNanos = nowNanos + (long) (scale * REBUILD_DELAY_NANOS);
+    }
+    if (usedBytes.getAsLong() > 2 * liveBytes + scale * getAllowanceBytes(nowNanos)) {
       fullCollection.run();
       liveBytes = usedBytes.getAsLong();
       collectedAtNanos = nowNanos;
     }
+  }
+
+  private long getAllowanceBytes(long nowNanos) {
+    if (nowNanos - postponedUntilNanos < 0) {
+      return REBUILD_ALLOWANCE_BYTES;
+    }
+    boolean isRecent = nowNanos - collectedAtNanos < scale * SOFT_INTERVAL_NANOS;
+    return isRecent ? HARD_ALLOWANCE_BYTES : SOFT_ALLOWANCE_BYTES;
   }
 }

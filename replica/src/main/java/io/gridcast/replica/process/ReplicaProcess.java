@@ -16,6 +16,7 @@ import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.transfer.StateRuntime;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
@@ -116,6 +117,8 @@ public final class ReplicaProcess {
     long nowNanos = System.nanoTime();
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
+    } else if (notice instanceof LogEntry.ViewCommitted change) {
+      heapGovernor.updateView(change.view());
     }
     admissionSignal.onNotice(notice);
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);

@@ -2,6 +2,9 @@ package io.gridcast.replica.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -10,6 +13,7 @@ class HeapGovernorTest {
 
   private long usedMib = LIVE_MIB;
   private double scale = 1;
+  private View view = View.INITIAL;
   private long maxUsedMib;
   private int collectionCount;
 
@@ -38,8 +42,17 @@ class HeapGovernorTest {
     assertThat(collectionCount).isEqualTo(20);
   }
 
+  @Test
+  void collectsOnlyAtAHigherBoundWhileASlotIsJoining() {
+    view = view.replaceSlot(3, new Member(Member.State.JOINING, 1, VerificationKey.NONE));
+    promoteFor300Seconds(5);
+    assertThat(collectionCount).isEqualTo(3);
+    assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 395);
+  }
+
   private void promoteFor300Seconds(int mibPerSecond) {
     HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, scale, 0);
+    governor.updateView(view);
     for (int second = 1; second <= 300; second++) {
       usedMib += mibPerSecond;
       maxUsedMib = Math.max(maxUsedMib, usedMib);

@@ -16,8 +16,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -92,17 +95,16 @@ final class HostSampler {
   /** Waits until the members have applied all that is committed now, and journals their digests. */
   void recordFinalState() throws InterruptedException {
     Map<Integer, Long> committedIndexes = new HashMap<>();
+    // A later status could show a member that was admitted after the wait, and was not waited for.
+    AtomicReference<Optional<WormholeStatus>> lastStatus = new AtomicReference<>(Optional.empty());
     Tasks.waitUntil(
         CATCH_UP_TIMEOUT,
-        () ->
-            context
-                .control()
-                .findStatus()
-                .filter(status -> isCaughtUp(status, committedIndexes))
-                .isPresent());
-    context
-        .control()
-        .findStatus()
+        () -> {
+          Optional<WormholeStatus> status = context.control().findStatus();
+          lastStatus.set(status);
+          return status.isPresent() && isCaughtUp(status.get(), committedIndexes);
+        });
+    Objects.requireNonNull(lastStatus.get())
         .ifPresent(
             status -> {
               updateCounters(status);
