@@ -67,7 +67,7 @@ public final class DeliveryQueue {
     this.isOpenVote = isOpenVote;
     this.welcome = welcome;
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
-    this.prefetcher = new Prefetcher(context.getPorts().stateStore(), predictor);
+    this.prefetcher = new Prefetcher(context, predictor);
     this.syncReporter = new SyncReporter(context, checkpoints);
     this.appliedReporter = new AppliedReporter(context, executor);
     context.getPorts().stateStore().startRestore(welcome.checkpoint());
@@ -125,8 +125,9 @@ public final class DeliveryQueue {
         context.pollBy(nowNanos);
         break;
       }
-      startPrefetches();
-      int entryWorkCount = prefetcher.isOldestLoaded() ? applyOldestEntry(listener, nowNanos) : 0;
+      startPrefetches(nowNanos);
+      int entryWorkCount =
+          prefetcher.mayApplyOldest(nowNanos) ? applyOldestEntry(listener, nowNanos) : 0;
       if (entryWorkCount == 0) {
         break;
       }
@@ -185,7 +186,7 @@ public final class DeliveryQueue {
     return true;
   }
 
-  private void startPrefetches() {
+  private void startPrefetches(long nowNanos) {
     while (prefetcher.getPendingCount() < queue.size() && prefetcher.needsEntry()) {
       Queued next = queue.stream().skip(prefetcher.getPendingCount()).findFirst().orElseThrow();
       List<SignedRequest> requests = List.of();
@@ -198,7 +199,7 @@ public final class DeliveryQueue {
         }
         requests = Decoder.decode(bytes, Batch::readFrom).requests();
       }
-      prefetcher.startPrefetch(next.entry, requests);
+      prefetcher.startPrefetch(next.entry, requests, nowNanos);
     }
   }
 

@@ -1,11 +1,13 @@
 package io.gridcast.replica.delivery;
 
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -24,8 +26,14 @@ final class Prefetcher {
 
   private static final int MAX_CREDIT_KEYS = 4 * MAX_PENDING_KEYS;
 
-  private record Pending(int keyCount, BooleanSupplier isLoaded) {}
+  /** If the workers are busy for longer, the ordering thread reads for itself. */
+  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+  private static final long TIMEOUT_NANOS_PER_KEY = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private record Pending(int keyCount, long deadlineNanos, BooleanSupplier isLoaded) {}
+
+  private final ReplicaContext context;
   private final StateStore store;
   private final ReadPredictor predictor;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
@@ -33,8 +41,9 @@ final class Prefetcher {
   private long deviceReadCount;
   private long creditKeys;
 
-  Prefetcher(StateStore store, ReadPredictor predictor) {
-    this.store = store;
+  Prefetcher(ReplicaContext context, ReadPredictor predictor) {
+    this.context = context;
+    this.store = context.getPorts().stateStore();
     this.predictor = predictor;
   }
 
@@ -54,17 +63,21 @@ final class Prefetcher {
   }
 
   /** Starts to load for the entry that follows the pending ones. */
-  void startPrefetch(LogEntry entry, List<SignedRequest> requests) {
+  void startPrefetch(LogEntry entry, List<SignedRequest> requests, long nowNanos) {
     List<byte[]> keys = predictor.predictKeys(entry, requests);
     creditKeys -= Math.max(1, keys.size());
     keys = keys.subList(0, Math.min(keys.size(), 2 * MAX_PENDING_KEYS));
-    pending.add(new Pending(keys.size(), store.startPrefetch(keys)));
     pendingKeyCount += keys.size();
+    long deadlineNanos = nowNanos + TIMEOUT_NANOS + pendingKeyCount * TIMEOUT_NANOS_PER_KEY;
+    pending.add(new Pending(keys.size(), deadlineNanos, store.startPrefetch(keys)));
   }
 
   /** Returns false while the oldest unapplied entry is being loaded. The store wakes the caller. */
-  boolean isOldestLoaded() {
-    return pending.isEmpty() || pending.getFirst().isLoaded.getAsBoolean();
+  boolean mayApplyOldest(long nowNanos) {
+    Pending oldest = pending.peek();
+    return oldest == null
+        || oldest.isLoaded.getAsBoolean()
+        || context.isDue(oldest.deadlineNanos, nowNanos);
   }
 
   void onOldestApplied() {

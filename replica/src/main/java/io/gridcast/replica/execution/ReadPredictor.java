@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
@@ -33,6 +34,11 @@ public final class ReadPredictor {
 
   public ReadPredictor(StateMachine application) {
     this.application = application;
+  }
+
+  /** Returns whether a call that was given {@code state} is only a prediction. */
+  public static boolean isPrediction(StateReader state) {
+    return state instanceof EmptyState;
   }
 
   /** Returns keys of the store. Those that depend on stored values are missing. */

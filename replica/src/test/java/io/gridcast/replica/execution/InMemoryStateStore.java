@@ -63,14 +63,12 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public long getMemtableBytes() {
+    return 0;
   }
 
   @Override
   public long getDeviceReadCount() {
     return 0;
-  }
-
-  @Override
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.storage.DamagedStateException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of one replica. It reports every call to the group's {@link HistoryChecker}.
+ * The state machine of one replica. It reports every real call to the group's {@link
+ * HistoryChecker}.
  */
 public final class ObservedStateMachine implements StateMachine {
   private final StateMachine application = new CheckingStateMachine();
@@ -76,6 +78,9 @@ public final class ObservedStateMachine implements StateMachine {
 
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
+    if (ReadPredictor.isPrediction(transaction)) {
+      return application.applyUpdate(message, transaction);
+    }
     Function<Transaction, byte[]> call = state -> application.applyUpdate(message, state);
     List<Boolean> sendResults = new ArrayList<>();
     return observeCall(
@@ -87,6 +92,9 @@ public final class ObservedStateMachine implements StateMachine {
 
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
+    if (ReadPredictor.isPrediction(state)) {
+      return application.answerQuery(message, state);
+    }
     return observeCall(
         () -> application.answerQuery(message, state),
         result ->
