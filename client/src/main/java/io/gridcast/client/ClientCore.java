@@ -152,6 +152,11 @@ public final class ClientCore {
     return budget;
   }
 
+  /** Returns whether an ordinary message would wait until a deadline that the last poll covers. */
+  boolean isPacing() {
+    return pipeline.isPacing();
+  }
+
   void addReservedMessage(PendingMessage message) {
     if (isClosed) {
       completions.failMessage(message, new ClientClosedException());

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
@@ -16,6 +17,11 @@ import java.util.function.Consumer;
 
 /** Runs one {@link ClientCore} on an event loop, and passes work to it from other threads. */
 final class CoreDriver {
+  /** Fewer messages than this, each up to {@code MAX_DEFERRED_BYTES}, do not fill a request. */
+  private static final int MAX_DEFERRED_MESSAGES = 32;
+
+  private static final int MAX_DEFERRED_BYTES = 2048;
+
   private final CoreHandle handle;
   private final TlsNetwork network;
   private final ClientCore core;
@@ -25,6 +31,9 @@ final class CoreDriver {
 
   /** Guarded by {@code this}. The core's message budget bounds it. */
   private List<Consumer<ClientCore>> tasks = new ArrayList<>();
+
+  /** Whether the core is pacing, and will thus take {@code tasks} in time without a wake-up. */
+  private volatile boolean isPacing;
 
   private volatile boolean isClosing;
   private volatile ClientStatus status;
@@ -87,14 +96,17 @@ final class CoreDriver {
 
   /** Runs {@code task} on the loop's thread, in order. Returns false once the client is closing. */
   boolean postTask(Consumer<ClientCore> task) {
-    synchronized (this) {
-      if (isClosing) {
-        return false;
-      }
-      tasks.add(task);
-    }
-    handle.wake();
-    return true;
+    return postTask(task, false);
+  }
+
+  /** Posts a message whose budget is reserved. A wake-up costs more than a small message does. */
+  boolean postMessage(PendingMessage message) {
+    Operation operation = message.operation;
+    return postTask(
+        target -> target.addReservedMessage(message),
+        !message.options.urgent()
+            && operation.kind() != Operation.Kind.QUERY
+            && operation.payload().length <= MAX_DEFERRED_BYTES);
   }
 
   /** Runs {@code callback}, which must not throw, on the user's executor. */
@@ -138,6 +150,20 @@ final class CoreDriver {
     }
   }
 
+  private boolean postTask(Consumer<ClientCore> task, boolean isDeferrable) {
+    synchronized (this) {
+      if (isClosing) {
+        return false;
+      }
+      tasks.add(task);
+      if (isDeferrable && isPacing && tasks.size() < MAX_DEFERRED_MESSAGES) {
+        return true;
+      }
+    }
+    handle.wake();
+    return true;
+  }
+
   private long poll(long wakeNanos) {
     if (isClosing) {
       terminate();
@@ -146,6 +172,7 @@ final class CoreDriver {
     // The clock is read again so that no message was submitted after the core's present.
     long nowNanos = runTasks() ? System.nanoTime() : wakeNanos;
     long deadlineNanos = core.poll(nowNanos);
+    isPacing = core.isPacing();
     status = core.getStatus(nowNanos);
     if (!wasReady && status.isReady()) {
       wasReady = true;
@@ -157,6 +184,7 @@ final class CoreDriver {
   private boolean runTasks() {
     List<Consumer<ClientCore>> dueTasks;
     synchronized (this) {
+      isPacing = false;
       if (tasks.isEmpty()) {
         return false;
       }

@@ -158,7 +158,7 @@ public final class GroupClient implements AutoCloseable {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (!driver.postTask(core -> core.addReservedMessage(message))) {
+    if (!driver.postMessage(message)) {
       driver.getBudget().release(operation);
       return CompletableFuture.failedFuture(new ClientClosedException());
     }

@@ -36,6 +36,7 @@ final class RequestPipeline {
   private final RequestPacer pacer = new RequestPacer();
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
+  private boolean isPacing;
 
   RequestPipeline(
       Credential credential,
@@ -129,6 +130,11 @@ final class RequestPipeline {
     return deadlineNanos;
   }
 
+  /** Returns whether the last poll left messages waiting for the pace, whose end is a deadline. */
+  boolean isPacing() {
+    return isPacing;
+  }
+
   void close() {
     session.closeSession(
         new OutcomeUnknownException("outcome unknown: the client was closed before the reply"));
@@ -148,6 +154,7 @@ final class RequestPipeline {
    * Returns when the pace or the rate limit allows the next request, if that is what it waits for.
    */
   private long sendRequests(long nowNanos) {
+    isPacing = false;
     // With fewer than 3 members no reply could be accepted, and an unsent message has a known
     // outcome.
     while (!queue.isEmpty()
@@ -155,6 +162,7 @@ final class RequestPipeline {
         && session.getRequests().size() < Limits.SESSION_WINDOW) {
       long readyNanos = pacer.getReadyNanos(!session.getRequests().isEmpty());
       if (readyNanos > nowNanos && !queue.shouldFlush()) {
+        isPacing = true;
         return readyNanos;
       }
       if (!requestRate.tryTake(1, nowNanos)) {
