@@ -19,6 +19,8 @@ public record PointState(
     long timestampMicros,
     long version)
     implements Encodable {
+  private static final int NUMBERED_POINT_BYTES = 38;
+
   public static PointState readFrom(Decoder decoder) {
     return new PointState(
         PointId.readFrom(GridFormat.checkVersion(decoder)),
@@ -27,6 +29,11 @@ public record PointState(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter());
+  }
+
+  @Override
+  public byte[] encode() {
+    return new Encoder(NUMBERED_POINT_BYTES).put(this).toBytes();
   }
 
   @Override

@@ -33,6 +33,11 @@ public record PointUpdate(
   public record Receipt(long version, double previousValue, long timestampMicros)
       implements Encodable {
     @Override
+    public byte[] encode() {
+      return new Encoder(1 + 3 * Long.BYTES).put(this).toBytes();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putLong(version);
       GridFormat.putDouble(encoder, previousValue).putLong(timestampMicros);

@@ -22,7 +22,7 @@ public final class Executor {
   private static final int STATE_VERSION = 1;
 
   /** Bounds the writes that wait in memory for a checkpoint. */
-  private static final int MAX_UNSAVED_BYTES = 8 << 20;
+  private static final int MAX_UNSAVED_BYTES = 12 << 20;
 
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;

@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,18 @@ public final class Streams {
     }
   }
 
+  /** What dropping a closed page takes from its stream. */
+  private record PageSummary(long firstSequence, long lastSequence, long payloadBytes) {
+    static PageSummary summarize(List<Event> page) {
+      long payloadBytes = 0;
+      for (Event event : page) {
+        payloadBytes += event.payload().length;
+      }
+      return new PageSummary(
+          page.get(0).sequence(), page.get(page.size() - 1).sequence(), payloadBytes);
+    }
+  }
+
   /** A stream that has changed since the last checkpoint. */
   private static final class OpenStream {
     final StreamKey key;
@@ -67,6 +80,9 @@ public final class Streams {
 
   /** The streams that the current entry has appended to. */
   private final ArrayDeque<OpenStream> grownStreams = new ArrayDeque<>();
+
+  /** For each shared stream, the retained pages that this process closed. It drops them unread. */
+  private final Map<StreamKey, ArrayDeque<PageSummary>> closedPages = new HashMap<>();
 
   Streams(StateStore store) {
     this.store = store;
@@ -141,7 +157,7 @@ public final class Streams {
       if (!isObsolete.test(page.get(0))) {
         return;
       }
-      dropPage(stream, page);
+      dropPage(stream, PageSummary.summarize(page));
     }
   }
 
@@ -181,11 +197,26 @@ public final class Streams {
     store.put(
         StateKeys.getEventKey(stream.key, stream.extent.nextSequence() - 1),
         new Encoder(Integer.BYTES + stream.openPageBytes).putList(stream.openPage).toBytes());
+    if (stream.key.id() != StreamId.OUTBOX) {
+      trimSharedStream(stream);
+    }
     stream.openPage.clear();
     stream.openPageBytes = 0;
+  }
+
+  /** Counts the page that has just been stored, and drops the oldest ones beyond the limits. */
+  private void trimSharedStream(OpenStream stream) {
+    ArrayDeque<PageSummary> pages =
+        closedPages.computeIfAbsent(stream.key, key -> new ArrayDeque<>());
+    pages.addLast(PageSummary.summarize(stream.openPage));
     while (stream.extent.getEventCount() > MAX_SHARED_EVENTS
         || stream.extent.payloadBytes() > MAX_SHARED_BYTES) {
-      dropPage(stream, readPage(stream.key, stream.extent, stream.extent.firstSequence()));
+      long firstSequence = stream.extent.firstSequence();
+      dropPage(
+          stream,
+          pages.getFirst().firstSequence == firstSequence
+              ? pages.removeFirst()
+              : PageSummary.summarize(readPage(stream.key, stream.extent, firstSequence)));
     }
   }
 
@@ -208,13 +239,12 @@ public final class Streams {
         && extent.payloadBytes() + payloadBytes <= MAX_OUTBOX_BYTES;
   }
 
-  private void dropPage(OpenStream stream, List<Event> page) {
-    long lastSequence = page.get(page.size() - 1).sequence();
-    store.delete(StateKeys.getEventKey(stream.key, lastSequence));
-    long payloadBytes = stream.extent.payloadBytes();
-    for (Event event : page) {
-      payloadBytes -= event.payload().length;
-    }
-    stream.extent = new Extent(lastSequence + 1, stream.extent.nextSequence(), payloadBytes);
+  private void dropPage(OpenStream stream, PageSummary page) {
+    store.delete(StateKeys.getEventKey(stream.key, page.lastSequence));
+    stream.extent =
+        new Extent(
+            page.lastSequence + 1,
+            stream.extent.nextSequence(),
+            stream.extent.payloadBytes() - page.payloadBytes);
   }
 }

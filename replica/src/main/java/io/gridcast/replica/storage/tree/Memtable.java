@@ -1,114 +1,128 @@
 package io.gridcast.replica.storage.tree;
 
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Writes that are not yet in the tree: hashed for point access, and sorted for scans. */
+/**
+ * Writes that are not yet in the tree. They are hashed, and sorted only for a scan or a checkpoint.
+ * Once it takes no more writes, a second thread may call {@link #iterateAll}.
+ */
 public final class Memtable {
-  /** Marks a deleted key. It is compared by identity, so it differs from an empty value. */
-  private static final byte[] TOMBSTONE = new byte[0];
+  /** Secret, so that clients cannot choose keys that collide. No result depends on it. */
+  private static final long HASH_SEED = new SecureRandom().nextLong();
 
-  /** Counted for each key, so that the byte count also bounds the number of keys. */
-  private static final int ROW_OVERHEAD_BYTES = 64;
+  /** A key's share of {@code slots}, at the mean load. */
+  private static final int SLOT_BYTES_PER_KEY = 24;
 
-  /** A key and its value. It is comparable so that colliding keys cost logarithmic time. */
-  private static final class Row implements Comparable<Row> {
-    final byte[] key;
-    final int hash;
-    byte[] value;
+  private final RowArena rows = new RowArena();
 
-    Row(byte[] key, byte[] value) {
-      this.key = key;
-      this.value = value;
-      int state = key.length;
-      for (byte keyByte : key) {
-        state = (state ^ keyByte) * 0x9e3779b1;
-      }
-      hash = state;
-    }
+  /** Open addressing. A slot holds a key's hash above its newest row's address, or 0. */
+  private long[] slots = new long[1024];
 
-    @Override
-    public int compareTo(Row other) {
-      return Arrays.compareUnsigned(key, other.key);
-    }
+  private int keyCount;
+  private final TreeSet<byte[]> sortedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Row that && Arrays.equals(key, that.key);
-    }
+  /**
+   * For each first byte of a key, the address from which rows may be missing in {@code sortedKeys}.
+   * A scan thus does not pay for sorting the other sections of the state.
+   */
+  private final int[] unsortedAddresses = new int[256];
 
-    @Override
-    public int hashCode() {
-      return hash;
-    }
+  public Memtable() {
+    Arrays.fill(unsortedAddresses, RowArena.START);
   }
 
-  private final Map<Row, Row> rows = new HashMap<>();
-  private final TreeSet<Row> sortedRows = new TreeSet<>();
-  private long byteCount;
-
   public static boolean isTombstone(byte[] value) {
-    return value == TOMBSTONE;
+    return value == RowArena.TOMBSTONE;
   }
 
   /** Returns the value or tombstone of {@code key}, or null if the key was not written. */
   public byte @Nullable [] get(byte[] key) {
-    Row row = rows.get(new Row(key, TOMBSTONE));
-    return row == null ? null : row.value;
+    int address = findAddress(key);
+    return address == 0 ? null : rows.getValue(address);
   }
 
   public void put(byte[] key, byte[] value) {
-    replaceValue(key, value);
+    int hash = computeHash(key);
+    int index = findSlot(key, hash);
+    int address = (int) slots[index];
+    if (address != 0) {
+      if (rows.tryReplaceValue(address, value)) {
+        return;
+      }
+      rows.removeRow(address);
+    }
+    slots[index] = (long) hash << Integer.SIZE | rows.appendRow(key, value);
+    if (address == 0 && ++keyCount > slots.length / 2) {
+      growSlots();
+    }
   }
 
   /** Marks {@code key} as deleted, and returns whether it had a value here. */
   public boolean putTombstone(byte[] key) {
-    return !isTombstone(replaceValue(key, TOMBSTONE));
+    byte[] previous = get(key);
+    put(key, RowArena.TOMBSTONE);
+    return previous != null && !isTombstone(previous);
   }
 
   /** Forgets the write to {@code key}. */
   public void remove(byte[] key) {
-    Row row = rows.remove(new Row(key, TOMBSTONE));
-    if (row != null) {
-      sortedRows.remove(row);
-      byteCount -= ROW_OVERHEAD_BYTES + key.length + row.value.length;
+    int address = findAddress(key);
+    if (address != 0) {
+      rows.removeRow(address);
+      sortedKeys.remove(key);
     }
   }
 
   public long getByteCount() {
-    return byteCount;
+    return rows.getByteCount() + (long) keyCount * SLOT_BYTES_PER_KEY;
   }
 
   /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
-    return iterateEntries(
-        sortedRows.subSet(new Row(fromKey, TOMBSTONE), new Row(toKey, TOMBSTONE)).iterator());
+    sortSections(getSection(fromKey), getSection(toKey));
+    return iterateEntries(sortedKeys.subSet(fromKey, toKey).iterator(), this::findAddress);
   }
 
   Iterator<Map.Entry<byte[], byte[]>> iterateAll() {
-    return iterateEntries(sortedRows.iterator());
-  }
-
-  /** Returns the previous value, or a tombstone if there was none. */
-  private byte[] replaceValue(byte[] key, byte[] value) {
-    Row newRow = new Row(key, value);
-    Row row = rows.putIfAbsent(newRow, newRow);
-    if (row == null) {
-      sortedRows.add(newRow);
-      byteCount += ROW_OVERHEAD_BYTES + key.length + value.length;
-      return TOMBSTONE;
+    List<Integer> addresses = new ArrayList<>(keyCount);
+    for (int address = RowArena.START;
+        address < rows.getEnd();
+        address = rows.findNextRow(address)) {
+      if (!rows.isRemoved(address)) {
+        addresses.add(address);
+      }
     }
-    byte[] previous = row.value;
-    row.value = value;
-    byteCount += value.length - previous.length;
-    return previous;
+    addresses.sort(rows::compareKeys);
+    return iterateEntries(addresses.iterator(), Integer::intValue);
   }
 
-  private static Iterator<Map.Entry<byte[], byte[]>> iterateEntries(Iterator<Row> source) {
+  private void sortSections(int firstSection, int lastSection) {
+    int address = rows.getEnd();
+    for (int section = firstSection; section <= lastSection; section++) {
+      address = Math.min(address, unsortedAddresses[section]);
+      unsortedAddresses[section] = rows.getEnd();
+    }
+    for (address = rows.findRow(address);
+        address < rows.getEnd();
+        address = rows.findNextRow(address)) {
+      int section = rows.getFirstKeyByte(address);
+      if (section >= firstSection && section <= lastSection && !rows.isRemoved(address)) {
+        sortedKeys.add(rows.getKey(address));
+      }
+    }
+  }
+
+  private <T> Iterator<Map.Entry<byte[], byte[]>> iterateEntries(
+      Iterator<T> source, ToIntFunction<T> toAddress) {
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
@@ -117,9 +131,51 @@ public final class Memtable {
 
       @Override
       public Map.Entry<byte[], byte[]> next() {
-        Row row = source.next();
-        return Map.entry(row.key, row.value);
+        int address = toAddress.applyAsInt(source.next());
+        return Map.entry(rows.getKey(address), Objects.requireNonNull(rows.getValue(address)));
       }
     };
+  }
+
+  private int findAddress(byte[] key) {
+    return (int) slots[findSlot(key, computeHash(key))];
+  }
+
+  /** Returns the index of the key's slot, or of the free slot that it would take. */
+  private int findSlot(byte[] key, int hash) {
+    for (int index = hash; ; index++) {
+      index &= slots.length - 1;
+      long slot = slots[index];
+      if (slot == 0 || ((int) (slot >>> Integer.SIZE) == hash && rows.hasKey((int) slot, key))) {
+        return index;
+      }
+    }
+  }
+
+  private void growSlots() {
+    long[] grown = new long[2 * slots.length];
+    for (long slot : slots) {
+      if (slot != 0) {
+        int index = (int) (slot >>> Integer.SIZE) & (grown.length - 1);
+        while (grown[index] != 0) {
+          index = (index + 1) & (grown.length - 1);
+        }
+        grown[index] = slot;
+      }
+    }
+    slots = grown;
+  }
+
+  private static int getSection(byte[] key) {
+    return key.length == 0 ? 0 : key[0] & 0xff;
+  }
+
+  private static int computeHash(byte[] key) {
+    long state = HASH_SEED;
+    for (byte keyByte : key) {
+      state = (state ^ keyByte) * 0x9e3779b97f4a7c15L;
+      state ^= state >>> Integer.SIZE;
+    }
+    return (int) state;
   }
 }

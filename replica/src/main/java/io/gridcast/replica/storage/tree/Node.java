@@ -5,7 +5,6 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +24,7 @@ public final class Node {
   private static final int VERSION = 1;
 
   private final byte[] bytes;
-  private final ByteBuffer buffer;
+
   private final int level;
   private final int[] entryOffsets;
 
@@ -41,7 +40,7 @@ public final class Node {
     Decoder decoder = new Decoder(bytes);
     decoder.expectVersion("state node", VERSION);
     this.bytes = bytes;
-    buffer = ByteBuffer.wrap(bytes);
+
     level = decoder.getByte();
     entryOffsets = new int[decoder.getBoundedInt("entryCount", bytes.length)];
     int offset = HEADER_BYTES;
@@ -53,7 +52,7 @@ public final class Node {
 
   private int skipField(int offset) {
     int maxLength = bytes.length - offset - Integer.BYTES;
-    if (maxLength < 0 || Integer.compareUnsigned(buffer.getInt(offset), maxLength) > 0) {
+    if (maxLength < 0 || Integer.compareUnsigned(getFieldLength(offset), maxLength) > 0) {
       throw new MalformedDataException(
           "the field at offset=" + offset + " exceeds nodeBytes=" + bytes.length);
     }
@@ -112,9 +111,16 @@ public final class Node {
 
   /** Compares the key at {@code index} with {@code key}, as unsigned bytes. */
   int compareKey(int index, byte[] key) {
-    int offset = entryOffsets[index];
-    return Arrays.compareUnsigned(
-        bytes, offset + Integer.BYTES, getFieldEnd(offset), key, 0, key.length);
+    int keyLength = getFieldLength(entryOffsets[index]);
+    int keyOffset = entryOffsets[index] + Integer.BYTES;
+    int commonLength = Math.min(keyLength, key.length);
+    for (int position = 0; position < commonLength; position++) {
+      int difference = (bytes[keyOffset + position] & 0xff) - (key[position] & 0xff);
+      if (difference != 0) {
+        return difference;
+      }
+    }
+    return keyLength - key.length;
   }
 
   /** Returns the index of the last entry whose key is at most {@code key}, or -1. */
@@ -133,7 +139,15 @@ public final class Node {
   }
 
   private int getFieldEnd(int offset) {
-    return offset + Integer.BYTES + buffer.getInt(offset);
+    return offset + Integer.BYTES + getFieldLength(offset);
+  }
+
+  // Here and in compareKey, the JDK's methods are several calls deep, which C1 does not flatten.
+  private int getFieldLength(int offset) {
+    return bytes[offset] << 24
+        | (bytes[offset + 1] & 0xff) << 16
+        | (bytes[offset + 2] & 0xff) << 8
+        | (bytes[offset + 3] & 0xff);
   }
 
   private byte[] copyField(int offset) {
