@@ -119,6 +119,7 @@ final class ReplicaScript implements Network {
                 new SegmentedBatchLog(new MemoryDisk(), null, 8192),
                 stateService.getStore(),
                 (key, message, signature) -> signature[0] == 0,
+                Runnable::run,
                 () -> nowNanos,
                 new Random(1)::nextLong),
             new GridStateMachine());

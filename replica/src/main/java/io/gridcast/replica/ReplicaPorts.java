@@ -5,12 +5,14 @@ import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 
 /**
  * Everything outside a replica's core. The process and the simulator each supply their own.
  *
  * @param key the public half of the incarnation's TLS key
+ * @param spareThread runs optional work beside the core, or drops it; no result depends on which
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param random a source that peers cannot predict
  */
@@ -21,5 +23,6 @@ public record ReplicaPorts(
     BatchLog batchLog,
     StateStore stateStore,
     Verifier verifier,
+    Executor spareThread,
     LongSupplier clock,
     LongSupplier random) {}

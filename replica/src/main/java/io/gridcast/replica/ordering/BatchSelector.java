@@ -7,6 +7,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.Request;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.execution.Sessions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the requests of this replica's next batch. */
 final class BatchSelector {
+  /**
+   * With this many clients waiting, so does a new request, long enough to be verified meanwhile.
+   */
+  private static final int MIN_CLIENTS_FOR_SPARE_THREAD = 32;
+
   private static final int MAX_REQUESTS_BYTES = Limits.MAX_BATCH_BYTES - Batch.HEADER_BYTES;
 
   /**
@@ -64,6 +70,21 @@ final class BatchSelector {
     this.sessions = sessions;
     this.authenticator = authenticator;
     this.hedgePolicy = hedgePolicy;
+  }
+
+  /** Has a busy proposer's signature check done beside it. The link has proved the credential. */
+  void prepareEntry(RequestPool.Entry entry) {
+    if (pool.getQueues().size() >= MIN_CLIENTS_FOR_SPARE_THREAD && isPreferred(entry)) {
+      ReplicaPorts ports = context.getPorts();
+      ports
+          .spareThread()
+          .execute(
+              () -> {
+                if (!entry.isVerified && entry.signed.hasValidSignature(ports.verifier())) {
+                  entry.isVerified = true;
+                }
+              });
+    }
   }
 
   /**

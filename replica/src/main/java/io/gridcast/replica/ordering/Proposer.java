@@ -80,6 +80,7 @@ public final class Proposer {
     if (entry == null) {
       return false;
     }
+    selector.prepareEntry(entry);
     hedgePolicy.assessLanes(nowNanos);
     nextSelectionNanos =
         Math.min(nextSelectionNanos, hedgePolicy.getDueNanos(entry, Long.MIN_VALUE));

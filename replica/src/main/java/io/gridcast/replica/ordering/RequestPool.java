@@ -46,7 +46,9 @@ public final class RequestPool {
     final SignedRequest signed;
     final long arrivalNanos;
     final Sighting sighting;
-    boolean isVerified;
+
+    /** Whether its signature is known to be valid. The spare thread may set it. */
+    volatile boolean isVerified;
 
     /** The most that {@link #estimateBacklogNanos} has been for its client since it arrived. */
     long backlogNanos;

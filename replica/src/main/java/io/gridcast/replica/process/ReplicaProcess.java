@@ -96,6 +96,7 @@ public final class ReplicaProcess {
             new SegmentedBatchLog(disk, predecessorDisk, SegmentedBatchLog.DEFAULT_SEGMENT_BYTES),
             stateStore,
             new Ed25519Verifier(),
+            new SpareThread(),
             System::nanoTime,
             random::nextLong);
     ReplicaHandler core =

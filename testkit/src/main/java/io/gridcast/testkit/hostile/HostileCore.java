@@ -52,6 +52,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.batchLog(),
                 ports.stateStore(),
                 ports.verifier(),
+                ports.spareThread(),
                 ports.clock(),
                 ports.random()));
     this.acceptedLinkListener = interceptor.wrapListener(core);

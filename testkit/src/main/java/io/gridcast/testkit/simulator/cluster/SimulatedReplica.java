@@ -218,6 +218,7 @@ public final class SimulatedReplica {
                 directories.getCurrent(), directories.getPrevious(), SEGMENT_BYTES),
             Objects.requireNonNull(stateService).getStore(),
             environment.getKeys(),
+            Runnable::run,
             orderingThread::getMonotonicNanos,
             random::nextLong);
     handler =
