@@ -102,6 +102,7 @@ class DeliveryTest {
                 batchLog,
                 stateService.getStore(),
                 (signer, message, signature) -> true,
+                Runnable::run,
                 () -> nowNanos,
                 () -> 0),
             new Application());

@@ -6,6 +6,7 @@ import io.gridcast.replica.storage.tree.NodeCache;
 import io.gridcast.replica.storage.tree.TreeReader;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -23,13 +24,15 @@ public final class MerkleStateStore implements StateStore {
   /** One checkpoint is written while the next waits, which keeps the writer busy. */
   private static final int MAX_FROZEN_MEMTABLES = 2;
 
+  private static final long HASH_SEED = new SecureRandom().nextLong();
+
   private final NodeFile nodeFile;
   private final NodeCache cache;
   private final BackgroundTasks tasks;
   private final CheckpointWriter writer;
   private final StateTransfer transfer;
   private final Deque<Memtable> frozenNewestFirst = new ArrayDeque<>();
-  private Memtable memtable = new Memtable();
+  private Memtable memtable = new Memtable(HASH_SEED);
   private @Nullable TreeReader tree;
   private long treeIndex;
   private long lastStartedIndex;
@@ -147,7 +150,7 @@ public final class MerkleStateStore implements StateStore {
     lastStartedIndex = index;
     frozenNewestFirst.addFirst(memtable);
     writer.writeCheckpoint(index, memtable);
-    memtable = new Memtable();
+    memtable = new Memtable(HASH_SEED);
   }
 
   @Override

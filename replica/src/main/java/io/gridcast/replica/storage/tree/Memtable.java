@@ -1,6 +1,5 @@
 package io.gridcast.replica.storage.tree;
 
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -16,12 +15,11 @@ import org.jspecify.annotations.Nullable;
  * Once it takes no more writes, a second thread may call {@link #iterateAll}.
  */
 public final class Memtable {
-  /** Secret, so that clients cannot choose keys that collide. No result depends on it. */
-  private static final long HASH_SEED = new SecureRandom().nextLong();
 
   /** A key's share of {@code slots}, at the mean load. */
   private static final int SLOT_BYTES_PER_KEY = 24;
 
+  private final long hashSeed;
   private final RowArena rows = new RowArena();
 
   /** Open addressing. A slot holds a key's hash above its newest row's address, or 0. */
@@ -36,7 +34,12 @@ public final class Memtable {
    */
   private final int[] unsortedAddresses = new int[256];
 
-  public Memtable() {
+  /**
+   * {@code hashSeed} is secret, so that clients cannot choose keys that collide. No result depends
+   * on it.
+   */
+  public Memtable(long hashSeed) {
+    this.hashSeed = hashSeed;
     Arrays.fill(unsortedAddresses, RowArena.START);
   }
 
@@ -170,8 +173,8 @@ public final class Memtable {
     return key.length == 0 ? 0 : key[0] & 0xff;
   }
 
-  private static int computeHash(byte[] key) {
-    long state = HASH_SEED;
+  private int computeHash(byte[] key) {
+    long state = hashSeed;
     for (byte keyByte : key) {
       state = (state ^ keyByte) * 0x9e3779b97f4a7c15L;
       state ^= state >>> Integer.SIZE;

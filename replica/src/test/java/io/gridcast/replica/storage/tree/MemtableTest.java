@@ -15,7 +15,7 @@ class MemtableTest {
   private static final int[] VALUE_LENGTHS = {0, 4, 4, 38, 38, 38, 255, 256, 300, 1000};
 
   private final Random random = new Random(SEED);
-  private final Memtable memtable = new Memtable();
+  private final Memtable memtable = new Memtable(SEED);
   private final TreeMap<byte[], String> expected = new TreeMap<>(Arrays::compareUnsigned);
 
   @Test
