@@ -8,7 +8,7 @@ package io.gridcast.client;
  * @param session the session of its request
  * @param sequence its request's number in the session
  * @param operationIndex its index among the messages of that request
- * @param lane the slot that proposed the batch
+ * @param lane the slot that proposed the batch, or 7 if the members voted for it directly
  */
 public record MessagePosition(
     long logIndex,

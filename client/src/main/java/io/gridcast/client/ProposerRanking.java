@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
 
 /**
  * The client's ranking of the slots. Slots only ever move to the end, so nothing that a member does
@@ -12,6 +13,7 @@ final class ProposerRanking {
 
   private final long hedgeDelayNanos;
   private final LatencyEstimate baseline = new LatencyEstimate();
+  private final LatencyEstimate directLatency = new LatencyEstimate();
   private final LatencyDrift drift;
   private final SharedOrder sharedOrder;
   private ProposerOrder order;
@@ -75,12 +77,18 @@ final class ProposerRanking {
 
   /** Returns how far a reply may trail the third matching one: 2 ms by default, more under load. */
   long getReplyToleranceNanos() {
-    return Math.max(hedgeDelayNanos * 2 / 3, baseline.getMeanNanos() / 2);
+    return Math.max(
+        hedgeDelayNanos * 2 / 3,
+        Math.max(baseline.getMeanNanos(), directLatency.getMeanNanos()) / 2);
   }
 
   /** Judges the proposer of a request that carried {@code sentOrder} and that {@code lane} won. */
   void recordCommit(
       ProposerOrder sentOrder, int lane, int memberMask, long sentAtNanos, long nowNanos) {
+    if (lane == WormholeCall.Vote.DIRECT_LANE) {
+      directLatency.addSample(nowNanos - sentAtNanos);
+      return;
+    }
     int proposer = sentOrder.getSlot(0);
     sharedOrder.recordCommit(proposer, lane, nowNanos - sentAtNanos);
     if (sentAtNanos < evidenceFromNanos

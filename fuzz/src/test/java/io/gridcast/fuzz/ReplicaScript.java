@@ -111,7 +111,7 @@ final class ReplicaScript implements Network {
     core =
         new ReplicaCore(
             new ReplicaSettings(
-                1, OWN_SLOT, Samples.KEY, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS, 1_000_000),
+                1, OWN_SLOT, Samples.KEY, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS, 1_000_000, 40),
             new ReplicaPorts(
                 getKey(OWN_SLOT),
                 this,
@@ -336,7 +336,7 @@ final class ReplicaScript implements Network {
   }
 
   private void checkCall(WormholeCall call) {
-    if (call instanceof WormholeCall.Vote vote) {
+    if (call instanceof WormholeCall.Vote vote && !vote.isDirect()) {
       Digest first =
           votes.computeIfAbsent(
               List.of(vote.viewNumber(), (long) vote.lane(), vote.number()), key -> vote.digest());

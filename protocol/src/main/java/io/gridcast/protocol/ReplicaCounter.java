@@ -27,5 +27,7 @@ public enum ReplicaCounter {
   REJECTED_OVER_BUDGET,
   REJECTED_DUPLICATE,
   REJECTED_STATE,
-  ACCUSATIONS
+  ACCUSATIONS,
+  /** Votes for requests that no lane had proposed. */
+  DIRECT_VOTES
 }

@@ -34,7 +34,7 @@ public sealed interface ReplicaFrame extends Encodable {
    * that a refusal (REVOKED or SESSION_EVICTED) is ordered anew each time.
    *
    * @param requestDigest covers the group, client, session and sequence number
-   * @param lane the slot whose batch carried the request
+   * @param lane the slot whose batch carried the request, or {@code Vote.DIRECT_LANE}
    */
   record Reply(
       Digest requestDigest,
@@ -106,7 +106,7 @@ public sealed interface ReplicaFrame extends Encodable {
               Digest.readFrom(decoder),
               decoder.getCounter(),
               decoder.getCounter(),
-              decoder.getSlot(),
+              decoder.getLane(),
               decoder.getEnum(Status.values()),
               decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
       case 1 ->

@@ -12,6 +12,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
+import io.gridcast.replica.ordering.DirectVoter;
 import io.gridcast.replica.ordering.ProposedBatch;
 import io.gridcast.replica.ordering.Proposer;
 import io.gridcast.replica.ordering.RequestPool;
@@ -45,6 +46,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReadPredictor readPredictor;
   private final RequestPool pool;
   private final Peers peers;
+  private final DirectVoter directVoter;
   private final Voter voter;
   private final Proposer proposer;
   private final BatchFetcher fetcher;
@@ -70,9 +72,11 @@ public final class ReplicaCore implements ReplicaHandler {
     readPredictor = new ReadPredictor(application);
     Authenticator authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
-    voter = new Voter(context, peers, pool, executor.getSessions(), authenticator);
-    proposer = new Proposer(context, peers, pool, voter, executor.getSessions(), authenticator);
     fetcher = new BatchFetcher(context, peers, pool);
+    directVoter =
+        new DirectVoter(context, peers, pool, executor.getSessions(), fetcher::offerDirectBatch);
+    voter = new Voter(context, peers, pool, executor.getSessions(), authenticator, directVoter);
+    proposer = new Proposer(context, peers, pool, voter, executor.getSessions(), authenticator);
     clients = new Clients(context, executor, pool, proposer, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
   }
@@ -165,7 +169,7 @@ public final class ReplicaCore implements ReplicaHandler {
     ProposedBatch batch = null;
     if (queue.isLive(entry)) {
       if (entry instanceof LogEntry.BatchCommitted commit) {
-        batch = voter.takeCommitted(commit);
+        batch = voter.takeCommitted(commit, nowNanos);
         if (commit.lane() == context.getSlot()) {
           proposer.onOwnCommit(nowNanos);
         }
@@ -173,6 +177,7 @@ public final class ReplicaCore implements ReplicaHandler {
         installView(change.view(), nowNanos);
       }
     }
+    directVoter.observeEntry(entry, nowNanos);
     queue.addEntry(entry, batch, nowNanos);
   }
 
@@ -229,6 +234,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class ExecutionRouter implements Executor.Listener {
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
+      directVoter.countAnswered(executor.getAppliedMicros());
 
       context
           .getCounters()

@@ -10,13 +10,17 @@ import java.util.concurrent.TimeUnit;
  *     one-way delay and its jitter
  * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a group must
  *     use the same value
+ * @param maxDirectRequestsPerSecond above this load the group uses only its lanes, until the load
+ *     has halved
  */
 public record ReplicaSettings(
     int group,
     int slot,
     VerificationKey authorityKey,
     long hedgeDelayNanos,
-    long checkpointIntervalMicros) {
+    long checkpointIntervalMicros,
+    int maxDirectRequestsPerSecond) {
+  public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 400;
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);
 }

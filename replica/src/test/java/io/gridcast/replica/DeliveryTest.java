@@ -94,7 +94,13 @@ class DeliveryTest {
     VerificationKey key = new VerificationKey(new Digest(1, 0, 0, 0));
     core =
         new ReplicaCore(
-            new ReplicaSettings(0, 0, key, 3 * MILLISECOND, CHECKPOINT_INTERVAL_MICROS),
+            new ReplicaSettings(
+                0,
+                0,
+                key,
+                3 * MILLISECOND,
+                CHECKPOINT_INTERVAL_MICROS,
+                ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND),
             new ReplicaPorts(
                 key,
                 network,

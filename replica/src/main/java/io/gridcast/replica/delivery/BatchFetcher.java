@@ -3,6 +3,7 @@ package io.gridcast.replica.delivery;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.ordering.ProposedBatch;
 import io.gridcast.replica.ordering.RequestPool;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.storage.BatchLog;
@@ -10,6 +11,7 @@ import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +54,7 @@ public final class BatchFetcher {
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
 
   /** For each lane, whether its last missing batch had to be fetched. */
-  private final boolean[] isWithholding = new boolean[Thresholds.SLOT_COUNT];
+  private final boolean[] isWithholding = new boolean[WormholeCall.Vote.DIRECT_LANE + 1];
 
   private int firstSourceSlot;
 
@@ -71,6 +73,11 @@ public final class BatchFetcher {
     }
   }
 
+  /** Takes the batch of a request from its client. Returns whether it had committed already. */
+  public boolean offerDirectBatch(ProposedBatch batch) {
+    return !searches.isEmpty() && storeBatch(batch.getDigest(), batch.getBytes()) != null;
+  }
+
   public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
     if (unansweredCounts[slot] > 0) {
       unansweredCounts[slot]--;
@@ -85,7 +92,7 @@ public final class BatchFetcher {
       return;
     }
     Search search = Objects.requireNonNull(storeBatch(fetched.digest(), fetched.batch()));
-    isWithholding[search.lane] = true;
+    isWithholding[search.lane] = search.lane != WormholeCall.Vote.DIRECT_LANE;
     context.getCounters().increment(ReplicaCounter.FETCHED_BATCHES);
     // A member asks its last supplier first. A joiner spreads its many fetches over the peers.
     firstSourceSlot = context.isMember() ? slot : firstSourceSlot;

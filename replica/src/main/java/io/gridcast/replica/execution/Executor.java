@@ -127,6 +127,10 @@ public final class Executor {
     return appliedIndex;
   }
 
+  public long getAppliedMicros() {
+    return appliedMicros;
+  }
+
   public Digest getHistoryDigest() {
     return historyDigest;
   }

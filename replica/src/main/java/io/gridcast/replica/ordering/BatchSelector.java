@@ -154,7 +154,7 @@ final class BatchSelector {
       long readyNanos,
       long hedgeHorizonNanos,
       long nowNanos) {
-    long holdNanos = hedgePolicy.getHoldNanos(entry);
+    long holdNanos = Math.max(entry.proposeFromNanos, hedgePolicy.getHoldNanos(entry));
     if (holdNanos > nowNanos) {
       nextDueNanos = Math.min(nextDueNanos, holdNanos);
       return false;

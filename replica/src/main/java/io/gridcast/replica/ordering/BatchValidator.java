@@ -42,13 +42,16 @@ final class BatchValidator {
       if ((votedLanes & 1 << lane) != 0 || (sighting == null && isConsumed(signed))) {
         continue;
       }
-      if (HedgePolicy.findPreferredSlot(signed.request(), view) == lane) {
+      boolean needsLane = sighting == null || sighting.needsLane();
+      if (needsLane && HedgePolicy.findPreferredSlot(signed.request(), view) == lane) {
         return true;
       }
       long overdueNanos =
           (sighting == null ? batch.receivedNanos : sighting.firstSeenNanos)
               + context.getSettings().hedgeDelayNanos()
-              + (votedLanes == 0 ? UNPROPOSED_TIMEOUT_NANOS : UNCOMMITTED_TIMEOUT_NANOS);
+              + (votedLanes == 0 && needsLane
+                  ? UNPROPOSED_TIMEOUT_NANOS
+                  : UNCOMMITTED_TIMEOUT_NANOS);
       if ((sighting == null || sighting.answeredNanos == Long.MAX_VALUE)
           && context.isDue(overdueNanos, nowNanos)) {
         return true;

@@ -70,18 +70,10 @@ final class ClientBudgets {
    *     repeated it at the client's expense
    */
   void chargeRequest(SignedRequest signed, int lane, boolean isNew, long nowNanos) {
-    Budget budget =
-        budgets.computeIfAbsent(
-            signed.request().getClient(), client -> new Budget(ownSlot, nowNanos));
+    Budget budget = getOrCreateBudget(signed.request().getClient(), nowNanos);
     long costNanos = getCostNanos(signed, nowNanos);
     if (isNew) {
-      boolean isPenalized =
-          budget.readyNanos > nowNanos - PENALTY_WINDOW_NANOS
-              && contention.isContendedForProposer(signed.request().getClient(), nowNanos);
-      budget.charge(
-          budget.total,
-          isPenalized ? RequestCosts.getPenalizedCostNanos(signed) : costNanos,
-          nowNanos);
+      chargeClient(signed, nowNanos);
     }
     if (lane == ownSlot) {
       budget.charge(budget.lanes[lane], costNanos, nowNanos);
@@ -90,6 +82,19 @@ final class ClientBudgets {
           (double) RequestCosts.getCostNanos(signed, contention.isContendedForVoter(nowNanos)),
           nowNanos);
     }
+  }
+
+  /** Charges a new request to its client's allowance for all lanes together. */
+  void chargeClient(SignedRequest signed, long nowNanos) {
+    ClientId client = signed.request().getClient();
+    Budget budget = getOrCreateBudget(client, nowNanos);
+    boolean isPenalized =
+        budget.readyNanos > nowNanos - PENALTY_WINDOW_NANOS
+            && contention.isContendedForProposer(client, nowNanos);
+    budget.charge(
+        budget.total,
+        isPenalized ? RequestCosts.getPenalizedCostNanos(signed) : getCostNanos(signed, nowNanos),
+        nowNanos);
   }
 
   /** Returns from when this replica may propose for {@code client}: the end of its last debt. */
@@ -116,5 +121,14 @@ final class ClientBudgets {
 
   void removeIdleBudgets(long nowNanos) {
     budgets.values().removeIf(budget -> budget.isIdle(nowNanos));
+  }
+
+  private Budget getOrCreateBudget(ClientId client, long nowNanos) {
+    Budget budget = budgets.get(client);
+    if (budget == null) {
+      budget = new Budget(ownSlot, nowNanos);
+      budgets.put(client, budget);
+    }
+    return budget;
   }
 }

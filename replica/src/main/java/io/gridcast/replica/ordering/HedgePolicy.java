@@ -128,7 +128,8 @@ final class HedgePolicy {
     earlierSlots &= reliableSlots;
     long startNanos =
         Math.max(
-            entry.arrivalNanos, Math.min(readyNanos, entry.arrivalNanos + MAX_BUDGET_WAIT_NANOS));
+            entry.proposeFromNanos,
+            Math.min(readyNanos, entry.arrivalNanos + MAX_BUDGET_WAIT_NANOS));
     if (earlierSlots == 0) {
       return startNanos;
     }

@@ -80,10 +80,14 @@ public final class Proposer {
     if (entry == null) {
       return false;
     }
-    selector.prepareEntry(entry);
-    hedgePolicy.assessLanes(nowNanos);
-    nextSelectionNanos =
-        Math.min(nextSelectionNanos, hedgePolicy.getDueNanos(entry, Long.MIN_VALUE));
+    voter.getDirectVoter().offerRequest(entry, nowNanos);
+    long dueNanos = entry.proposeFromNanos;
+    if (dueNanos <= nowNanos) {
+      selector.prepareEntry(entry);
+      hedgePolicy.assessLanes(nowNanos);
+      dueNanos = hedgePolicy.getDueNanos(entry, Long.MIN_VALUE);
+    }
+    nextSelectionNanos = Math.min(nextSelectionNanos, dueNanos);
     return true;
   }
 

@@ -53,12 +53,16 @@ public final class RequestPool {
     /** The most that {@link #estimateBacklogNanos} has been for its client since it arrived. */
     long backlogNanos;
 
+    /** When the lanes take it up: on arrival, or once the direct votes have had their time. */
+    long proposeFromNanos;
+
     /** Whether it is in a batch of this replica's lane that is open or committed. */
     boolean isProposed;
 
     Entry(SignedRequest signed, long arrivalNanos, Sighting sighting) {
       this.signed = signed;
       this.arrivalNanos = arrivalNanos;
+      this.proposeFromNanos = arrivalNanos;
       this.sighting = sighting;
     }
   }
@@ -186,6 +190,11 @@ public final class RequestPool {
 
   ClientBudgets getBudgets() {
     return budgets;
+  }
+
+  List<Entry> getEntries(ClientId client) {
+    ClientQueue queue = queues.get(client);
+    return queue == null ? List.of() : queue.entries;
   }
 
   Collection<ClientQueue> getQueues() {

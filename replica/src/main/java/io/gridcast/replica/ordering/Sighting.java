@@ -9,6 +9,11 @@ final class Sighting {
   /** When the request was answered, or {@code Long.MAX_VALUE}. */
   long answeredNanos = Long.MAX_VALUE;
 
+  /** Whether this replica has left it to the direct votes. */
+  boolean isDirect;
+
+  boolean hasCommittedDirectly;
+
   /** Whether its client has been charged for it. */
   boolean isCharged;
 
@@ -27,6 +32,14 @@ final class Sighting {
    */
   int getVotedLanes(View view) {
     return viewNumber == view.number() ? laneMask : 0;
+  }
+
+  /**
+   * Returns whether a lane is welcome to carry it. One that overtook its predecessor has committed
+   * without effect.
+   */
+  boolean needsLane() {
+    return !isDirect || (hasCommittedDirectly && answeredNanos == Long.MAX_VALUE);
   }
 
   void recordVote(View view, int lane, long nowNanos) {

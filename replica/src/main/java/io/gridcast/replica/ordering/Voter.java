@@ -32,6 +32,7 @@ public final class Voter {
   private final ReplicaContext context;
   private final Peers peers;
   private final BatchValidator validator;
+  private final DirectVoter directVoter;
   private final Lane[] lanes = new Lane[Thresholds.SLOT_COUNT];
   private final List<WormholeCall.Vote> unsentVotes = new ArrayList<>();
   private final DelayEstimate syncTime = new DelayEstimate();
@@ -44,8 +45,10 @@ public final class Voter {
       Peers peers,
       RequestPool pool,
       Sessions sessions,
-      Authenticator authenticator) {
+      Authenticator authenticator,
+      DirectVoter directVoter) {
     this.context = context;
+    this.directVoter = directVoter;
     this.peers = peers;
     this.validator = new BatchValidator(context, pool, sessions, authenticator);
     Arrays.setAll(lanes, lane -> new Lane(context.getPorts().clock().getAsLong()));
@@ -87,8 +90,11 @@ public final class Voter {
   }
 
   /** Advances the entry's lane, and returns the committed batch if it was buffered. */
-  public @Nullable ProposedBatch takeCommitted(LogEntry.BatchCommitted entry) {
+  public @Nullable ProposedBatch takeCommitted(LogEntry.BatchCommitted entry, long nowNanos) {
     peers.addFetchCredit();
+    if (entry.lane() == WormholeCall.Vote.DIRECT_LANE) {
+      return directVoter.takeCommitted(entry.digest(), nowNanos);
+    }
     Lane lane = lanes[entry.lane()];
     lane.nextNumber = entry.number() + 1;
     lane.nextVoteNumber = Math.max(lane.nextVoteNumber, lane.nextNumber);
@@ -128,7 +134,7 @@ public final class Voter {
         }
       }
     }
-    return false;
+    return directVoter.isOpen(digest);
   }
 
   /** Accepts what the lanes have buffered, syncs it once for all, and votes. */
@@ -143,6 +149,7 @@ public final class Voter {
         }
       }
     }
+    directVoter.collectVotes(unsentVotes, nowNanos);
     if (unsentVotes.isEmpty()) {
       return;
     }
@@ -151,7 +158,9 @@ public final class Voter {
     long startNanos = ports.clock().getAsLong();
     ports.batchLog().sync();
     syncTime.addSample(ports.clock().getAsLong() - startNanos, nowNanos);
-    unsentVotes.forEach(ports.wormhole()::send);
+    for (WormholeCall.Vote vote : unsentVotes) {
+      ports.wormhole().send(vote);
+    }
     unsentVotes.clear();
   }
 
@@ -181,6 +190,10 @@ public final class Voter {
   private boolean isStuck(int slot) {
     long votedNanos = lanes[slot].getOldestVoteNanos();
     return votedNanos != Long.MAX_VALUE && committedVoteNanos > votedNanos + STUCK_LANE_NANOS;
+  }
+
+  DirectVoter getDirectVoter() {
+    return directVoter;
   }
 
   Lane getLane(int slot) {

@@ -64,6 +64,7 @@ public final class JvmProfile {
     arguments.addAll(
         List.of("-Xms24m", "-Xmx768m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
+
     // Otherwise the provider runs its self-tests twice at once, in the common pool as well.
     arguments.add("-Djava.util.concurrent.ForkJoinPool.common.parallelism=0");
     if (hasAotCache()) {

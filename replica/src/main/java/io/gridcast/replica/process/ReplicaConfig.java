@@ -102,7 +102,8 @@ public record ReplicaConfig(
         slot,
         descriptor.authorityKey(),
         hedgeDelayNanos,
-        checkpointIntervalMicros);
+        checkpointIntervalMicros,
+        ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
   }
 
   private static ReplicaConfig parse(NamedValues values) {

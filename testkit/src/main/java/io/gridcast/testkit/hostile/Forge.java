@@ -25,6 +25,7 @@ final class Forge implements Behaviour {
   private @Nullable SignedRequest lastRequest;
   private long nextMoveNanos = Long.MIN_VALUE;
   private int moveCount;
+  private boolean isForgeryDue;
 
   Forge(Attacker attacker) {
     this.attacker = attacker;
@@ -39,13 +40,15 @@ final class Forge implements Behaviour {
   @Override
   public long poll(long nowNanos) {
     CapturedLane lane = attacker.lane;
-    lane.proposePending(AttackKind.FORGE);
+    if (!isForgeryDue) {
+      lane.proposePending(AttackKind.FORGE);
+    }
     if (lastRequest == null) {
       return Long.MAX_VALUE;
     }
     if (nowNanos >= nextMoveNanos) {
       nextMoveNanos = nowNanos + REPLAY_INTERVAL_NANOS;
-      SignedRequest forged = forgeRequest(lastRequest);
+      SignedRequest forged = forgeRequest(lastRequest, 1);
       int slot = moveCount++ % Thresholds.SLOT_COUNT;
       if (attacker.isCorrectMember(slot)) {
         attacker.sendProbe(
@@ -56,10 +59,13 @@ final class Forge implements Behaviour {
                 new ClientFrame.Submit(forged).encode()));
       }
       List<SignedRequest> replays = lane.selectReplays();
-      if (lane.hasWindow() && moveCount % REPLAYS_PER_FORGERY == 0) {
+      isForgeryDue |= moveCount % REPLAYS_PER_FORGERY == 0;
+      if (lane.hasWindow() && isForgeryDue) {
+        isForgeryDue = false;
+        // The first could apply. The second is still unused when a delayed lane gets its votes.
         lane.proposeBatch(
             AttackKind.FORGE,
-            List.of(forged),
+            List.of(forged, forgeRequest(lastRequest, 1000)),
             attacker.coalition.selectVictims() | attacker.coalition.slotMask());
       } else if (lane.hasWindow() && !replays.isEmpty()) {
         lane.proposeBatch(AttackKind.FORGE, replays, Attacker.ALL_SLOTS);
@@ -69,13 +75,13 @@ final class Forge implements Behaviour {
   }
 
   /** Returns a later request of the same session, with altered operations and the old signature. */
-  private static SignedRequest forgeRequest(SignedRequest original) {
+  private static SignedRequest forgeRequest(SignedRequest original, int sequenceOffset) {
     Request request = original.request();
     Request forged =
         new Request(
             request.credential(),
             request.session(),
-            request.sequence() + 1,
+            request.sequence() + sequenceOffset,
             request.expiryMicros(),
             request.urgent(),
             request.proposerOrder(),

@@ -102,7 +102,8 @@ public final class Simulation {
         random.nextLogUniform(200_000, 3_000_000),
         random.nextLogUniform(20 * Nanos.MICROSECOND, 500 * Nanos.MICROSECOND),
         random.nextLogUniform(50 * Nanos.MICROSECOND, Nanos.MILLISECOND),
-        (int) random.nextLogUniform(1024, 262_144));
+        (int) random.nextLogUniform(1024, 262_144),
+        random.nextBoolean(0.3) ? 0 : (int) random.nextLogUniform(16, 800));
   }
 
   private void runFaultPhase() {

@@ -15,13 +15,22 @@ import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;
 import java.util.OptionalDouble;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the attacks achieve, and how the group answers them, with seed 1. */
+@ParameterizedClass(name = "hasDirectVotes={0}")
+@ValueSource(booleans = {true, false})
 class AttackEffectTest {
-  private final AttackedGroup group = new AttackedGroup();
-  private final Scenario scenario = group.scenario;
+  private final AttackedGroup group;
+  private final Scenario scenario;
+
+  AttackEffectTest(boolean hasDirectVotes) {
+    group = new AttackedGroup(hasDirectVotes);
+    scenario = group.scenario;
+  }
 
   @Test
   void threeLiarsMakeClientsAcceptWrongAnswers() {

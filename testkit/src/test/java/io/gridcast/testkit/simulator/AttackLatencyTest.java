@@ -8,18 +8,26 @@ import io.gridcast.testkit.hostile.HostileClient;
 import io.gridcast.testkit.simulator.runtime.Nanos;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each attack against honest clients' latency, in simulated time with seed 1. The simulator also
  * fails a run with a wrong answer, or with the exclusion of a correct member.
  */
+@ParameterizedClass(name = "hasDirectVotes={0}")
+@ValueSource(booleans = {true, false})
 class AttackLatencyTest {
   private static final long MAX_P99_NANOS = 10 * Nanos.MILLISECOND;
   private static final int REBUILT_SLOT = 3;
 
-  private final AttackedGroup group = new AttackedGroup();
+  private final AttackedGroup group;
+
+  AttackLatencyTest(boolean hasDirectVotes) {
+    group = new AttackedGroup(hasDirectVotes);
+  }
 
   @ParameterizedTest
   @EnumSource(value = AttackKind.class, mode = EnumSource.Mode.EXCLUDE, names = "STOLEN_KEYS")

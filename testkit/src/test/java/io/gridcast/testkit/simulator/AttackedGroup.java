@@ -12,6 +12,7 @@ import io.gridcast.testkit.hostile.HostileClient;
 import io.gridcast.testkit.hostile.HostileReplica;
 import io.gridcast.testkit.simulator.attack.HostileWrapper;
 import io.gridcast.testkit.simulator.check.TestMessage;
+import io.gridcast.testkit.simulator.cluster.CellSettings;
 import io.gridcast.testkit.simulator.cluster.Environment;
 import io.gridcast.testkit.simulator.cluster.ReplicaWrapper;
 import io.gridcast.testkit.simulator.cluster.SimulatedClient;
@@ -40,12 +41,15 @@ final class AttackedGroup {
   private static final int MESSAGES_PER_SECOND = 83;
   private static final int CLIENT_COUNT = 6;
 
-  final Scenario scenario = new Scenario();
+  final Scenario scenario;
   private final Map<SimulatedReplica, HostileReplica> implants = new LinkedHashMap<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(SEED);
 
-  AttackedGroup() {
+  AttackedGroup(boolean hasDirectVotes) {
+    scenario =
+        new Scenario(
+            hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
     scenario.group.setWrapperFactory(this::createImplant);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);

@@ -129,7 +129,7 @@ class RebuildScenarioTest {
 
   @Test
   void wipeDoesNotDestroyTheLastCopyOfABatch() {
-    Scenario scenario = new Scenario();
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     RawClient client = scenario.createRawClient();
     client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 0));
     scenario.sendMessages(10);
@@ -181,7 +181,7 @@ class RebuildScenarioTest {
 
   @Test
   void votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint() {
-    Scenario scenario = new Scenario();
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     List<Integer> voters = List.of(1, 2, 3);
     SimulatedReplica hostile = scenario.compromiseReplica(4);
     RawClient client = scenario.createRawClient();

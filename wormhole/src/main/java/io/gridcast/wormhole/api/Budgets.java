@@ -7,7 +7,7 @@ public final class Budgets {
   /** A vote counts only for the first {@code LANE_WINDOW} uncommitted numbers of a lane. */
   public static final int LANE_WINDOW = 4;
 
-  /** Votes forwarded per voter and lane. A vote over budget waits in its window position. */
+  /** Votes forwarded per voter and lane. One over budget waits, or is dropped if it is direct. */
   public static final int VOTES_PER_SECOND = 500;
 
   public static final int VOTE_BURST = 64;

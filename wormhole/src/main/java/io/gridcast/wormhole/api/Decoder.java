@@ -50,6 +50,10 @@ public final class Decoder {
     return checkRange("slot", getByte(), Thresholds.SLOT_COUNT - 1);
   }
 
+  public int getLane() {
+    return checkRange("lane", getByte(), WormholeCall.Vote.DIRECT_LANE);
+  }
+
   public int getInt() {
     return (int) getNumber(Integer.BYTES);
   }

@@ -9,7 +9,8 @@ public sealed interface LogEntry extends WormholeNotice {
   long timestampMicros();
 
   /**
-   * A quorum voted for {@code digest}. In each view, a lane commits its numbers in order from 0.
+   * A quorum voted for {@code digest}. In each view, a slot's lane commits its numbers in order
+   * from 0.
    */
   record BatchCommitted(long index, long timestampMicros, int lane, long number, Digest digest)
       implements LogEntry {

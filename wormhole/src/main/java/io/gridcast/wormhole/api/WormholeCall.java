@@ -19,8 +19,20 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
-  /** States that the batch is valid and synced. The wormhole retransmits it until it is decided. */
+  /**
+   * States that the batch is valid and synced. A lane's vote is retransmitted until it is decided.
+   */
   record Vote(long viewNumber, int lane, long number, Digest digest) implements WormholeCall {
+    /**
+     * Has no proposer and no order. Its votes are sent once and counted by digest. Their {@code
+     * number} is the index of the last committed checkpoint, so the next checkpoint voids them.
+     */
+    public static final int DIRECT_LANE = Thresholds.SLOT_COUNT;
+
+    public boolean isDirect() {
+      return lane == DIRECT_LANE;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(1).putLong(viewNumber).putByte(lane).putLong(number).put(digest);
@@ -95,7 +107,7 @@ public sealed interface WormholeCall extends Encodable {
       case 1 ->
           new Vote(
               decoder.getCounter(),
-              decoder.getSlot(),
+              decoder.getLane(),
               decoder.getCounter(),
               Digest.readFrom(decoder));
       case 2 -> new CheckpointVote(Checkpoint.readFrom(decoder));

@@ -38,7 +38,7 @@ public sealed interface WormholeNotice extends Encodable
           new LogEntry.BatchCommitted(
               decoder.getCounter(),
               decoder.getCounter(),
-              decoder.getSlot(),
+              decoder.getLane(),
               decoder.getCounter(),
               Digest.readFrom(decoder));
       case 3 ->

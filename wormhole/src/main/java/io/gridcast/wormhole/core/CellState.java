@@ -143,9 +143,11 @@ final class CellState {
 
   /** A view that was appended first voids the batch, because its view number no longer matches. */
   private void commitBatch(GroupState group, WormholeCall.Vote vote) {
-    if (vote.viewNumber() == group.view.number()
-        && vote.number() == group.nextNumbers[vote.lane()]) {
-      group.nextNumbers[vote.lane()]++;
+    if (group.isOpen(vote)
+        && (vote.isDirect() || vote.number() == group.nextNumbers[vote.lane()])) {
+      if (!vote.isDirect()) {
+        group.nextNumbers[vote.lane()]++;
+      }
       group.history.appendEntry(
           new LogEntry.BatchCommitted(
               group.getNextIndex(), nowMicros, vote.lane(), vote.number(), vote.digest()));

@@ -21,6 +21,8 @@ final class CommandQueue {
   /** Hosts and the scheduler repeat a command that is dropped at this limit. */
   private static final int MAX_MEMBERSHIP_COMMANDS = 16 * CoreSettings.MAX_GROUPS;
 
+  private static final int MAX_BATCHES_BEFORE_DIRECT = 1024;
+
   private final ChannelBudget budget;
   private final ObjIntConsumer<Command> onCharged;
   private final Set<Command> membership = new LinkedHashSet<>();
@@ -43,6 +45,13 @@ final class CommandQueue {
       return false;
     }
     return true;
+  }
+
+  /** Drops {@code batch} if the log is far behind. A lane then carries its request. */
+  void addDirectBatch(Command.Batch batch) {
+    if (batches.size() < MAX_BATCHES_BEFORE_DIRECT) {
+      batches.add(batch);
+    }
   }
 
   boolean hasPayload() {

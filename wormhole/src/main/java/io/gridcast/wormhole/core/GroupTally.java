@@ -30,19 +30,28 @@ final class GroupTally {
   /** Each lane's first number that has not been queued for the log. */
   private final long[] undecidedNumbers;
 
+  private final DirectTally directTally = new DirectTally();
   private final @Nullable MemberReport[] reports = new MemberReport[SLOT_COUNT];
   private final long[] reportedAtNanos = new long[SLOT_COUNT];
   private long viewNumber;
+  private long checkpointIndex;
   private long queuedCheckpointIndex;
 
   GroupTally(GroupState group, CommandQueue queue) {
     this.queue = queue;
     viewNumber = group.view.number();
+    checkpointIndex = group.checkpoint.index();
     undecidedNumbers = group.nextNumbers.clone();
   }
 
   void onVote(GroupState group, int voter, Vote vote) {
     if (!group.view.isMember(voter) || !group.isOpen(vote)) {
+      return;
+    }
+    if (vote.isDirect()) {
+      if (directTally.addVote(voter, vote) && !group.isThrottled()) {
+        queue.addDirectBatch(new Command.Batch(group.id, vote));
+      }
       return;
     }
     @Nullable Vote[] tally = votes[vote.lane()][(int) (vote.number() % Budgets.LANE_WINDOW)];
@@ -59,8 +68,15 @@ final class GroupTally {
     decideCheckpoint(group);
   }
 
-  /** A new view voids all open tallies; a checkpoint may end the throttling. */
+  /**
+   * A new view voids all open tallies; a checkpoint voids the direct ones, and may end the
+   * throttling.
+   */
   void onGroupChanged(GroupState group) {
+    if (viewNumber != group.view.number() || checkpointIndex != group.checkpoint.index()) {
+      checkpointIndex = group.checkpoint.index();
+      directTally.clear();
+    }
     if (viewNumber != group.view.number()) {
       viewNumber = group.view.number();
       Arrays.fill(undecidedNumbers, 0);

@@ -1,7 +1,6 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ final class OpenVotes {
   }
 
   private final ReportOutbox outbox;
-  private final TokenBucket[] laneBudgets = new TokenBucket[Thresholds.SLOT_COUNT];
+  private final TokenBucket[] laneBudgets = new TokenBucket[Vote.DIRECT_LANE + 1];
 
   /** At most one for each position of each lane's window. */
   private final List<OpenVote> votes = new ArrayList<>();
@@ -46,6 +45,13 @@ final class OpenVotes {
     }
     votes.add(new OpenVote(vote));
     return true;
+  }
+
+  /** Forwards a direct vote once, if the budget allows it. */
+  void sendDirectVote(GroupState group, Vote vote, long nowNanos) {
+    if (laneBudgets[vote.lane()].tryTake(1, nowNanos)) {
+      outbox.trySend(new Command.Batch(group.id, vote));
+    }
   }
 
   void resendAll() {

@@ -61,7 +61,7 @@ final class ReplicaSession {
    */
   boolean onCall(GroupState group, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
-      return onVote(group, vote);
+      return onVote(group, vote, nowNanos);
     } else if (call instanceof AppliedReport report) {
       appliedReport = report;
     } else if (call instanceof CounterReport report) {
@@ -133,13 +133,18 @@ final class ReplicaSession {
         Math.min(votes.sendDueVotes(group, nowNanos), reporter.sendIfDue(group, nowNanos)));
   }
 
-  private boolean onVote(GroupState group, Vote vote) {
+  private boolean onVote(GroupState group, Vote vote, long nowNanos) {
     if (admitted && group.isOpen(vote)) {
-      return votes.addVote(vote);
+      if (!vote.isDirect()) {
+        return votes.addVote(vote);
+      }
+      votes.sendDirectVote(group, vote, nowNanos);
+      return true;
     }
+    long openNumber = vote.isDirect() ? group.checkpoint.index() : group.nextNumbers[vote.lane()];
     long viewNumber = group.view.number();
     return vote.viewNumber() < viewNumber
-        || (vote.viewNumber() == viewNumber && vote.number() < group.nextNumbers[vote.lane()]);
+        || (vote.viewNumber() == viewNumber && vote.number() < openNumber);
   }
 
   private void deliverNotices(GroupState group) {

@@ -6,7 +6,6 @@ import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -21,7 +20,7 @@ final class ScriptedReplica {
   static final int CHECKPOINT_INTERVAL = 64;
 
   final ReplicaLaunch launch;
-  final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
+  final long[] nextNumbers = new long[WormholeCall.Vote.DIRECT_LANE + 1];
   final List<ViewCertificate> certificates = new ArrayList<>();
   View view = View.INITIAL;
   long lastIndex;

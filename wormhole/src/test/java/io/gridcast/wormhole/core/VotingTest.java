@@ -70,6 +70,55 @@ class VotingTest {
   }
 
   @Test
+  void commitsDirectVotesByDigestOnce() {
+    sendDirectVotes(0, DIGEST_A, 0, 1, 2, 2);
+    sendDirectVotes(0, DIGEST_B, 0, 1, 2, 3);
+    assertThat(getCommittedDigests()).containsExactly(DIGEST_B);
+    sendDirectVotes(0, DIGEST_B, 0, 1, 2, 3, 4, 5, 6);
+    sendDirectVotes(0, DIGEST_A, 6);
+    assertThat(getCommittedDigests()).containsExactly(DIGEST_B, DIGEST_A);
+  }
+
+  @Test
+  void checkpointVoidsDirectVotes() {
+    sendDirectVotes(0, DIGEST_A, 0, 1, 2);
+    for (int slot = 0; slot < 4; slot++) {
+      cell.getReplica(0, slot)
+          .sendCall(new WormholeCall.CheckpointVote(new Checkpoint(1, DIGEST_B)));
+    }
+    cell.runFor(100);
+    sendDirectVotes(0, DIGEST_A, 3, 4, 5, 6);
+    sendDirectVotes(1, DIGEST_A, 4, 5, 6);
+    assertThat(cell.countBatches(0)).isZero();
+    sendDirectVotes(1, DIGEST_A, 0);
+    assertThat(getCommittedDigests()).containsExactly(DIGEST_A);
+  }
+
+  @Test
+  void directVotesOfOneVoterDisplaceOnlyItsOwn() {
+    sendDirectVotes(0, DIGEST_A, 0, 1, 6);
+    for (int count = 0; count < 2 * Budgets.VOTE_BURST; count++) {
+      sendDirectVotes(0, new Digest(count, 9, 9, 9), 6);
+    }
+    sendDirectVotes(0, DIGEST_A, 2);
+    assertThat(cell.countBatches(0)).isZero();
+    sendDirectVotes(0, DIGEST_A, 3);
+    assertThat(getCommittedDigests()).containsExactly(DIGEST_A);
+  }
+
+  @Test
+  void limitsDirectVotesToVoteBudget() {
+    for (int count = 0; count < 2000; count++) {
+      for (int slot = 0; slot < 4; slot++) {
+        cell.getReplica(0, slot).sendCall(createDirectVote(0, new Digest(count, 9, 9, 9)));
+      }
+      cell.runFor(1);
+    }
+    assertThat(cell.countBatches(0))
+        .isBetween(1L, 2L * Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+  }
+
+  @Test
   void retransmitsLostVotes() {
     cell.lossFraction = 1;
     for (int slot = 0; slot < 4; slot++) {
@@ -229,6 +278,17 @@ class VotingTest {
           .sendCall(new Vote(cell.getGroup(0).view().number(), 0, number, digest));
     }
     cell.runFor(100);
+  }
+
+  private void sendDirectVotes(long checkpointIndex, Digest digest, int... slots) {
+    for (int slot : slots) {
+      cell.getReplica(0, slot).sendCall(createDirectVote(checkpointIndex, digest));
+    }
+    cell.runFor(100);
+  }
+
+  private Vote createDirectVote(long checkpointIndex, Digest digest) {
+    return new Vote(cell.getGroup(0).view().number(), Vote.DIRECT_LANE, checkpointIndex, digest);
   }
 
   private List<Digest> getCommittedDigests() {

@@ -64,7 +64,9 @@ final class TrainingClient implements LinkListener {
     for (byte[] update : updates) {
       operations.add(new Operation(Operation.Kind.UPDATE, update));
     }
-    operations.add(new Operation(Operation.Kind.MULTICAST, new byte[200]));
+    // A large request takes a lane, and a small one gets direct votes.
+    operations.add(
+        new Operation(Operation.Kind.MULTICAST, new byte[sequence % 2 == 0 ? 200 : 8192]));
     operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
     operations.add(
         new Operation(

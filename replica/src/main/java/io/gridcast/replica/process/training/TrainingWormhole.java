@@ -38,7 +38,7 @@ final class TrainingWormhole {
   private final Map<Integer, SocketChannel> socketsBySlot = new TreeMap<>();
   private final Map<WormholeCall, Set<Integer>> votersByVote = new HashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
-  private final long[] nextNumbersByLane = new long[Thresholds.SLOT_COUNT];
+  private final long[] nextNumbersByLane = new long[WormholeCall.Vote.DIRECT_LANE + 1];
   private final long startNanos = System.nanoTime();
   private View view = View.INITIAL;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
@@ -91,8 +91,9 @@ final class TrainingWormhole {
       sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
-          && vote.number() == nextNumbersByLane[vote.lane()]
+          && (vote.isDirect() || vote.number() == nextNumbersByLane[vote.lane()])
           && addVote(slot, vote)) {
+        votersByVote.remove(vote);
         nextNumbersByLane[vote.lane()]++;
         commitEntry(
             new LogEntry.BatchCommitted(

@@ -115,7 +115,10 @@ public final class LogChecker {
       checkVotes(
           entry,
           new WormholeCall.Vote(getView().number(), batch.lane(), batch.number(), batch.digest()));
-      if (batch.number() != nextNumbers[batch.lane()]++) {
+      if (batch.number()
+          != (batch.lane() == WormholeCall.Vote.DIRECT_LANE
+              ? checkpoint.index()
+              : nextNumbers[batch.lane()]++)) {
         throw Invariant.AGREEMENT.createViolation("%s is out of order in its lane", entry);
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted committed) {

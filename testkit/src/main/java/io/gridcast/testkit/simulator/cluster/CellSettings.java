@@ -1,5 +1,6 @@
 package io.gridcast.testkit.simulator.cluster;
 
+import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.CoreSettings;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -22,10 +23,21 @@ public record CellSettings(
     long checkpointIntervalMicros,
     long networkDelayNanos,
     long syncNanos,
-    int bufferBytes) {
+    int bufferBytes,
+    int maxDirectRequestsPerSecond) {
   /** One group on a LAN, without a rebuild schedule. */
   public static final CellSettings DEFAULT =
-      new CellSettings(1, 0, 50, 2_000, 16_384, 1_000_000, 100_000, 200_000, 65_536);
+      new CellSettings(
+          1,
+          0,
+          50,
+          2_000,
+          16_384,
+          1_000_000,
+          100_000,
+          200_000,
+          65_536,
+          ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
 
   public CellSettings withGroupCount(int value) {
     return new CellSettings(
@@ -37,7 +49,8 @@ public record CellSettings(
         checkpointIntervalMicros,
         networkDelayNanos,
         syncNanos,
-        bufferBytes);
+        bufferBytes,
+        maxDirectRequestsPerSecond);
   }
 
   public CellSettings withRebuildIntervalMillis(long value) {
@@ -50,7 +63,23 @@ public record CellSettings(
         checkpointIntervalMicros,
         networkDelayNanos,
         syncNanos,
-        bufferBytes);
+        bufferBytes,
+        maxDirectRequestsPerSecond);
+  }
+
+  /** Returns these settings with every request in a lane. */
+  public CellSettings withoutDirectVotes() {
+    return new CellSettings(
+        groupCount,
+        rebuildIntervalMillis,
+        electionTimeoutMillis,
+        coldStartTimeoutMillis,
+        segmentBytes,
+        checkpointIntervalMicros,
+        networkDelayNanos,
+        syncNanos,
+        bufferBytes,
+        0);
   }
 
   /** Returns the settings of the wormhole on {@code host}. */

@@ -155,7 +155,8 @@ public final class SimulatedGroup {
         slot,
         authority.getKey(),
         ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
-        environment.getSettings().checkpointIntervalMicros());
+        environment.getSettings().checkpointIntervalMicros(),
+        environment.getSettings().maxDirectRequestsPerSecond());
   }
 
   /** Returns whether a fault may explain that {@code slot} lacks the entry at {@code index}. */

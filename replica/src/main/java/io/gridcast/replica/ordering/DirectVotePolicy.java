@@ -1,0 +1,106 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether the group votes directly, and how long this member and the lanes wait.
+ *
+ * <p>A commit needs only a quorum's syncs. So while commits are slow, the members that rank after
+ * the quorum stand by: they vote only if the commit is overdue, which spares their hosts' disks.
+ */
+final class DirectVotePolicy {
+  private static final long WINDOWS_PER_SECOND = 4;
+  private static final long WINDOW_MICROS = TimeUnit.SECONDS.toMicros(1) / WINDOWS_PER_SECOND;
+  private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long MAX_STANDBY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final int STANDBY_COMMIT_TIMES = 3;
+  private static final int TIMEOUT_COMMIT_TIMES = 6;
+
+  /** Nobody stands by for one request in this many, which keeps the mean commit time current. */
+  private static final int PROBE_INTERVAL = 16;
+
+  /** After an overdue commit, this member votes at once for this many requests. */
+  private static final int PROMPT_VOTE_COUNT = 3;
+
+  private final ReplicaContext context;
+  private final Peers peers;
+  private final long maxWindowCount;
+
+  /** A commit takes two round trips of the control channel, and a hedge delay exceeds one. */
+  private final long slowCommitNanos;
+
+  private long window;
+  private long windowCount;
+  private boolean isEnabled;
+  private long meanCommitNanos;
+  private int promptVoteCount;
+
+  DirectVotePolicy(ReplicaContext context, Peers peers) {
+    this.context = context;
+    this.peers = peers;
+    ReplicaSettings settings = context.getSettings();
+    maxWindowCount = settings.maxDirectRequestsPerSecond() / WINDOWS_PER_SECOND;
+    slowCommitNanos = 2 * settings.hedgeDelayNanos() - TimeUnit.MILLISECONDS.toNanos(2);
+    isEnabled = maxWindowCount > 0;
+  }
+
+  boolean isEnabled() {
+    return isEnabled;
+  }
+
+  /** Load is measured on the log, in agreed time, so that all members switch together. */
+  void countAnswered(long timestampMicros) {
+    long currentWindow = timestampMicros / WINDOW_MICROS;
+    if (currentWindow != window) {
+      isEnabled |= windowCount < maxWindowCount / 2 * (currentWindow - window);
+      window = currentWindow;
+      windowCount = 0;
+    }
+    isEnabled &= ++windowCount <= maxWindowCount;
+  }
+
+  /** Returns whether all correct members vote at once, so that no f members can delay a commit. */
+  boolean isProbe(SignedRequest signed) {
+    return meanCommitNanos <= slowCommitNanos || signed.digest().word1() % PROBE_INTERVAL == 0;
+  }
+
+  void recordProbe(long commitNanos) {
+    // The cap keeps one stall from counting as load.
+    long cappedNanos = Math.min(commitNanos, 2 * Math.max(meanCommitNanos, slowCommitNanos));
+    meanCommitNanos += (cappedNanos - meanCommitNanos) / 8;
+  }
+
+  void recordOverdueCommit() {
+    promptVoteCount = PROMPT_VOTE_COUNT;
+  }
+
+  /** Returns how long the lanes leave a request to the direct votes. */
+  long getTimeoutNanos() {
+    return 2 * context.getSettings().hedgeDelayNanos()
+        + Math.min(MAX_TIMEOUT_NANOS, BASE_TIMEOUT_NANOS + TIMEOUT_COMMIT_TIMES * meanCommitNanos);
+  }
+
+  /** Returns how long this member delays its vote for a request that is not a probe. */
+  long takeStandbyNanos(ProposerOrder order, long nowNanos) {
+    if (promptVoteCount > 0) {
+      promptVoteCount--;
+      return 0;
+    }
+    int earlierCount = 0;
+    for (int rank = 0; order.getSlot(rank) != context.getSlot(); rank++) {
+      int slot = order.getSlot(rank);
+      earlierCount +=
+          context.getView().isMember(slot) && peers.isResponsive(slot, nowNanos) ? 1 : 0;
+    }
+    return earlierCount < Thresholds.QUORUM
+        ? 0
+        : Math.min(MAX_STANDBY_NANOS, STANDBY_COMMIT_TIMES * meanCommitNanos);
+  }
+}

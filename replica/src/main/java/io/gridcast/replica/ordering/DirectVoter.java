@@ -1,0 +1,215 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.Request;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.WormholeCall.Vote;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fast path of a lightly loaded group: it votes for a request as it arrives from its client, as
+ * a batch of its own, with no proposer. It is best effort. A request that does not commit in time
+ * goes to the lanes.
+ */
+public final class DirectVoter {
+  /** Below the wormhole's budget, which drops the excess. */
+  private static final int VOTES_PER_SECOND = Budgets.VOTES_PER_SECOND * 9 / 10;
+
+  private static final int VOTE_BURST = Budgets.VOTE_BURST * 3 / 4;
+
+  /** Bounds {@code votedDigests} while the group commits no checkpoint. */
+  private static final int MAX_VOTES_PER_CHECKPOINT = 2 * Budgets.CHECKPOINT_INTERVAL_ENTRIES;
+
+  private static final long CANDIDATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A request that has not committed directly. */
+  private static final class Candidate {
+    final RequestPool.Entry entry;
+    final ProposedBatch batch;
+
+    /** When to vote, or {@code Long.MAX_VALUE} after the vote. */
+    long dueNanos;
+
+    boolean isProbe;
+    boolean isStandby;
+
+    Candidate(RequestPool.Entry entry) {
+      this.entry = entry;
+      batch =
+          new ProposedBatch(
+              new Batch(List.of(entry.signed)), Batch.HEADER_BYTES + entry.signed.getEncodedSize());
+    }
+  }
+
+  private final ReplicaContext context;
+  private final RequestPool pool;
+  private final Sessions sessions;
+  private final Predicate<ProposedBatch> storeIfMissing;
+  private final DirectVotePolicy policy;
+  private final TokenBucket budget;
+  private final Map<Digest, Candidate> candidates = new LinkedHashMap<>();
+
+  /** A vote may commit, even twice, until a view or a checkpoint voids it. */
+  private final Set<Digest> votedDigests = new HashSet<>();
+
+  private long checkpointIndex;
+  private long nextDueNanos = Long.MAX_VALUE;
+
+  /** {@code storeIfMissing} returns whether the batch has committed before it arrived. */
+  public DirectVoter(
+      ReplicaContext context,
+      Peers peers,
+      RequestPool pool,
+      Sessions sessions,
+      Predicate<ProposedBatch> storeIfMissing) {
+    this.context = context;
+    this.pool = pool;
+    this.sessions = sessions;
+    this.storeIfMissing = storeIfMissing;
+    policy = new DirectVotePolicy(context, peers);
+    budget = new TokenBucket(VOTES_PER_SECOND, VOTE_BURST, context.getPorts().clock().getAsLong());
+  }
+
+  /** Counts an answered request toward the group's load. */
+  public void countAnswered(long timestampMicros) {
+    policy.countAnswered(timestampMicros);
+  }
+
+  /** Returns the batch of a direct commit, if its request has arrived. */
+  public @Nullable ProposedBatch takeCommitted(Digest digest, long nowNanos) {
+    Candidate candidate = candidates.remove(digest);
+    if (candidate == null) {
+      return null;
+    }
+    if (candidate.isProbe) {
+      policy.recordProbe(nowNanos - candidate.entry.arrivalNanos);
+    } else if (candidate.isStandby && candidate.dueNanos == Long.MAX_VALUE) {
+      policy.recordOverdueCommit();
+    }
+    markCommitted(candidate.entry, nowNanos);
+    if (candidates.isEmpty()) {
+      nextDueNanos = Long.MAX_VALUE;
+    }
+    return candidate.batch;
+  }
+
+  /** Repeats the votes that {@code entry} has voided, if it is a view or a checkpoint. */
+  public void observeEntry(LogEntry entry, long nowNanos) {
+    if (entry instanceof LogEntry.CheckpointCommitted commit) {
+      checkpointIndex = commit.checkpoint().index();
+    } else if (!(entry instanceof LogEntry.ViewCommitted)) {
+      return;
+    }
+    votedDigests.clear();
+    for (Candidate candidate : candidates.values()) {
+      candidate.dueNanos = nowNanos;
+      candidate.isStandby = false;
+      nextDueNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether a vote for {@code digest} may still commit, so that its batch must be kept. */
+  public boolean isOpen(Digest digest) {
+    return votedDigests.contains(digest);
+  }
+
+  /** Takes a new request if it qualifies, and then keeps the lanes from proposing it for a time. */
+  void offerRequest(RequestPool.Entry entry, long nowNanos) {
+    if (!policy.isEnabled() || !isEligible(entry, nowNanos) || !budget.tryTake(1, nowNanos)) {
+      return;
+    }
+    Candidate candidate = new Candidate(entry);
+    if (!entry.sighting.isCharged) {
+      entry.sighting.isCharged = true;
+      pool.getBudgets().chargeClient(entry.signed, nowNanos);
+    }
+    entry.sighting.isDirect = true;
+    if (storeIfMissing.test(candidate.batch)) {
+      markCommitted(entry, nowNanos);
+      return;
+    }
+    entry.proposeFromNanos = nowNanos + policy.getTimeoutNanos();
+    candidate.isProbe = policy.isProbe(entry.signed);
+    candidate.dueNanos =
+        candidate.isProbe
+            ? nowNanos
+            : nowNanos + policy.takeStandbyNanos(entry.signed.request().proposerOrder(), nowNanos);
+    candidate.isStandby = candidate.dueNanos > nowNanos;
+    nextDueNanos = Math.min(nextDueNanos, candidate.dueNanos);
+    candidates.put(candidate.batch.getDigest(), candidate);
+  }
+
+  /** Appends the batches that are due, and adds their votes, which must follow a sync. */
+  void collectVotes(List<Vote> votes, long nowNanos) {
+    if (!context.isDue(nextDueNanos, nowNanos)) {
+      return;
+    }
+    nextDueNanos = Long.MAX_VALUE;
+    for (Iterator<Candidate> pending = candidates.values().iterator(); pending.hasNext(); ) {
+      Candidate candidate = pending.next();
+      if (nowNanos - candidate.entry.arrivalNanos > CANDIDATE_LIFETIME_NANOS
+          || candidate.entry.sighting.answeredNanos != Long.MAX_VALUE) {
+        pending.remove();
+      } else if (!context.isDue(candidate.dueNanos, nowNanos)) {
+        nextDueNanos = Math.min(nextDueNanos, candidate.dueNanos);
+      } else if (votedDigests.size() < MAX_VOTES_PER_CHECKPOINT) {
+        Digest digest = candidate.batch.getDigest();
+        candidate.dueNanos = Long.MAX_VALUE;
+        context.getPorts().batchLog().append(digest, candidate.batch.getBytes());
+        votedDigests.add(digest);
+        context.getCounters().increment(ReplicaCounter.DIRECT_VOTES);
+        votes.add(new Vote(context.getView().number(), Vote.DIRECT_LANE, checkpointIndex, digest));
+      }
+    }
+  }
+
+  /** Normally it is answered next. If it has overtaken its predecessor, a lane carries it again. */
+  private void markCommitted(RequestPool.Entry entry, long nowNanos) {
+    entry.sighting.hasCommittedDirectly = true;
+    entry.proposeFromNanos = nowNanos + context.getSettings().hedgeDelayNanos();
+  }
+
+  /**
+   * Its signature needs no check: a quorum includes a correct member, which has the request from
+   * its client's own link.
+   */
+  private boolean isEligible(RequestPool.Entry entry, long nowNanos) {
+    Request request = entry.signed.request();
+    List<RequestPool.Entry> pending = pool.getEntries(request.getClient());
+    if (!RequestCosts.isLight(entry.signed)
+        || pending.size() > Limits.SESSION_WINDOW
+        || pool.getBudgets().getReadyNanos(request.getClient()) > nowNanos) {
+      return false;
+    }
+    Sessions.Standing standing = sessions.getStanding(request);
+    return standing == Sessions.Standing.NEXT
+        || (standing == Sessions.Standing.EARLY && followsDirectRequest(request, pending));
+  }
+
+  private static boolean followsDirectRequest(Request request, List<RequestPool.Entry> pending) {
+    for (RequestPool.Entry earlier : pending) {
+      Request predecessor = earlier.signed.request();
+      if (predecessor.session() == request.session()
+          && predecessor.sequence() == request.sequence() - 1) {
+        return earlier.sighting.isDirect;
+      }
+    }
+    return false;
+  }
+}
