@@ -48,12 +48,27 @@ Only the idle class helps every time: a woken thread preempts it at once, and co
 A collection waits for every thread that is running Java or VM code. If such a thread is starved, the
 ordering thread stops too, for up to a second on paper. Hostile neighbours that spin could do that to
 every member, and could starve joiners for ever. So a joiner is idle for at most 3 s, and its compiler
-and handshake threads for 15 s more. The group has just done without that replica, so it tolerates its
+for 8 s more. The group has just done without that replica, so it tolerates its
 stall. The price is up to 3 s on each rebuild while the host is saturated.
 
 The sandbox's root shell moves the threads, so a replica has no access to a cgroup file. It only writes
 one byte to a pipe when it is admitted. Each replica also has its own cgroup: before, every `setsid` gave
 it another autogroup, and with it another share.
+
+Whole runs of that workload, alternating, with the handshake threads still idle for 15 s; p99 in ms:
+
+| machine | before | after |
+| --- | --- | --- |
+| 65% busy | 29.1, 28.4 | 17.3, 15.9 |
+| 88% busy | 65, 72 | 62, 52 |
+| 94% busy | 243, 225 | 184, 131 |
+
+That first version had a fault. With 20 groups on 8 cores, three young members were excluded as silent,
+presumably because their links could not open. The handshake threads now leave the idle group at
+admission, and a new member starts with the extended timeout.
+
+The machines have cgroup version 1. Version 2 was checked in an emulated Linux 6.1, with the sandbox
+around a shell script and without a whole cell.
 
 ## Rejected on paper
 
@@ -62,3 +77,18 @@ it another autogroup, and with it another share.
   connections a second, where it needs thousands today.
 - **A memory cgroup for each replica.** In version 2, a process cannot have its own memory group while
   some of its threads are in a shared idle group.
+
+## Compiling less
+
+Each slot of 3 groups ran with other flags, over about 9 rebuilds each. Median milliseconds of CPU in a
+replica's first 30 s, on a slow machine:
+
+| flags | ordering | compiler | sum |
+| --- | --- | --- | --- |
+| as they are, thresholds × 0.3 (two slots) | 3,454; 3,324 | 1,039; 996 | 4,493; 4,320 |
+| thresholds × 1 | 3,591 | 826 | 4,417 |
+| thresholds × 3 | 3,972 | 687 | 4,659 |
+| thresholds × 2, and × 0.15 for our packages | 3,629 | 799 | 4,428 |
+| no customized method handles | 3,390 | 1,106 | 4,496 |
+
+What the compiler saves, the interpreter spends, and on the thread that matters. The flags stay.

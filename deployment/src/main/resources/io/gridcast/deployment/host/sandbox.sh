@@ -78,18 +78,16 @@ mkfifo -m 622 "$admission_pipe"
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 
-# Joining, and then compiling and handshakes, use only idle CPU time. Both phases have a timeout,
+# Joining, and then compiling, use only idle CPU time. Both phases have a timeout,
 # since a busy host has none. COMMAND or its threads may end at any point.
 set +e
 if read -r -n 1 -t 3 <&3; then
   echo "$replica_pid" >"$foreground_processes"
   for task in "$root/proc/$replica_pid/task"/*; do
     read -r name <"$task/comm"
-    case $name in
-      "C1 Compiler"* | gridcast-handsh) echo "${task##*/}" >"$background_threads" ;;
-    esac
+    [[ $name != "C1 Compiler"* ]] || echo "${task##*/}" >"$background_threads"
   done
-  read -r -n 1 -t 15 <&3
+  read -r -n 1 -t 8 <&3
 fi 2>/dev/null
 echo "$replica_pid" 2>/dev/null >"$foreground_processes"
 wait "$replica_pid"

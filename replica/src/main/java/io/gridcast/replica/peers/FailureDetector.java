@@ -28,6 +28,11 @@ final class FailureDetector {
     this.context = context;
   }
 
+  /** A new incarnation still has to compile its code, which it does on idle CPU time. */
+  void onPeerAdded(Peer peer) {
+    peer.extendedTimeoutTicks = context.isMember() ? EXTENDED_TIMEOUT_TICKS : 0;
+  }
+
   void onPong(Peer peer, long token, long nowNanos) {
     if (peer.pingSentNanos != Long.MAX_VALUE && token == peer.pingToken) {
       peer.silentTickCount = 0;

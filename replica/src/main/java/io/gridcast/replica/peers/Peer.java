@@ -44,7 +44,10 @@ final class Peer {
   int floodTickCount;
   boolean wasThrottledInTick;
 
-  /** The timeout that a late pong has granted. Each prompt pong shortens it by one tick. */
+  /**
+   * The timeout of a peer that is new or has answered late. Each prompt pong shortens it by one
+   * tick.
+   */
   int extendedTimeoutTicks;
 
   /** Set once it has done what no correct replica does. */

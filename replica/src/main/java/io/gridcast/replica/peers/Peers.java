@@ -77,7 +77,9 @@ public final class Peers implements LinkListener {
       if (slot != context.getSlot()
           && member.state() != Member.State.DOWN
           && findPeer(slot) == null) {
-        peers.add(new Peer(slot, member, nowNanos));
+        Peer peer = new Peer(slot, member, nowNanos);
+        detector.onPeerAdded(peer);
+        peers.add(peer);
       }
     }
   }

@@ -41,6 +41,17 @@ class OverloadScenarioTest {
   }
 
   @Test
+  void newMemberThatStallsAtOnceIsNotExcluded() {
+    scenario.rebuildSlot(OVERLOADED_SLOT);
+    SimulatedReplica successor = scenario.getReplica(OVERLOADED_SLOT);
+
+    stallMember(10);
+
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(scenario.group.isMember(successor)).isTrue();
+  }
+
+  @Test
   void memberThatAnswersLateAndThenStopsIsExcluded() {
     stallMember(2);
 
@@ -50,7 +61,7 @@ class OverloadScenarioTest {
   }
 
   private void stallMember(int seconds) {
-    Fault pause = Faults.pauseProcess(overloaded.getProcess());
+    Fault pause = Faults.pauseProcess(scenario.getReplica(OVERLOADED_SLOT).getProcess());
     scenario.cell.runFor(seconds * Nanos.SECOND);
     pause.end();
     scenario.cell.runFor(5 * Nanos.MILLISECOND);

@@ -1,6 +1,10 @@
 package io.gridcast.testkit.simulator.cluster;
 
 import io.gridcast.replica.ReplicaSettings;
+<<<<<<< HEAD
+=======
+import io.gridcast.testkit.simulator.runtime.Nanos;
+>>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
 import io.gridcast.wormhole.CoreSettings;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -23,8 +27,14 @@ public record CellSettings(
     long checkpointIntervalMicros,
     long networkDelayNanos,
     long syncNanos,
+<<<<<<< HEAD
     int bufferBytes,
     int maxDirectRequestsPerSecond) {
+=======
+    int bufferBytes) {
+  private static final long MAX_LAN_ROUND_TRIP_NANOS = 2 * Nanos.MILLISECOND;
+
+>>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
   /** One group on a LAN, without a rebuild schedule. */
   public static final CellSettings DEFAULT =
       new CellSettings(
@@ -80,6 +90,26 @@ public record CellSettings(
         syncNanos,
         bufferBytes,
         0);
+  }
+
+  /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
+  public CellSettings withRoundTripMillis(long maxRoundTripMillis) {
+    return new CellSettings(
+        groupCount,
+        rebuildIntervalMillis,
+        5 * maxRoundTripMillis,
+        coldStartTimeoutMillis,
+        segmentBytes,
+        checkpointIntervalMicros,
+        maxRoundTripMillis * Nanos.MILLISECOND / 4,
+        syncNanos,
+        bufferBytes);
+  }
+
+  /** As in a deployment, it grows with the round trip beyond that of a LAN. */
+  public long getHedgeDelayNanos() {
+    return ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS
+        + Math.max(0, 4 * networkDelayNanos - MAX_LAN_ROUND_TRIP_NANOS);
   }
 
   /** Returns the settings of the wormhole on {@code host}. */

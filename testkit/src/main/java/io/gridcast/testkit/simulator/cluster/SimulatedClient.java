@@ -21,7 +21,6 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.testkit.simulator.check.HistoryChecker;
 import io.gridcast.testkit.simulator.check.Invariant;
 import io.gridcast.testkit.simulator.check.StreamChecker;
@@ -168,7 +167,7 @@ public final class SimulatedClient {
     core =
         new ClientCore(
             new GroupAccess(credential, group.getDescriptor()),
-            ClientSettings.createDefault(ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS),
+            ClientSettings.createDefault(environment.getSettings().getHedgeDelayNanos()),
             environment
                 .getLinks()
                 .createNetwork(process, signer.getKey(), slot -> addresses.apply(slot)),
