@@ -46,19 +46,12 @@ final class AttackedGroup {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(SEED);
 
-<<<<<<< HEAD
   AttackedGroup(boolean hasDirectVotes) {
-    scenario =
-        new Scenario(
-            hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
-=======
-  AttackedGroup() {
-    this(CellSettings.DEFAULT);
+    this(hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
   }
 
   AttackedGroup(CellSettings settings) {
     scenario = new Scenario(settings);
->>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
     scenario.group.setWrapperFactory(this::createImplant);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);

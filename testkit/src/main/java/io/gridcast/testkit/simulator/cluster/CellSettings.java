@@ -1,10 +1,7 @@
 package io.gridcast.testkit.simulator.cluster;
 
 import io.gridcast.replica.ReplicaSettings;
-<<<<<<< HEAD
-=======
 import io.gridcast.testkit.simulator.runtime.Nanos;
->>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
 import io.gridcast.wormhole.CoreSettings;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -27,14 +24,10 @@ public record CellSettings(
     long checkpointIntervalMicros,
     long networkDelayNanos,
     long syncNanos,
-<<<<<<< HEAD
     int bufferBytes,
     int maxDirectRequestsPerSecond) {
-=======
-    int bufferBytes) {
   private static final long MAX_LAN_ROUND_TRIP_NANOS = 2 * Nanos.MILLISECOND;
 
->>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
   /** One group on a LAN, without a rebuild schedule. */
   public static final CellSettings DEFAULT =
       new CellSettings(
@@ -103,7 +96,8 @@ public record CellSettings(
         checkpointIntervalMicros,
         maxRoundTripMillis * Nanos.MILLISECOND / 4,
         syncNanos,
-        bufferBytes);
+        bufferBytes,
+        maxDirectRequestsPerSecond);
   }
 
   /** As in a deployment, it grows with the round trip beyond that of a LAN. */

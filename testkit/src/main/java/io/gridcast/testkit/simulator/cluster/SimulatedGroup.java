@@ -154,14 +154,9 @@ public final class SimulatedGroup {
         id,
         slot,
         authority.getKey(),
-<<<<<<< HEAD
-        ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
+        environment.getSettings().getHedgeDelayNanos(),
         environment.getSettings().checkpointIntervalMicros(),
         environment.getSettings().maxDirectRequestsPerSecond());
-=======
-        environment.getSettings().getHedgeDelayNanos(),
-        environment.getSettings().checkpointIntervalMicros());
->>>>>>> 071fce1 (Keep a new member's links and timeout safe on a saturated host)
   }
 
   /** Returns whether a fault may explain that {@code slot} lacks the entry at {@code index}. */
