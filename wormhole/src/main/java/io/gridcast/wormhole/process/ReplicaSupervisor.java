@@ -37,6 +37,9 @@ final class ReplicaSupervisor {
   private final ReplicaDirectories directories;
   private final Map<Integer, ProcessTree> processes = new ConcurrentHashMap<>();
 
+  private Digest verifiedImage = Digest.ZERO;
+  private long verifiedAtNanos;
+
   ReplicaSupervisor(WormholeConfig config, EventLoop loop) throws IOException {
     this.config = config;
     this.loop = loop;
@@ -47,13 +50,14 @@ final class ReplicaSupervisor {
   void startReplica(ReplicaLaunch launch, ReplicaSocket socket, WormholeCore core) {
     BoundedFile output =
         new BoundedFile(config.getReplicaOutputFile(launch.group()), MAX_OUTPUT_FILE_BYTES);
+    long orderedAtNanos = System.nanoTime();
     Runnable reportExit =
         () -> loop.execute(() -> core.onReplicaExited(launch.group(), launch.incarnation()));
     worker.execute(
         () -> {
           Digest image = launch.image().equals(Digest.ZERO) ? config.imageDigest() : launch.image();
           try {
-            verifyImage(config, image);
+            verifyImageSince(image, orderedAtNanos);
           } catch (RefusedException e) {
             output.appendLine("wormhole: " + e.getMessage());
             loop.execute(
@@ -137,6 +141,17 @@ final class ReplicaSupervisor {
     } catch (IOException e) {
       listener.close();
       throw new IOException("cannot bind socket=" + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** One check serves all starts that were ordered before it began, as after a mass failure. */
+  private void verifyImageSince(Digest image, long orderedAtNanos) {
+    if (!image.equals(verifiedImage) || verifiedAtNanos - orderedAtNanos <= 0) {
+      long startNanos = System.nanoTime();
+      verifiedImage = Digest.ZERO;
+      verifyImage(config, image);
+      verifiedImage = image;
+      verifiedAtNanos = startNanos;
     }
   }
 

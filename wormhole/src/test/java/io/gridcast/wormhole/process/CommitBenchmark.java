@@ -77,10 +77,11 @@ final class CommitBenchmark {
       long[] after = readTotals(cell);
       double count = sorted.size();
       System.out.printf(
-          "commits=%.0f p50=%dus p99=%dus max=%dus per commit: cpu=%.0fus syncs=%.2f frames=%.1f bytes=%.0f",
+          "commits=%.0f p50=%dus p99=%dus p999=%dus max=%dus per commit: cpu=%.0fus syncs=%.2f frames=%.1f bytes=%.0f",
           count,
           sorted.get((int) (count / 2)),
           sorted.get((int) (count * 0.99)),
+          sorted.get((int) (count * 0.999)),
           Collections.max(sorted),
           (after[0] - before[0]) / 1e3 / count,
           (after[1] - before[1]) / count,
