@@ -48,6 +48,8 @@ final class EventLoop implements Executor {
   private final Condition standby = lock.newCondition();
   private final Queue<Sync> syncs = new ArrayDeque<>();
   private LongSupplier poller = () -> Long.MAX_VALUE;
+  private Runnable periodicTask = () -> {};
+  private long periodicAtNanos = System.nanoTime();
   private boolean selecting;
   private boolean syncing;
 
@@ -104,9 +106,16 @@ final class EventLoop implements Executor {
     syncs.add(new Sync(blockingTask, onDone));
   }
 
-  /** Calls {@code poller} after each batch of events and at the time that it returns, for ever. */
-  void run(LongSupplier poller) {
+  /**
+   * Runs for ever.
+   *
+   * @param poller called after each batch of events, and at the time that it returns
+   * @param periodicTask called about every 20 ms, outside the lock, by the thread that is not
+   *     selecting
+   */
+  void run(LongSupplier poller, Runnable periodicTask) {
     this.poller = poller;
+    this.periodicTask = periodicTask;
     runPoller();
     createThread("loop", this::runEvents).start();
     lock.unlock();
@@ -121,12 +130,16 @@ final class EventLoop implements Executor {
     lock.lock();
     try {
       while (true) {
-        if (!syncs.isEmpty() && !syncing) {
+        long nowNanos = System.nanoTime();
+        if (selecting && nowNanos >= periodicAtNanos) {
+          periodicAtNanos = nowNanos + STANDBY_NANOS;
+          lock.unlock();
+          periodicTask.run();
+          lock.lock();
+        } else if (!syncs.isEmpty() && !syncing) {
           runSync(syncs.remove());
-        } else if (selecting) {
-          standby.awaitNanos(STANDBY_NANOS);
-        } else if (syncing && System.nanoTime() < takeoverAtNanos) {
-          standby.awaitNanos(takeoverAtNanos - System.nanoTime());
+        } else if (selecting || (syncing && nowNanos < takeoverAtNanos)) {
+          standby.awaitNanos((selecting ? periodicAtNanos : takeoverAtNanos) - nowNanos);
         } else {
           selectEvents();
         }

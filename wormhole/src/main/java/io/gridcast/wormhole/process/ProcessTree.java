@@ -24,11 +24,12 @@ final class ProcessTree {
 
   private final Process root;
   private final List<ProcessHandle> killed = new ArrayList<>();
-  private volatile long replicaPid;
+  private volatile long pid;
 
   ProcessTree(long incarnation, Process root) {
     this.incarnation = incarnation;
     this.root = root;
+    pid = root.pid();
   }
 
   /** Copies the output at a limited rate, and returns when the process has closed it. */
@@ -47,13 +48,18 @@ final class ProcessTree {
     }
   }
 
-  /** Returns the deepest descendant once the replica has connected, and until then the root. */
-  long findReplicaPid(boolean connected) {
-    if (connected && replicaPid == 0) {
-      List<ProcessHandle> tree = listTree();
-      replicaPid = tree.get(tree.size() - 1).pid();
+  /** Returns the replica's pid once it is found, and until then the root's. */
+  long getPid() {
+    return pid;
+  }
+
+  /** Finds the connected replica: the deepest process that has {@code socket} as an argument. */
+  void findReplica(Path socket) {
+    for (ProcessHandle process : listTree()) {
+      if (readProcFile(process, "cmdline").contains("\0" + socket + "\0")) {
+        pid = process.pid();
+      }
     }
-    return connected ? replicaPid : root.pid();
   }
 
   synchronized void killTree() {
@@ -105,13 +111,17 @@ final class ProcessTree {
 
   /** An orphan stays a zombie, which Java calls alive, if the init process does not reap it. */
   private static boolean isZombie(ProcessHandle process) {
+    String status = readProcFile(process, "status");
+    return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+  }
+
+  /** Returns an empty string if the process is gone. */
+  private static String readProcFile(ProcessHandle process, String name) {
     try {
-      String status =
-          Files.readString(
-              Path.of("/proc/" + process.pid() + "/status"), StandardCharsets.ISO_8859_1);
-      return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+      return new String(
+          Files.readAllBytes(Path.of("/proc/" + process.pid(), name)), StandardCharsets.UTF_8);
     } catch (IOException e) {
-      return false;
+      return "";
     }
   }
 }

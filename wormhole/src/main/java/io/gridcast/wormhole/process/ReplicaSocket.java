@@ -56,11 +56,8 @@ final class ReplicaSocket {
     return group;
   }
 
-  boolean isConnected() {
-    return key != null && key.channel() instanceof SocketChannel;
-  }
-
-  void acceptOneConnection(EventLoop loop, ServerSocketChannel listener) throws IOException {
+  void acceptOneConnection(EventLoop loop, ServerSocketChannel listener, Runnable onConnected)
+      throws IOException {
     if (closed) {
       listener.close();
       return;
@@ -74,6 +71,7 @@ final class ReplicaSocket {
               if (connection != null) {
                 listener.close();
                 key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
+                onConnected.run();
               }
             });
   }
@@ -163,7 +161,7 @@ final class ReplicaSocket {
   }
 
   private void setInterest(int operation, boolean enabled) {
-    if (key != null && isConnected()) {
+    if (key != null && key.channel() instanceof SocketChannel) {
       key.interestOps(enabled ? key.interestOps() | operation : key.interestOps() & ~operation);
       key.selector().wakeup(); // A selection that is in progress does not see the change.
     }

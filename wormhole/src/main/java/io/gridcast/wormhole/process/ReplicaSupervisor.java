@@ -31,6 +31,8 @@ import java.util.concurrent.Executor;
 final class ReplicaSupervisor {
   private static final long MAX_OUTPUT_FILE_BYTES = 1 << 20;
 
+  final ExitWatcher exitWatcher = new ExitWatcher();
+
   private final WormholeConfig config;
   private final EventLoop loop;
   private final Executor worker;
@@ -69,7 +71,8 @@ final class ReplicaSupervisor {
           try {
             output.appendLine(
                 "wormhole: " + Instant.now() + " starting incarnation=" + launch.incarnation());
-            ProcessTree process = spawnProcess(launch, config.getImageDirectory(image), socket);
+            ProcessTree process =
+                spawnProcess(launch, config.getImageDirectory(image), socket, reportExit);
             Runnable capture =
                 () -> {
                   process.captureOutput(output);
@@ -106,12 +109,10 @@ final class ReplicaSupervisor {
         });
   }
 
-  /** Returns 0 if that incarnation has no process. It reads /proc, so not on the event loop. */
-  long findReplicaPid(int group, long incarnation, boolean connected) {
+  /** Returns 0 if that incarnation has no process. */
+  long getReplicaPid(int group, long incarnation) {
     ProcessTree process = processes.get(group);
-    return process != null && process.incarnation == incarnation
-        ? process.findReplicaPid(connected)
-        : 0;
+    return process != null && process.incarnation == incarnation ? process.getPid() : 0;
   }
 
   /**
@@ -155,7 +156,8 @@ final class ReplicaSupervisor {
     }
   }
 
-  private ProcessTree spawnProcess(ReplicaLaunch launch, Path imageDirectory, ReplicaSocket socket)
+  private ProcessTree spawnProcess(
+      ReplicaLaunch launch, Path imageDirectory, ReplicaSocket socket, Runnable reportExit)
       throws IOException {
     ProcessTree predecessor = processes.get(launch.group());
     if (predecessor != null) {
@@ -164,10 +166,11 @@ final class ReplicaSupervisor {
     Optional<Path> previousDirectory = directories.prepareDirectory(launch);
     // The replica may run as another user. Only its sandbox is given a path to the socket.
     ServerSocketChannel listener = bindSocket(config.getReplicaSocket(launch.group()), "rw-rw-rw-");
+    Runnable onConnected = () -> worker.execute(() -> watchReplica(launch, reportExit));
     loop.execute(
         () -> {
           try {
-            socket.acceptOneConnection(loop, listener);
+            socket.acceptOneConnection(loop, listener, onConnected);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
@@ -179,6 +182,14 @@ final class ReplicaSupervisor {
     ProcessTree process = new ProcessTree(launch.incarnation(), builder.start());
     processes.put(launch.group(), process);
     return process;
+  }
+
+  private void watchReplica(ReplicaLaunch launch, Runnable reportExit) {
+    ProcessTree process = processes.get(launch.group());
+    if (process != null && process.incarnation == launch.incarnation()) {
+      process.findReplica(config.getReplicaSocket(launch.group()));
+      exitWatcher.watchProcess(process.getPid(), reportExit);
+    }
   }
 
   private List<String> buildCommand(

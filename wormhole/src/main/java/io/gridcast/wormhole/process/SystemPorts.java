@@ -74,11 +74,6 @@ final class SystemPorts implements WormholePorts {
     return pausedSockets.isEmpty() ? Long.MAX_VALUE : pausedSockets.element().resumeAtNanos;
   }
 
-  boolean isConnected(int group) {
-    ReplicaSocket socket = sockets.get(group);
-    return socket != null && socket.isConnected();
-  }
-
   long getBackpressureCount(int group) {
     return backpressureCounts.getOrDefault(group, 0L);
   }

@@ -12,9 +12,7 @@ import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -23,6 +21,8 @@ import java.util.function.Supplier;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
+  private static final long GARBAGE_ALLOWANCE_BYTES = 56L << 20;
+
   private final WormholeConfig config;
   private final EventLoop loop;
 
@@ -30,6 +30,7 @@ public final class Wormhole {
   private final ReplicaSupervisor supervisor;
   private final SystemPorts ports;
   private final WormholeCore core;
+  private long liveHeapBytes;
 
   Wormhole(WormholeConfig config, ControlFilter filter) throws IOException {
     this.config = config;
@@ -84,13 +85,27 @@ public final class Wormhole {
           long deadlineNanos = core.poll();
           ports.flushNotices();
           return Math.min(deadlineNanos, ports.resumeSockets());
+        },
+        () -> {
+          supervisor.exitWatcher.reportExits();
+          collectGarbageIfDue();
         });
+  }
+
+  /** JDK 25's serial collector would let the old generation grow to the maximum heap size. */
+  private synchronized void collectGarbageIfDue() {
+    Runtime runtime = Runtime.getRuntime();
+    if (runtime.totalMemory() - runtime.freeMemory()
+        > 2 * liveHeapBytes + GARBAGE_ALLOWANCE_BYTES) {
+      runtime.gc();
+      liveHeapBytes = runtime.totalMemory() - runtime.freeMemory();
+    }
   }
 
   /** Runs on the admin thread, which does the slow parts itself. */
   private Object handleRequest(AdminRequest request) {
     return switch (request.operation()) {
-      case GET_STATUS -> getStatus();
+      case GET_STATUS -> callOnLoop(this::getStatus);
       case ORDER_REBUILD ->
           callOnLoop(
               () -> core.orderRebuild(request.group(), request.slot(), request.queueIfUnsafe()));
@@ -103,27 +118,6 @@ public final class Wormhole {
   }
 
   private WormholeStatus getStatus() {
-    Set<Integer> connectedGroups = new HashSet<>();
-
-    WormholeStatus status = callOnLoop(() -> captureStatus(connectedGroups));
-    status
-        .replicas()
-        .replaceAll(
-            replica ->
-                new ReplicaProcess(
-                    replica.group(),
-                    replica.incarnation(),
-                    supervisor.findReplicaPid(
-                        replica.group(),
-                        replica.incarnation(),
-                        connectedGroups.contains(replica.group())),
-                    replica.dataDirectory(),
-                    replica.backpressureCount()));
-    return status;
-  }
-
-  /** Returns the status without the replicas' pids. */
-  private WormholeStatus captureStatus(Set<Integer> connectedGroups) {
     CellStatus cell = core.getStatus();
     List<ReplicaProcess> replicas = new ArrayList<>();
     for (GroupStatus group : cell.groups()) {
@@ -132,12 +126,9 @@ public final class Wormhole {
           new ReplicaProcess(
               id,
               group.local().incarnation(),
-              0,
+              supervisor.getReplicaPid(id, group.local().incarnation()),
               config.getReplicaDirectory(id).toString(),
               ports.getBackpressureCount(id)));
-      if (ports.isConnected(id)) {
-        connectedGroups.add(id);
-      }
     }
     return new WormholeStatus(
         config.core().host(),

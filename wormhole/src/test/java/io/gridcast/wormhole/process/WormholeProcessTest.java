@@ -65,9 +65,8 @@ class WormholeProcessTest {
   @Test
   void restartsKilledReplicaOnItsDirectory() throws Exception {
     writeFile(1, "marker");
-    ProcessHandle replica = getReplicaProcess(1);
-    assertThat(replica.info().command().orElseThrow()).endsWith("java");
-    replica.destroyForcibly();
+    waitUntil(() -> getReplicaProcess(1).info().command().orElseThrow().endsWith("java"));
+    getReplicaProcess(1).destroyForcibly();
     waitForMember(1, 2);
     assertThat(getCounter(1, JoiningReplicaMain.MARKER_IN_DIRECTORY)).isEqualTo(1);
   }
