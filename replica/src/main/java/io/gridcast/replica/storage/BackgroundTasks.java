@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the store's tasks on workers, and carries their first failure to the ordering thread. */
 public final class BackgroundTasks implements Executor {
-  private static final int MAX_TASKS_PER_LIST = 3;
+  /** A disk shares its time by request, so few reads at once would lose to a state transfer. */
+  private static final int MAX_TASKS_PER_LIST = 12;
 
   private final Executor workers;
   private final Runnable wakeOrdering;

@@ -60,9 +60,9 @@ public final class CheckpointWriter {
                     checkpoint.index(), nodeFile.adoptTree(checkpoint.root()), Set.of())));
   }
 
-  /** Verifies about {@code maxBytes} of the retained checkpoints. */
-  public void scrubCheckpoints(long maxBytes) {
-    tasks.executeSerially(() -> nodeFile.scrubRecords(maxBytes));
+  /** Verifies the next share of the retained checkpoints. */
+  public void scrubCheckpoints() {
+    tasks.executeSerially(nodeFile::scrubRecords);
   }
 
   /** Merges {@code changes}, which nobody may change afterwards, into the newest checkpoint. */

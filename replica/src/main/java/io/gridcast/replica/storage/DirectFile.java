@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
 final class DirectFile implements AutoCloseable {
   private static final int ALIGNMENT_BYTES = 4096;
-  private static final int BUFFER_UNIT_BYTES = 640 * 1024;
+  private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
   private final FileChannel channel;
 
@@ -84,7 +84,7 @@ final class DirectFile implements AutoCloseable {
     if (buffer != null && buffer.capacity() >= length) {
       return buffer.clear();
     }
-    int capacity = (length / BUFFER_UNIT_BYTES + 1) * BUFFER_UNIT_BYTES;
+    int capacity = 2 * Integer.highestOneBit(length | MIN_BUFFER_BYTES / 2);
     return ByteBuffer.allocateDirect(capacity + ALIGNMENT_BYTES).alignedSlice(ALIGNMENT_BYTES);
   }
 }

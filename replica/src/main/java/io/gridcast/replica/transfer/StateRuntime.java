@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link StateService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
-  private static final int MAX_WORKERS = 6;
+  /** Most of them wait for the disk. */
+  private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
   private final ThreadPerLinkNetwork outgoing;
@@ -104,7 +105,7 @@ public final class StateRuntime implements AutoCloseable {
   /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
   private static Executor createWorkers(EventLoop loop) {
     int processorCount = Runtime.getRuntime().availableProcessors();
-    WorkerPool pool = new WorkerPool(Math.min(MAX_WORKERS, processorCount + 1));
+    WorkerPool pool = new WorkerPool(Math.min(MAX_WORKERS, 2 * processorCount));
     return task -> {
       if (loop.isLoopThread()) {
         pool.execute(task);

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateService implements TransferHandler {
   private static final long SCRUB_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long SCRUB_BYTES_PER_INTERVAL = 16 << 20;
 
   private final TransferContext context;
   private final CheckpointWriter writer;
@@ -73,7 +72,7 @@ public final class StateService implements TransferHandler {
       long deadlineNanos = Math.min(server.poll(nowNanos), pollRestore(nowNanos));
       if (nowNanos >= nextScrubNanos) {
         nextScrubNanos = nowNanos + SCRUB_INTERVAL_NANOS;
-        writer.scrubCheckpoints(SCRUB_BYTES_PER_INTERVAL);
+        writer.scrubCheckpoints();
       }
       return Math.min(deadlineNanos, nextScrubNanos);
     } catch (DamagedStateException e) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Moves replicas' directories out of reach, and then to the eraser. */
 final class ReplicaDirectories {
@@ -18,6 +19,7 @@ final class ReplicaDirectories {
   private final Executor eraser;
   private final Path retiredDirectory;
   private final Path trashDirectory;
+  private final AtomicInteger waitingTreeCount = new AtomicInteger();
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
     this.config = config;
@@ -25,7 +27,7 @@ final class ReplicaDirectories {
     retiredDirectory = config.replicasDirectory().resolve("previous");
     trashDirectory = config.replicasDirectory().resolve("trash");
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
-      eraser.execute(() -> TreeEraser.eraseTree(path));
+      startErasure(path);
     }
   }
 
@@ -63,7 +65,16 @@ final class ReplicaDirectories {
     Path container =
         Files.createTempDirectory(PrivateFiles.createDirectory(trashDirectory), "erased");
     Files.move(root, container.resolve("data"), StandardCopyOption.ATOMIC_MOVE);
-    eraser.execute(() -> TreeEraser.eraseTree(container));
+    startErasure(container);
+  }
+
+  private void startErasure(Path root) {
+    waitingTreeCount.incrementAndGet();
+    eraser.execute(
+        () -> {
+          waitingTreeCount.decrementAndGet();
+          TreeEraser.eraseTree(root, waitingTreeCount::get);
+        });
   }
 
   private static List<Path> listDirectory(Path directory, String glob) throws IOException {

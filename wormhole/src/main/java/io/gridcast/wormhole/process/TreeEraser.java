@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -15,21 +16,29 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
 
 /**
  * Erases a tree that a hostile replica wrote. It follows no link, and its memory and path lengths
  * do not grow with the tree: each subdirectory is moved up to the root instead of being entered.
  */
 final class TreeEraser {
-  /** Freeing a large file at once stalls every sync on its file system. */
+  /**
+   * Freeing blocks or cached pages quickly stalls every sync on the disk, so a large file shrinks
+   * by 64 MiB/s. Each tree that waits doubles that rate. See journal/state-transfer.md.
+   */
   private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
-  private static final long TRUNCATE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
+  private static final int MAX_DOUBLING_COUNT = 4;
+
+  /** With less free space than this and twice the remaining size, it uses the highest rate. */
+  private static final long MIN_FREE_BYTES = 8L << 30;
 
   private TreeEraser() {}
 
   /** Erases {@code root}, which holds only directories. The next boot retries after a failure. */
-  static void eraseTree(Path root) {
+  static void eraseTree(Path root, IntSupplier waitingTreeCount) {
     try {
       boolean found = true;
       while (found) {
@@ -37,7 +46,7 @@ final class TreeEraser {
         try (DirectoryStream<Path> directories = Files.newDirectoryStream(root)) {
           for (Path directory : directories) {
             found = true;
-            eraseDirectory(directory, root);
+            eraseDirectory(directory, root, waitingTreeCount);
           }
         }
       }
@@ -55,7 +64,8 @@ final class TreeEraser {
     }
   }
 
-  private static void eraseDirectory(Path directory, Path root) throws IOException {
+  private static void eraseDirectory(Path directory, Path root, IntSupplier waitingTreeCount)
+      throws IOException {
     if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
         for (Path entry : entries) {
@@ -64,7 +74,7 @@ final class TreeEraser {
             Files.move(
                 entry, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
           } else {
-            eraseFile(entry);
+            eraseFile(entry, waitingTreeCount);
           }
         }
       }
@@ -73,7 +83,7 @@ final class TreeEraser {
   }
 
   /** A file with another hard link is only unlinked, since truncating it would destroy that one. */
-  private static void eraseFile(Path path) throws IOException {
+  private static void eraseFile(Path path, IntSupplier waitingTreeCount) throws IOException {
     if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
         && Files.size(path) > TRUNCATE_STEP_BYTES
         && Files.getAttribute(path, "unix:nlink").equals(1)) {
@@ -82,9 +92,12 @@ final class TreeEraser {
         // The step grows with the file, so that a huge sparse one cannot occupy the eraser for
         // long.
         long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / 2048);
+        FileStore store = Files.getFileStore(path);
         for (long size = file.size() - stepBytes; size > 0; size -= stepBytes) {
           file.truncate(size);
-          LockSupport.parkNanos(TRUNCATE_PAUSE_NANOS);
+          boolean isSpaceShort = store.getUsableSpace() < 2 * size + MIN_FREE_BYTES;
+          int doublingCount = isSpaceShort ? MAX_DOUBLING_COUNT : waitingTreeCount.getAsInt();
+          LockSupport.parkNanos(MAX_PAUSE_NANOS >> Math.min(MAX_DOUBLING_COUNT, doublingCount));
         }
       }
     }

@@ -24,7 +24,7 @@ class TreeEraserTest {
       Files.move(parent, tree);
     }
     Files.setPosixFilePermissions(tree.resolve("d".repeat(200)), Set.of());
-    TreeEraser.eraseTree(directory.resolve("root"));
+    TreeEraser.eraseTree(directory.resolve("root"), () -> 1);
     assertThat(directory).isEmptyDirectory();
   }
 
@@ -36,7 +36,7 @@ class TreeEraserTest {
     Files.createLink(tree.resolve("hard"), outside);
     Files.createSymbolicLink(tree.resolve("file"), outside);
     Files.createSymbolicLink(tree.resolve("directory"), directory);
-    TreeEraser.eraseTree(directory.resolve("root"));
+    TreeEraser.eraseTree(directory.resolve("root"), () -> 1);
     assertThat(directory.resolve("root")).doesNotExist();
     assertThat(outside).hasSize(LARGE_BYTES);
   }

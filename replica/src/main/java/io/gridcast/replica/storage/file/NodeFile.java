@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ public final class NodeFile implements NodeStore, AutoCloseable {
 
   /** The free space at the end of the file that is worth a truncation. */
   private static final int MIN_TRUNCATED_BLOCKS = 4096;
+
+  private static final int SCRUBS_PER_PASS = 256;
+  private static final long MIN_SCRUB_BYTES = 1 << 20;
+  private static final long MAX_SCRUB_BYTES = 16 << 20;
 
   private final Disk disk;
   private final DiskFile file;
@@ -122,9 +127,14 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     return digest;
   }
 
-  /** Stores, in bulk, nodes that the caller has matched with their digests. */
+  /**
+   * Stores nodes that the caller has matched with their digests. Branches go through the page
+   * cache, since the restore and every later operation read them.
+   */
   public void writeVerifiedNodes(List<NodeSlice> nodes) {
-    storeNodes(nodes, /* isBulk= */ true);
+    nodes.stream()
+        .collect(Collectors.partitioningBy(node -> !Node.isBranch(node.array(), node.offset())))
+        .forEach((areLeaves, part) -> storeNodes(part, /* isBulk= */ areLeaves));
   }
 
   /** Makes the nodes that this thread wrote durable. It costs nothing if there are none. */
@@ -183,8 +193,12 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     }
   }
 
-  /** Verifies the next records, up to {@code maxBytes} or the end of a pass over all of them. */
-  public void scrubRecords(long maxBytes) {
+  /** Verifies the next share of the records, and stops at the end of a pass over all of them. */
+  public void scrubRecords() {
+    long maxBytes =
+        Math.max(
+            MIN_SCRUB_BYTES,
+            Math.min(MAX_SCRUB_BYTES, directory.getEndPosition() / SCRUBS_PER_PASS));
     for (long scrubbedBytes = 0; scrubbedBytes < maxBytes; ) {
       Digest digest = directory.advanceCursor();
       if (digest == null) {

@@ -67,6 +67,11 @@ public final class Node {
     return encoder.toBytes();
   }
 
+  /** Returns whether the node that is encoded at {@code offset} of {@code array} is a branch. */
+  public static boolean isBranch(byte[] array, int offset) {
+    return array[offset + 1] != 0;
+  }
+
   public int getByteCount() {
     return bytes.length;
   }
