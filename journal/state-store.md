@@ -61,8 +61,9 @@ machine, so neither depends on the size of the state.
   It keeps the whole digest, since a client could find two values with the same 64-bit prefix.
 - **A nonce in each record header.** Found on paper: a freed value that contains the exact bytes of a
   later record would still verify after that record overwrote it, and a scan would skip the live record.
-- **The cache is dropped at each checkpoint.** An LRU cache would fill with dead versions of hot leaves
-  on every replica, however small its state.
+- **A checkpoint drops the nodes that it replaced from the cache.** A plain LRU cache would fill with
+  dead versions of hot leaves on every replica, however small its state. At first the whole cache was
+  dropped, which would also have lost what was prefetched (uncached-members.md).
 - **The shape depends on history.** A history-independent tree (content-defined boundaries) is not
   needed, because replicas merge the same writes at the same positions, and a client could choose keys
   that never form a boundary.
