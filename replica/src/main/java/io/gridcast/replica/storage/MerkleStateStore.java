@@ -105,7 +105,7 @@ public final class MerkleStateStore implements StateStore {
         uncachedKeys,
         key -> {
           try {
-            reader.get(key);
+            reader.prefetchKey(key);
           } catch (DamagedStateException e) {
             // This tree may have been released meanwhile. The ordering thread reports real damage.
           }

@@ -153,7 +153,9 @@ class LocalStoreTest {
       replica.store.put(new byte[] {key}, new byte[20_000]);
     }
     cluster.writeCheckpoint(replica, 1);
-    assertThat(replica.store.get(new byte[] {0})).hasSize(20_000);
+    for (int read = 0; read < 3; read++) {
+      assertThat(replica.store.get(new byte[] {0})).hasSize(20_000);
+    }
     replica.store.put(new byte[] {7}, new byte[19_000]);
     cluster.writeCheckpoint(replica, 2);
 

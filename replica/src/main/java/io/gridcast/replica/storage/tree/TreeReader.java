@@ -31,6 +31,13 @@ public final class TreeReader {
         : null;
   }
 
+  /** Caches the nodes that {@link #get} needs for {@code key}. */
+  public void prefetchKey(byte[] key) {
+    if (!root.isEmpty()) {
+      descendToKey(key, cache::prefetchNode);
+    }
+  }
+
   /** Returns whether {@link #get} would find every node that it needs in the cache. */
   public boolean isCached(byte[] key) {
     return root.isEmpty() || descendToKey(key, cache::findNode) != null;
