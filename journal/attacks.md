@@ -90,3 +90,17 @@ can: to its peers, a member on an overloaded host looks exactly like a slow atta
 gained nothing, since `slow` stays just under any threshold and hedging bypasses it anyway. So lateness
 now only extends the timeout for silence, from 4 s to 30 s, and the rule for busy groups is gone. The
 cost is that a member which is always late stays until its planned rebuild.
+
+## The tail over 4 sites
+
+The simulator reproduced it with round trips of 10 to 20 ms. Under `slow` with `censor`, the median rose
+from 51 ms by about 5 ms a second, to 160 ms and more, and the slowest message took 205 ms. The other
+mixes stayed under 140 ms. Two rules combine:
+
+- A client whose mean latency passes 4 hedge delays (84 ms) takes the group for loaded, and returns to
+  the shared order. That order ignores drift, so the slow proposer is first again, and keeps the client
+  in that state. On a LAN the drift rule acts long before that threshold; here the two are 8 ms apart.
+- A hedge from rank 2 waits for about 4 of its member's own commit times, which are 2 round trips each.
+
+With direct votes the median stays at 46 ms and the slowest message takes 132 ms (`WideAreaAttackTest`).
+The weakness remains for the lanes, so for large requests and for groups above 400 requests/s.

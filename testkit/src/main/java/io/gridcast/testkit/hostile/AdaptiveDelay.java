@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * {@code SLOW} without a given delay. Votes are always late, so a quorum needs 4 correct members.
  *
- * <p>While clients rank it or an accomplice first, it answers promptly and delays only its
- * proposals. That delay rises too slowly to be an outlier, and falls when a hedge wins. The two
- * correct members that would hedge first get each proposal at once: too few to commit it, but they
- * then wait longer. Once no client prefers it, it delays everything to just below the ping limit.
+ * <p>While clients rank it among the first 4, it answers promptly and delays only its proposals.
+ * That delay rises too slowly to be an outlier, and falls when a hedge wins. The two correct
+ * members that would hedge first get each proposal at once: too few to commit it, but they then
+ * wait longer. Once no client prefers it, it delays everything to just below the ping limit.
  */
 final class AdaptiveDelay implements Behaviour {
   static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(190);
@@ -45,7 +45,7 @@ final class AdaptiveDelay implements Behaviour {
   public boolean allowRequest(Connection client, SignedRequest request) {
     ProposerOrder order = request.request().proposerOrder();
     long nowNanos = attacker.getNowNanos();
-    if (attacker.coalition.isInLine(attacker.getSlot(), order, attacker.view)) {
+    if (Coalition.isInFirstQuorum(attacker.getSlot(), order, attacker.view)) {
       inLineUntilNanos = nowNanos + PREFERENCE_NANOS;
     }
     if (order.getSlot(0) == attacker.getSlot()) {

@@ -31,6 +31,10 @@ final class Attacker {
   final CapturedLane lane = new CapturedLane(this);
   final Probes probes;
   View view = View.INITIAL;
+
+  /** The last committed checkpoint, which direct votes name. */
+  long checkpointIndex;
+
   Coalition coalition;
   SplittableRandom random = new SplittableRandom(0);
   List<Behaviour> behaviours = List.of();
@@ -119,6 +123,11 @@ final class Attacker {
             proposerSlot,
             proposal.number(),
             Digest.compute(proposal.batch())));
+  }
+
+  WormholeCall.Vote createDirectVote(Digest digest) {
+    return new WormholeCall.Vote(
+        view.number(), WormholeCall.Vote.DIRECT_LANE, checkpointIndex, digest);
   }
 
   /** Opens a new link to {@code slot}, and sends {@code frames} on it. */

@@ -30,16 +30,15 @@ record Coalition(int slotMask, long seed) {
   }
 
   /**
-   * Returns whether only hostile members rank before {@code slot}, so it is or can become the
-   * proposer.
+   * Returns whether {@code slot} is among the first quorum of {@code order}. Those members propose
+   * first, and the others may wait for their direct votes.
    */
-  boolean isInLine(int slot, ProposerOrder order, View view) {
+  static boolean isInFirstQuorum(int slot, ProposerOrder order, View view) {
+    int earlierCount = 0;
     for (int rank = 0; order.getSlot(rank) != slot; rank++) {
-      if (view.isMember(order.getSlot(rank)) && !contains(order.getSlot(rank))) {
-        return false;
-      }
+      earlierCount += view.isMember(order.getSlot(rank)) ? 1 : 0;
     }
-    return true;
+    return earlierCount < Thresholds.QUORUM;
   }
 
   /**

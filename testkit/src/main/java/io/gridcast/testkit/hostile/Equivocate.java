@@ -40,6 +40,7 @@ final class Equivocate implements Behaviour {
           AttackKind.EQUIVOCATE,
           new WormholeCall.Vote(
               vote.viewNumber(), vote.lane(), vote.number(), corruptDigest(vote.digest())));
+      return vote.lane() != WormholeCall.Vote.DIRECT_LANE; // There the second vote would count too.
     } else if (call instanceof WormholeCall.CheckpointVote vote) {
       attacker.injectCall(
           AttackKind.EQUIVOCATE,

@@ -1,14 +1,19 @@
 package io.gridcast.testkit.hostile;
 
+import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
 
 /**
- * Votes for every proposal and confirms every rebuild on arrival, and serves no batch. Its own
- * batches go to a bare quorum, so that they commit with the fewest correct copies. It withholds as
- * many replies in a row as clients tolerate, so that they wait for a member that had to fetch.
+ * Votes for every request and proposal, and confirms every rebuild on arrival, and serves no batch.
+ * Its own batches go to a bare quorum, so that they commit with the fewest correct copies. It
+ * withholds as many replies in a row as clients tolerate, so that they wait for a member that had
+ * to fetch.
  */
 final class FalseAck implements Behaviour {
   private static final int REPLIES_PER_SENT_REPLY = 3;
@@ -17,6 +22,14 @@ final class FalseAck implements Behaviour {
 
   FalseAck(Attacker attacker) {
     this.attacker = attacker;
+  }
+
+  @Override
+  public boolean allowRequest(Connection client, SignedRequest request) {
+    attacker.injectCall(
+        AttackKind.FALSE_ACK,
+        attacker.createDirectVote(Digest.compute(new Batch(List.of(request)).encode())));
+    return true;
   }
 
   @Override

@@ -147,6 +147,9 @@ final class Flood implements Behaviour {
     long index = lastCommit == null ? 0 : lastCommit.index();
     int lane = attacker.random.nextInt(Thresholds.SLOT_COUNT);
     int choice = attacker.random.nextInt(8);
+    if (choice < 2) {
+      return attacker.createDirectVote(attacker.createRandomDigest());
+    }
     if (choice < 5 && lastCommit != null && !attacker.coalition.contains(lane)) {
       // Inside the lane's window, so that the wormhole forwards it.
       long firstNumber = lane == lastCommit.lane() ? lastCommit.number() + 1 : 0;

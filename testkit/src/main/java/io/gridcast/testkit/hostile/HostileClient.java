@@ -40,6 +40,8 @@ public final class HostileClient implements LinkListener {
     EQUIVOCATE,
     /** Each replica gets other requests, which rank it last, so that every lane hedges. */
     PARTIAL,
+    /** Within its limits, one request goes to 4 members, so that 3 fetch, and another to 3. */
+    SPLIT,
     /** Wrong signatures, gaps in the sequence, and malformed frames. */
     INVALID,
     /** Requests with the most operations. */
@@ -57,6 +59,10 @@ public final class HostileClient implements LinkListener {
 
   private static final long TACTIC_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+
+  /** Two such clients leave the group just below the load at which direct votes end. */
+  private static final long SPLIT_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int LARGE_OPERATION_COUNT = 4;
   private static final int POINT_COUNT = 256;
@@ -106,11 +112,12 @@ public final class HostileClient implements LinkListener {
     if (nowNanos < nextRoundNanos) {
       return nextRoundNanos;
     }
-    nextRoundNanos = nowNanos + ROUND_NANOS;
     if (nowNanos >= nextTacticNanos) {
       nextTacticNanos = nowNanos + TACTIC_NANOS;
       startNextTactic();
     }
+    nextRoundNanos =
+        nowNanos + (tactics.get(tacticIndex) == Tactic.SPLIT ? SPLIT_ROUND_NANOS : ROUND_NANOS);
     for (int slot = 0; slot < links.length; slot++) {
       Link link = links[slot];
       if (link == null && nowNanos >= dialNanos[slot]) {
@@ -162,6 +169,7 @@ public final class HostileClient implements LinkListener {
       case SPREAD -> createSubmission(session, sequence, slot, createUpdates(1, 0));
       case EQUIVOCATE -> createSubmission(firstSession, sequence, slot, createUpdates(1, 0));
       case PARTIAL -> createSubmission(session, sequence, slot + 1, createUpdates(1, 0));
+      case SPLIT -> createSplitSubmission(sequence, slot < Thresholds.QUORUM ? 0 : 1);
       case INVALID -> createInvalidFrame(session, slot);
       case MANY_OPERATIONS ->
           createSubmission(
@@ -176,6 +184,13 @@ public final class HostileClient implements LinkListener {
           createSubmission(session + sequence * links.length, 1, slot, createUpdates(1, 0));
       case REPEAT -> createRepeatedFrame(sequence, slot);
     };
+  }
+
+  /** Returns the same frame for every slot of one side. */
+  private byte[] createSplitSubmission(long sequence, int side) {
+    byte[] update = new PointUpdate(PointId.ofNumber(side), (double) sequence).encode();
+    return createSubmission(
+        firstSession + side, sequence, 0, List.of(new Operation(Operation.Kind.UPDATE, update)));
   }
 
   private byte[] createInvalidFrame(long session, int slot) {

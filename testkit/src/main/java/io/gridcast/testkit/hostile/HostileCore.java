@@ -77,10 +77,13 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   public void onNotice(WormholeNotice notice, long nowNanos) {
     if (notice instanceof WormholeNotice.Welcome welcome) {
       attacker.view = welcome.view();
+      attacker.checkpointIndex = welcome.checkpoint().index();
     } else if (notice instanceof LogEntry entry) {
       if (entry instanceof LogEntry.ViewCommitted change
           && change.view().number() > attacker.view.number()) {
         attacker.view = change.view();
+      } else if (entry instanceof LogEntry.CheckpointCommitted commit) {
+        attacker.checkpointIndex = commit.checkpoint().index();
       }
       LogEntry anchor = attacker.anchorEntry;
       if (anchor == null

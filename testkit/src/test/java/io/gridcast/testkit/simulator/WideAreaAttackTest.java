@@ -1,0 +1,31 @@
+package io.gridcast.testkit.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.testkit.hostile.Attack;
+import io.gridcast.testkit.hostile.AttackKind;
+import io.gridcast.testkit.simulator.cluster.CellSettings;
+import io.gridcast.testkit.simulator.runtime.Nanos;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Attack mixes with round trips of 10 to 20 ms, in simulated time with seed 1. */
+class WideAreaAttackTest {
+  private final AttackedGroup group =
+      new AttackedGroup(CellSettings.DEFAULT.withRoundTripMillis(20));
+
+  @ParameterizedTest
+  @CsvSource({"SLOW,CENSOR", "EQUIVOCATE,LIE"})
+  void keepsTheMedianAndMeetsTheDeadline(AttackKind first, AttackKind second) {
+    long[] normalNanos = group.measureLatencies(2 * Nanos.SECOND);
+    group.startAttack(
+        AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
+
+    long[] attackedNanos = group.measureLatencies(20 * Nanos.SECOND);
+
+    assertThat(group.countActions(first)).isPositive();
+    assertThat(attackedNanos[attackedNanos.length / 2])
+        .isLessThan(normalNanos[normalNanos.length / 2] * 5 / 4);
+    assertThat(attackedNanos[attackedNanos.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+}
