@@ -170,7 +170,7 @@
           <configuration>
             <skip>${quick}</skip>
             <quiet>true</quiet>
-            <doclint>all,-missing,-reference</doclint>
+            <doclint>all,-missing</doclint>
             <detectOfflineLinks>false</detectOfflineLinks>
           </configuration>
           <executions>

@@ -3,8 +3,8 @@ package io.gridcast.monitoring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.status.AuditReader;
 import io.gridcast.monitoring.audit.AuditFormat;
-import io.gridcast.monitoring.audit.AuditReader;
 import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;

@@ -1,8 +1,8 @@
 package io.gridcast.monitoring.metrics;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.status.AuditReader;
 import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.monitoring.audit.AuditReader;
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
 import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.wormhole.admin.AdminCodec;

@@ -71,7 +71,7 @@ public final class HostDriver {
     try (HostJournal journal = new HostJournal(outputDirectory, index, clock, resumed);
         AuditFollower audit =
             new AuditFollower(
-                host.getWormholeConfig().getAuditFile(), host.getBundle().getSlot(), journal)) {
+                host.getBundle().getLogDirectory(), host.getBundle().getSlot(), journal)) {
       long resumedMicros = resumed ? clock.getMicros() : Long.MIN_VALUE;
       new HostDriver(
               new HostContext(

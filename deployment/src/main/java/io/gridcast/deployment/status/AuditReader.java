@@ -1,4 +1,4 @@
-package io.gridcast.monitoring.audit;
+package io.gridcast.deployment.status;
 
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.io.IOException;
