@@ -30,7 +30,7 @@ public final class AuditCommand {
   static final class LoadOptions {
     @Option(
         names = "--rate",
-        description = "Calls per second and group (default: ${DEFAULT-VALUE}).")
+        description = "Calls per second and group, between its bursts (default: ${DEFAULT-VALUE}).")
     double ratePerSecond = 100;
 
     @Option(

@@ -35,6 +35,9 @@ final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
   private static final int MAX_RECORD_BYTES = 16 * 1024;
 
+  /** See {@link MessagePosition#lane}. */
+  private static final int DIRECT_LANE = 7;
+
   private record Answer(long version, long value) {}
 
   private record Request(byte[] payload, long value, Function<byte[], Answer> decoder) {}
@@ -184,6 +187,7 @@ final class CallRecorder {
         result.timestampMicros(),
         answer.version,
         answer.value,
+        result.position().lane() == DIRECT_LANE,
         error);
   }
 
@@ -199,6 +203,7 @@ final class CallRecorder {
           position.timestampMicros(),
           0,
           0,
+          false,
           "RejectedException");
     }
     boolean notApplied =
@@ -215,6 +220,7 @@ final class CallRecorder {
         0,
         0,
         0,
+        false,
         failure.getClass().getSimpleName());
   }
 }

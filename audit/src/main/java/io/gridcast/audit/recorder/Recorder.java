@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
@@ -32,6 +33,12 @@ public final class Recorder implements AutoCloseable {
   private static final Duration LONG_EXPIRY = Duration.ofSeconds(10);
   private static final Duration SHORT_EXPIRY = Duration.ofMillis(300);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** At the default rate, a burst makes a group switch from direct votes to the lanes. */
+  private static final int BURST_FACTOR = 7;
+
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+  private static final long BURST_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private record Group(List<GroupClient> substations, List<GroupClient> consoles) {}
 
@@ -128,13 +135,19 @@ public final class Recorder implements AutoCloseable {
     streams.put(stream, client);
   }
 
+  /** Draws arrivals at the burst rate, and thins them for a group that is between its bursts. */
   private void sendLoad(double groupRatePerSecond) {
-    double meanIntervalNanos = 1e9 / (groupRatePerSecond * groups.size());
-    long nextNanos = System.nanoTime();
+    double meanIntervalNanos = 1e9 / (BURST_FACTOR * groupRatePerSecond * groups.size());
+    long startNanos = System.nanoTime();
+    long nextNanos = startNanos;
     while (!stopped) {
       nextNanos += (long) (random.nextExponential() * meanIntervalNanos);
-      LockSupport.parkNanos(nextNanos - System.nanoTime());
-      sendRandomCall(groups.get(random.nextInt(groups.size())));
+      int group = random.nextInt(groups.size());
+      long offsetNanos = nextNanos - startNanos + BURST_PERIOD_NANOS * group / groups.size();
+      if (offsetNanos % BURST_PERIOD_NANOS < BURST_NANOS || random.nextInt(BURST_FACTOR) == 0) {
+        LockSupport.parkNanos(nextNanos - System.nanoTime());
+        sendRandomCall(groups.get(group));
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import static io.gridcast.testkit.hostile.AttackKind.SILENT;
 import static io.gridcast.testkit.hostile.AttackKind.SLOW;
 import static io.gridcast.testkit.hostile.AttackKind.STOLEN_KEYS;
 
+import io.gridcast.audit.history.Completion;
 import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.recorder.Clock;
@@ -111,7 +112,9 @@ public final class Scenario {
         scenario.runCombinedFaults();
       }
       scenario.checkAttackEffects();
-      return new Outcome(recorder.finishRecording(scenario.phases), scenario.failures);
+      History history = recorder.finishRecording(scenario.phases);
+      scenario.checkOrderingPaths(history);
+      return new Outcome(history, scenario.failures);
     }
   }
 
@@ -330,6 +333,16 @@ public final class Scenario {
       Thread.sleep(POLL_MILLIS);
     }
     return false;
+  }
+
+  private void checkOrderingPaths(History history) {
+    long appliedCount = history.completions().stream().filter(Completion::isApplied).count();
+    long directCount = history.completions().stream().filter(Completion::directlyVoted).count();
+    if (Math.min(directCount, appliedCount - directCount) < appliedCount / 10) {
+      failures.add(
+          "directCount=%d of appliedCount=%d: each ordering path must carry a tenth"
+              .formatted(directCount, appliedCount));
+    }
   }
 
   private void checkAttackEffects() {
