@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * completes on 3 matching replies, or with a {@link GridcastException} that says what is known of
  * the outcome. Futures complete on the runtime's callback executor, in no guaranteed order.
  * Cancelling one does not withdraw its message. Payloads are copied, and one that exceeds {@link
- * StateMachine#MAX_PAYLOAD_BYTES} throws {@link IllegalArgumentException}.
+ * io.gridcast.api.StateMachine#MAX_PAYLOAD_BYTES} throws {@link IllegalArgumentException}.
  */
 public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
