@@ -33,7 +33,6 @@ import io.gridcast.testkit.hostile.HostileReplicaMain;
 import io.gridcast.testkit.hostile.Impostor;
 import io.gridcast.testkit.hostile.StolenKeys;
 import io.gridcast.wormhole.admin.GroupStatus;
-import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +41,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -66,6 +64,7 @@ public final class Scenario {
 
   private final LocalCell cell;
   private final Adversary adversary;
+  private final StallReporter stallReporter = new StallReporter();
   private final List<Phase> phases = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
   private long phaseStartMicros = Clock.readMicros();
@@ -206,21 +205,7 @@ public final class Scenario {
     long endMicros = Clock.readMicros();
     phases.add(new Phase(name, phaseStartMicros, endMicros, deadlinePromised));
     phaseStartMicros = endMicros;
-    printStalls();
-  }
-
-  /** Helps to tell a stall of this machine's disk or scheduler from one of the protocol. */
-  private void printStalls() throws IOException {
-    List<WormholeStatus.Lateness> stalls =
-        cell.getStatus().hosts().stream()
-            .map(HostReport::status)
-            .filter(Objects::nonNull)
-            .map(WormholeStatus::lateness)
-            .toList();
-    System.err.printf(
-        "  since each wormhole's start: maxSyncMillis=%s maxLatenessMillis=%s%n",
-        stalls.stream().map(stall -> stall.maxSyncMicros() / 1000).toList(),
-        stalls.stream().map(stall -> stall.maxMicros() / 1000).toList());
+    System.err.println(stallReporter.formatStalls(cell.getStatus()));
   }
 
   /** Uses the keys of group 0's first slot after its rebuild. */
