@@ -70,9 +70,17 @@ admission, and a new member starts with the extended timeout.
 The machines have cgroup version 1. Version 2 was checked in an emulated Linux 6.1, with the sandbox
 around a shell script and without a whole cell.
 
+## Handshakes of convicted peers
+
+A member resets all but 2 connections a second from the address of a peer that it has convicted. That
+cut a correct member's handshake thread in the `forge` and `garbage` group from about 63 to 42 ms/s (one
+pair of runs), and all replicas' by 3%, 21% and 18% on three machines. Latency showed no gain. The rest
+is the stolen keys' probes, and the 4 s before all members have proof. For this the benchmark gives each
+local host its own loopback address, as a deployment does.
+
 ## Rejected on paper
 
-- **A handshake budget for each peer's address.** It would remove most attackers' handshakes. But a
+- **That budget for every peer's address, convicted or not.** It would remove most attackers' handshakes. But a
   hostile replica of another group has the address of a correct joiner, and could spend its budget at 60
   connections a second, where it needs thousands today.
 - **A memory cgroup for each replica.** In version 2, a process cannot have its own memory group while

@@ -3,6 +3,7 @@ package io.gridcast.deployment.host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,11 +32,11 @@ final class CpuGroups implements AutoCloseable {
   synchronized List<String> createGroups(int hostId, List<Integer> groups) throws IOException {
     Parent parent = findParent();
     if (parent.isVersion2) {
-      Files.writeString(parent.directory.resolve("cgroup.subtree_control"), "+cpu");
+      writeSetting(parent.directory.resolve("cgroup.subtree_control"), "+cpu");
     }
     String prefix = parent.directory.resolve("gridcast-" + hostId + "-").toString();
     createGroup(Path.of(prefix + "background"), parent);
-    Files.writeString(Path.of(prefix + "background", "cpu.idle"), "1");
+    writeSetting(Path.of(prefix + "background", "cpu.idle"), "1");
     for (int group : groups) {
       createGroup(Path.of(prefix + group), parent);
     }
@@ -51,9 +52,17 @@ final class CpuGroups implements AutoCloseable {
   }
 
   private void createGroup(Path group, Parent parent) throws IOException {
-    createdGroups.add(Files.createDirectories(group));
+    createdGroups.add(Files.isDirectory(group) ? group : Files.createDirectory(group));
     if (parent.isVersion2) {
-      Files.writeString(group.resolve("cgroup.type"), "threaded");
+      writeSetting(group.resolve("cgroup.type"), "threaded");
+    }
+  }
+
+  private static void writeSetting(Path file, String value) throws IOException {
+    try {
+      Files.writeString(file, value, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw new IOException("cannot write " + value + " to " + file + ": " + e.getMessage(), e);
     }
   }
 

@@ -66,7 +66,7 @@ echo 500 >/proc/self/oom_score_adj
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
-  echo 0 >"$background_threads"
+  echo 0 >"$background_threads" || : # The groups affect only latency.
   # After chroot the kernel also refuses the creation of user namespaces.
   exec env -i PATH="$PATH" LANG=C.UTF-8 \
     prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \

@@ -6,12 +6,15 @@ import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Acceptor implements ChannelHandler {
   private static final int MAX_ACCEPTS_PER_ROUND = 32;
   private static final int MAX_HANDSHAKE_STARTS_PER_ROUND = 4;
+  private static final int RESTRICTED_CONNECTIONS_PER_SECOND = 2;
   private static final long ACCEPT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Handshaker handshaker;
@@ -39,6 +43,7 @@ final class Acceptor implements ChannelHandler {
   /** Oldest first, and so in the order of their deadlines. */
   private final Set<IncomingConnection> connections = new LinkedHashSet<>();
 
+  private Map<InetAddress, TokenBucket> restrictedSources = Map.of();
   private long resumeAcceptingAtNanos = Long.MIN_VALUE;
 
   Acceptor(
@@ -66,6 +71,26 @@ final class Acceptor implements ChannelHandler {
           registerServer();
           handle.start(this::poll);
         });
+  }
+
+  /** Replaces the hosts whose connections are reset beyond a low rate. Any thread may call it. */
+  void restrictSources(List<InetSocketAddress> hosts) {
+    handshaker
+        .getLoop()
+        .execute(
+            () -> {
+              Map<InetAddress, TokenBucket> budgets = new HashMap<>();
+              restrictedSources = budgets;
+              for (InetSocketAddress host : hosts) {
+                TokenBucket budget =
+                    new TokenBucket(RESTRICTED_CONNECTIONS_PER_SECOND, 1, System.nanoTime());
+                handshaker
+                    .getResolver()
+                    .resolveHost(
+                        host,
+                        resolved -> resolved.ifPresent(source -> budgets.put(source, budget)));
+              }
+            });
   }
 
   void close() {
@@ -107,12 +132,19 @@ final class Acceptor implements ChannelHandler {
   }
 
   private void addConnection(SocketChannel socket) {
-    if (connections.size() >= limits.maxUnauthenticated()) {
-      table.selectForEviction().close();
-    }
     try {
+      InetAddress source = ((InetSocketAddress) socket.getRemoteAddress()).getAddress();
+      TokenBucket budget = restrictedSources.get(source);
+      if (budget != null && !budget.tryTake(1, System.nanoTime())) {
+        socket.setOption(StandardSocketOptions.SO_LINGER, 0); // A reset leaves no TIME_WAIT.
+        socket.close();
+        return;
+      }
+      if (connections.size() >= limits.maxUnauthenticated()) {
+        table.selectForEviction().close();
+      }
       Sockets.configure(socket);
-      IncomingConnection connection = new IncomingConnection(socket);
+      IncomingConnection connection = new IncomingConnection(socket, source);
       connections.add(connection);
       table.put(connection.source, connection, AdmissionTable.Stage.SILENT);
     } catch (IOException e) {
@@ -156,9 +188,9 @@ final class Acceptor implements ChannelHandler {
     private final long deadlineNanos = System.nanoTime() + limits.handshakeTimeout().toNanos();
     private @Nullable Handshake handshake;
 
-    IncomingConnection(SocketChannel socket) throws IOException {
+    IncomingConnection(SocketChannel socket, InetAddress source) throws IOException {
       this.socket = socket;
-      this.source = ((InetSocketAddress) socket.getRemoteAddress()).getAddress();
+      this.source = source;
       this.key = handshaker.getLoop().register(socket, SelectionKey.OP_READ, this);
     }
 

@@ -30,6 +30,7 @@ final class Handshaker {
   /** A request for a connection. Exactly one of its callbacks runs, on the links' loop. */
   record Dial(
       InetSocketAddress address,
+      @Nullable InetAddress source,
       TlsContext tls,
       Duration timeout,
       BiConsumer<TlsChannel, VerificationKey> onSuccess,
@@ -67,6 +68,10 @@ final class Handshaker {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  NameResolver getResolver() {
+    return resolver;
   }
 
   ScratchBuffers getScratch() {
@@ -168,6 +173,9 @@ final class Handshaker {
       try {
         socket = SocketChannel.open();
         Sockets.configure(socket);
+        if (dial.source() != null && host.isLoopbackAddress()) {
+          socket.bind(new InetSocketAddress(dial.source(), 0));
+        }
         boolean connected = socket.connect(new InetSocketAddress(host, dial.address().getPort()));
         loop.register(socket, connected ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT, this);
       } catch (IOException | UnsupportedAddressTypeException e) {

@@ -6,10 +6,13 @@ import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +21,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The TLS links of one core, which is polled after every round with an event on one of them. Any
@@ -44,6 +48,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private final Map<TlsLink, Long> helloDeadlines = new LinkedHashMap<>();
 
   private volatile long sentBytes;
+  private volatile @Nullable InetAddress sourceAddress;
   private boolean closed;
 
   /** Creates a network in which {@link #connect} reaches {@code addresses}, by slot. */
@@ -86,6 +91,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
           e);
     }
     InetSocketAddress boundAddress = (InetSocketAddress) server.getLocalAddress();
+    if (boundAddress.getAddress().isLoopbackAddress()) {
+      sourceAddress =
+          boundAddress.getAddress(); // Otherwise all hosts on loopback dial from one address.
+    }
     Acceptor acceptor =
         new Acceptor(
             scheduler.getHandshaker(),
@@ -109,9 +118,27 @@ public final class TlsNetwork implements Network, AutoCloseable {
           .getHandshaker()
           .dial(
               new Handshaker.Dial(
-                  addresses.get(slot), tls, limits.handshakeTimeout(), link::open, link::fail));
+                  addresses.get(slot),
+                  sourceAddress,
+                  tls,
+                  limits.handshakeTimeout(),
+                  link::open,
+                  link::fail));
     }
     return link;
+  }
+
+  /** An address that several slots share does not identify a host, and stays unrestricted. */
+  @Override
+  public void restrictHosts(int slotMask) {
+    List<String> hosts = addresses.stream().map(InetSocketAddress::getHostString).toList();
+    List<InetSocketAddress> restricted = new ArrayList<>();
+    for (int slot = 0; slot < hosts.size(); slot++) {
+      if ((slotMask & 1 << slot) != 0 && Collections.frequency(hosts, hosts.get(slot)) == 1) {
+        restricted.add(addresses.get(slot));
+      }
+    }
+    acceptors.forEach(acceptor -> acceptor.restrictSources(restricted));
   }
 
   @Override

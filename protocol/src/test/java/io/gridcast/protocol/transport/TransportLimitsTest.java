@@ -151,6 +151,35 @@ class TransportLimitsTest {
     assertThat(serverEvents.openedLinks).hasSize(1);
   }
 
+  @Test
+  void resetsConnectionsFromARestrictedHostUntilTheRestrictionEnds() throws Exception {
+    InetSocketAddress suspectAddress = new InetSocketAddress("127.0.0.2", 0);
+    TestEndpoint server = track(new TestEndpoint(NO_TIMEOUTS));
+    TlsNetwork serverNetwork = server.createNetwork(List.of(suspectAddress));
+    InetSocketAddress address =
+        serverNetwork.listen(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), serverEvents);
+    TestEndpoint suspect = track(new TestEndpoint(NO_TIMEOUTS));
+    TlsNetwork suspectNetwork = suspect.createNetwork(List.of(address));
+    suspectNetwork.listen(suspectAddress, new RecordingListener(true));
+    server.loop.execute(() -> serverNetwork.restrictHosts(1));
+    openTlsSocket(address); // Another source is still admitted.
+    takeNext(serverEvents.openedLinks);
+
+    for (int index = 0; index < MAX_UNAUTHENTICATED; index++) {
+      suspect.loop.execute(() -> suspectNetwork.connect(0, clientEvents));
+    }
+    takeNext(clientEvents.closedLinks);
+
+    server.loop.execute(() -> serverNetwork.restrictHosts(0));
+    openTlsSocket(address);
+    RecordingListener successorEvents = new RecordingListener(true);
+    for (int index = 0; index < MAX_UNAUTHENTICATED; index++) {
+      Link link = suspect.callOnLoop(() -> suspectNetwork.connect(0, successorEvents));
+      assertThat(takeNext(successorEvents.openedLinks)).isSameAs(link);
+    }
+  }
+
   private InetSocketAddress startServer(TransportLimits limits, LinkListener listener)
       throws IOException {
     return track(new TestEndpoint(limits)).listen(listener);

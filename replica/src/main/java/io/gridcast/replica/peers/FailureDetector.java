@@ -90,6 +90,11 @@ final class FailureDetector {
     }
   }
 
+  /** Returns whether {@code peer} has done more than fail to answer. */
+  static boolean isMisbehaving(Peer peer) {
+    return peer.conviction != null || peer.floodTickCount >= FLOOD_TICKS;
+  }
+
   void sendPing(Peer peer, long nowNanos) {
     if (peer.link != null && peer.isOpen && peer.pingSentNanos == Long.MAX_VALUE) {
       peer.pingToken = context.getPorts().random().getAsLong();

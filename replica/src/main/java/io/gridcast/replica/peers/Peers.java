@@ -45,6 +45,7 @@ public final class Peers implements LinkListener {
   private final Listener listener;
   private final FailureDetector detector;
   private final List<Peer> peers = new ArrayList<>();
+  private int restrictedSlotMask;
 
   public Peers(ReplicaContext context, Listener listener) {
     this.context = context;
@@ -82,6 +83,7 @@ public final class Peers implements LinkListener {
         peers.add(peer);
       }
     }
+    restrictHosts();
   }
 
   /** Adopts an accepted link if its key is that of {@code slot} in the newest view. */
@@ -126,6 +128,7 @@ public final class Peers implements LinkListener {
 
   public void runTick(long nowNanos) {
     detector.runTick(peers, nowNanos);
+    restrictHosts();
   }
 
   public void send(int slot, byte[] frame) {
@@ -265,6 +268,18 @@ public final class Peers implements LinkListener {
     Peer peer = findPeer(link);
     if (peer != null) {
       peer.closeLink();
+    }
+  }
+
+  /** A suspect can wait long for its rebuild, and each of its handshakes costs a millisecond. */
+  private void restrictHosts() {
+    int slotMask = 0;
+    for (Peer peer : peers) {
+      slotMask |= FailureDetector.isMisbehaving(peer) ? 1 << peer.slot : 0;
+    }
+    if (slotMask != restrictedSlotMask) {
+      restrictedSlotMask = slotMask;
+      context.getPorts().network().restrictHosts(slotMask);
     }
   }
 

@@ -59,8 +59,35 @@ final class Inventories {
         workload);
   }
 
+  /** Each host has its own address, as in a deployment, and clients connect from another. */
+  static Inventory createForLoopback(Workload workload, int basePort) {
+    Inventory local = Inventory.createLocal(workload.topology().groupCount(), basePort);
+    List<HostSpec> hosts =
+        local.hosts().stream()
+            .map(
+                host ->
+                    new HostSpec(
+                        host.name(),
+                        host.cell(),
+                        "127.0.0." + (10 + local.getSlot(host)),
+                        host.controlAddress(),
+                        host.basePort()))
+            .toList();
+    return applyWorkload(
+        new Inventory(
+            local.groupCount(),
+            0,
+            0,
+            1,
+            local.roundTripMillis(),
+            local.recovery(),
+            local.isolation(),
+            hosts),
+        workload);
+  }
+
   /** Returns the hosts and timers of {@code base} with the workload's clients and schedule. */
-  static Inventory applyWorkload(Inventory base, Workload workload) {
+  private static Inventory applyWorkload(Inventory base, Workload workload) {
     Topology topology = workload.topology();
     int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
     long stateMib = (workload.getMaxStateBytes() + (1 << 20) - 1) >> 20;

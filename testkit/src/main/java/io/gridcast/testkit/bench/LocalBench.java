@@ -82,8 +82,7 @@ public final class LocalBench {
     int groupCount = workload.topology().groupCount();
     log.accept("starting 7 wormholes and " + groupCount * Thresholds.SLOT_COUNT + " replicas");
     int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(groupCount));
-    Inventory inventory =
-        Inventories.applyWorkload(Inventory.createLocal(groupCount, basePort), workload);
+    Inventory inventory = Inventories.createForLoopback(workload, basePort);
     Deployment deployment =
         Deployment.createDevelopment(data.resolve("deployment"), inventory, null);
     Isolation isolation = Isolation.createLocal();

@@ -36,6 +36,11 @@ final class Interceptor {
       }
 
       @Override
+      public void restrictHosts(int slotMask) {
+        network.restrictHosts(slotMask);
+      }
+
+      @Override
       public void flush() {
         network.flush();
       }

@@ -10,6 +10,7 @@ import io.gridcast.testkit.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A member whose host is overloaded, so that it answers late and sometimes stalls. */
@@ -57,7 +58,25 @@ class OverloadScenarioTest {
 
     scenario.faults.pauseReplica(0, OVERLOADED_SLOT);
 
+    scenario.waitUntil("the suspicion", () -> findSuspicion().isPresent());
+    assertThat(findSuspicion()).contains("SLOW");
     scenario.waitForSuccessor(overloaded);
+  }
+
+  private Optional<String> findSuspicion() {
+    return Optional.of(
+            scenario
+                .cell
+                .getHost(0)
+                .getWormhole()
+                .orElseThrow()
+                .sampleStatus()
+                .groups()
+                .get(0)
+                .slots()
+                .get(OVERLOADED_SLOT)
+                .suspicion())
+        .filter(reason -> !reason.isEmpty());
   }
 
   private void stallMember(int seconds) {
