@@ -52,8 +52,11 @@ final class DirectFile implements AutoCloseable {
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     ByteBuffer buffer = takeBuffer(length);
     pieces.forEach(buffer::put);
-    for (buffer.flip(); buffer.hasRemaining(); ) {
-      channel.write(buffer, position + buffer.position());
+    // One write keeps the device busy. Each further one would be ahead of every sync in its queue.
+    synchronized (this) {
+      for (buffer.flip(); buffer.hasRemaining(); ) {
+        channel.write(buffer, position + buffer.position());
+      }
     }
     idleBuffers.add(buffer);
   }
