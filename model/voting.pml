@@ -8,8 +8,12 @@
  * committing one voids the votes. The numbers of views, crashes, power failures, rebuilds and
  * moves of the attacker are therefore unbounded, and the search is still exhaustive.
  *
+ * The batch may be in a lane or voted for directly. A checkpoint voids direct votes too, and since
+ * it need never come, the lanes' behaviours are included. Only a batch's first commit is modelled.
+ *
  * Broken variants: -DQUORUM=3, -DNO_SYNC_BEFORE_VOTE, -DVIEW_KEEPS_TALLY, -DIGNORE_VOTE_VIEW,
- * -DADMIT_WITHOUT_CATCH_UP, -DDISCARD_BEFORE_VIEW, -DERASE_PREDECESSOR_EARLY, -DMAX_FAULTS=4.
+ * -DCHECKPOINT_KEEPS_TALLY, -DADMIT_WITHOUT_CATCH_UP, -DDISCARD_BEFORE_VIEW,
+ * -DERASE_PREDECESSOR_EARLY, -DMAX_FAULTS=4.
  */
 #define SLOT_COUNT 7
 #ifndef QUORUM
@@ -88,11 +92,11 @@ inline step_replica() {
   :: has(slot, WRITTEN) -> set(slot, SYNCED)
   :: !is_committed && has(slot, MEMBER) && has(slot, VOTE_PRECONDITION | HOSTILE) ->
      set(slot, VOTE_SENT)
-  /* A batch is discarded once the log shows a view that voids the vote for it. */
+  /* A batch is discarded once the log shows an entry that voids the vote for it. */
 #ifdef DISCARD_BEFORE_VIEW
   :: !has(slot, MEMBER) ->
 #else
-  :: !is_committed && (!has(slot, VOTE_SENT | VOTE_COUNTED) || !has(slot, MEMBER)) ->
+  :: !is_committed && (!has(slot, VOTE_SENT) || !has(slot, MEMBER)) ->
 #endif
      clear(slot, WRITTEN | SYNCED)
   fi
@@ -106,6 +110,12 @@ inline step_wormhole() {
      clear_all(VOTE_SENT | VOTE_COUNTED)
   /* Coordinator failover: tallies are soft state. */
   :: clear_all(VOTE_COUNTED)
+  /* A checkpoint. */
+#ifdef CHECKPOINT_KEEPS_TALLY
+  :: clear_all(VOTE_SENT)
+#else
+  :: clear_all(VOTE_SENT | VOTE_COUNTED)
+#endif
   /* Restart after a crash. */
   :: has(slot, MEMBER) -> commit_view_without(slot)
   /* Rebuild, also of an overdue joiner, which keeps the first predecessor's directory. */

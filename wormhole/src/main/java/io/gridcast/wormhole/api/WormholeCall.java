@@ -24,7 +24,7 @@ public sealed interface WormholeCall extends Encodable {
    */
   record Vote(long viewNumber, int lane, long number, Digest digest) implements WormholeCall {
     /**
-     * Has no proposer and no order. Its votes are sent once and counted by digest. Their {@code
+     * Has no proposer and no order. Its votes are best effort, and counted by digest. Their {@code
      * number} is the index of the last committed checkpoint, so the next checkpoint voids them.
      */
     public static final int DIRECT_LANE = Thresholds.SLOT_COUNT;

@@ -1,11 +1,14 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** One incarnation's undecided votes, which its host forwards within budget and retransmits. */
 final class OpenVotes {
@@ -27,6 +30,8 @@ final class OpenVotes {
   /** At most one for each position of each lane's window. */
   private final List<OpenVote> votes = new ArrayList<>();
 
+  private final Map<Digest, Command.Batch> directVotes = new LinkedHashMap<>();
+
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
     Arrays.setAll(
@@ -47,14 +52,24 @@ final class OpenVotes {
     return true;
   }
 
-  /** Forwards a direct vote once, if the budget allows it. */
-  void sendDirectVote(GroupState group, Vote vote, long nowNanos) {
+  /** Forwards a direct vote if the budget allows it. Only a new coordinator gets it again. */
+  void sendDirectVote(int group, Vote vote, long nowNanos) {
     if (laneBudgets[vote.lane()].tryTake(1, nowNanos)) {
-      outbox.trySend(new Command.Batch(group.id, vote));
+      Command.Batch command = new Command.Batch(group, vote);
+      outbox.trySend(command);
+      directVotes.put(vote.digest(), command);
+      if (directVotes.size() > Budgets.VOTE_BURST) {
+        directVotes.remove(directVotes.keySet().iterator().next());
+      }
     }
   }
 
+  void onCommitted(Digest digest) {
+    directVotes.remove(digest);
+  }
+
   void resendAll() {
+    directVotes.values().forEach(outbox::trySend);
     for (OpenVote open : votes) {
       open.dueAtNanos = Long.MIN_VALUE;
       open.sendCount = 0;

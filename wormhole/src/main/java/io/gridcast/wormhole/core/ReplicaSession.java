@@ -138,7 +138,7 @@ final class ReplicaSession {
       if (!vote.isDirect()) {
         return votes.addVote(vote);
       }
-      votes.sendDirectVote(group, vote, nowNanos);
+      votes.sendDirectVote(group.id, vote, nowNanos);
       return true;
     }
     long openNumber = vote.isDirect() ? group.checkpoint.index() : group.nextNumbers[vote.lane()];
@@ -159,7 +159,11 @@ final class ReplicaSession {
       nextIndex = writable ? slot.joinCheckpoint.index() + 1 : 0;
     }
     while (writable && nextIndex <= group.history.getLastIndex()) {
-      writable = context.ports().trySendNotice(group.id, group.history.getEntry(nextIndex));
+      LogEntry entry = group.history.getEntry(nextIndex);
+      if (entry instanceof LogEntry.BatchCommitted batch) {
+        votes.onCommitted(batch.digest());
+      }
+      writable = context.ports().trySendNotice(group.id, entry);
       nextIndex += writable ? 1 : 0;
     }
   }

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
@@ -127,6 +128,20 @@ class VotingTest {
     cell.runFor(2);
     cell.lossFraction = 0;
     cell.waitUntil(40, () -> cell.countBatches(0) == 1);
+  }
+
+  @Test
+  void sendsOnlyUncommittedDirectVotesToNewCoordinator() {
+    GroupStatus group = cell.getGroup(0);
+    for (Digest digest : List.of(DIGEST_A, DIGEST_B)) {
+      Vote vote =
+          new Vote(group.view().number(), Vote.DIRECT_LANE, group.checkpointIndex(), digest);
+      cell.getRunningHosts().forEach(host -> host.replicas.get(0).sendCall(vote));
+      cell.runFor(100);
+      cell.getCoordinator().crash();
+    }
+
+    assertThat(getCommittedDigests()).containsExactly(DIGEST_A, DIGEST_B);
   }
 
   @Test

@@ -90,7 +90,7 @@ public record CellSettings(
     return new CellSettings(
         groupCount,
         rebuildIntervalMillis,
-        5 * maxRoundTripMillis,
+        Math.max(50, 3 * maxRoundTripMillis),
         coldStartTimeoutMillis,
         segmentBytes,
         checkpointIntervalMicros,
