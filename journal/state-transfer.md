@@ -100,3 +100,27 @@ had a source with nothing cached. A suspect now waits for twice the duration of 
 rebuild. The next run had 7.3, 8.6 and 8.9 s. Its p99 was 24.6 ms, and 43 of its 55 messages over 20 ms
 fell in one second, with one at 207 ms. The wait was cut short at that moment, which only a change of
 coordinator does, so a 58 ms sync on the shared disk probably started an election.
+
+## One disk for seven hosts
+
+The development disk serves one request at a time: 0.9 to 1.1 GB/s of direct writes, 0.75 GB/s of large
+reads, and reads and writes add up. A joiner wrote 5.0 GB for 4 GiB of 8 KiB values, so the floor was 5 s,
+before the 1 s of the process's start and the group's own syncs.
+
+- **Packing.** A leaf of three values is 24.1 KiB and took 28. The records of one response now share
+  blocks, and the joiner writes 4.4 GB. Packing checkpoints too was rejected on paper: a write to part of
+  an uncached block needs a read first, and could tear its neighbour.
+- **Preferring quick sources.** With one rebuilt source among them, the second rebuild of a run read 107
+  to 185 MB/s from the disk before this change, and 22 to 97 MB/s after it, checkpoints included.
+- **Branches are written through the page cache.** The transfer thread read each of them back from the
+  disk, behind the joiner's own writes, and the final walk read them again.
+- **One direct write at a time.** Four writers that filled a sparse file raised a nearby sync from 0.9 to
+  14.5 ms, and wrote 9% faster. The file has such gaps whenever writes overtake each other.
+
+## Erasure
+
+With steps of 4 MiB at 700 MB/s, nearly all messages over 20 ms in one 4 GB run fell into the two erasures,
+up to 128 ms and about 2 s apart. At 64 MiB/s the next run on a quiet machine had none during the first
+erasure. The mechanism is not known. The period suggested the hypervisor's free page reporting, but a C
+program that erased a new 2 GiB file at that rate, cached or not, never delayed a sync by more than 10 ms.
+The first run also shared its machine with builds.
