@@ -104,3 +104,9 @@ mixes stayed under 140 ms. Two rules combine:
 
 With direct votes the median stays at 46 ms and the slowest message takes 132 ms (`WideAreaAttackTest`).
 The weakness remains for the lanes, so for large requests and for groups above 400 requests/s.
+
+## Draining the direct votes
+
+A member's direct votes have one budget for all clients. Six clients that sent wrongly signed requests to
+2 members emptied theirs, and with 2 slow members an honest request then waited for the fallback:
+a simulated p99 of 30 ms. A client may now have 4 uncommitted direct requests from the last second.

@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaCounter;
@@ -54,6 +55,11 @@ public final class DirectVoter {
       batch =
           new ProposedBatch(
               new Batch(List.of(entry.signed)), Batch.HEADER_BYTES + entry.signed.getEncodedSize());
+    }
+
+    boolean isObsolete(long nowNanos) {
+      return nowNanos - entry.arrivalNanos > CANDIDATE_LIFETIME_NANOS
+          || entry.sighting.answeredNanos != Long.MAX_VALUE;
     }
   }
 
@@ -163,8 +169,7 @@ public final class DirectVoter {
     nextDueNanos = Long.MAX_VALUE;
     for (Iterator<Candidate> pending = candidates.values().iterator(); pending.hasNext(); ) {
       Candidate candidate = pending.next();
-      if (nowNanos - candidate.entry.arrivalNanos > CANDIDATE_LIFETIME_NANOS
-          || candidate.entry.sighting.answeredNanos != Long.MAX_VALUE) {
+      if (candidate.isObsolete(nowNanos)) {
         pending.remove();
       } else if (!context.isDue(candidate.dueNanos, nowNanos)) {
         nextDueNanos = Math.min(nextDueNanos, candidate.dueNanos);
@@ -194,12 +199,26 @@ public final class DirectVoter {
     List<RequestPool.Entry> pending = pool.getEntries(request.getClient());
     if (!RequestCosts.isLight(entry.signed)
         || pending.size() > Limits.SESSION_WINDOW
+        || countOpenCandidates(request.getClient(), nowNanos) >= Limits.SESSION_WINDOW
         || pool.getBudgets().getReadyNanos(request.getClient()) > nowNanos) {
       return false;
     }
     Sessions.Standing standing = sessions.getStanding(request);
     return standing == Sessions.Standing.NEXT
         || (standing == Sessions.Standing.EARLY && followsDirectRequest(request, pending));
+  }
+
+  /** Requests that never commit would otherwise let a few clients use up {@code budget}. */
+  private int countOpenCandidates(ClientId client, long nowNanos) {
+    int count = 0;
+    for (Candidate candidate : candidates.values()) {
+      count +=
+          !candidate.isObsolete(nowNanos)
+                  && candidate.entry.signed.request().getClient().equals(client)
+              ? 1
+              : 0;
+    }
+    return count;
   }
 
   private static boolean followsDirectRequest(Request request, List<RequestPool.Entry> pending) {

@@ -42,6 +42,8 @@ public final class HostileClient implements LinkListener {
     PARTIAL,
     /** Within its limits, one request goes to 4 members, so that 3 fetch, and another to 3. */
     SPLIT,
+    /** Only 2 members get requests, with wrong signatures, which use up their direct votes. */
+    MINORITY,
     /** Wrong signatures, gaps in the sequence, and malformed frames. */
     INVALID,
     /** Requests with the most operations. */
@@ -125,7 +127,7 @@ public final class HostileClient implements LinkListener {
         link.send(new ClientFrame.Hello(credential).encode());
         links[slot] = link;
         dialNanos[slot] = nowNanos + REDIAL_NANOS;
-      } else if (link != null && link.getQueuedBytes() == 0) {
+      } else if (link != null && link.getQueuedBytes() == 0 && isTarget(slot)) {
         link.send(createFrame(tactics.get(tacticIndex), slot));
         actionCount.incrementAndGet();
       }
@@ -162,6 +164,11 @@ public final class HostileClient implements LinkListener {
     }
   }
 
+  private boolean isTarget(int slot) {
+    return tactics.get(tacticIndex) != Tactic.MINORITY
+        || slot >= links.length - Thresholds.MAX_HOSTILE;
+  }
+
   private byte[] createFrame(Tactic tactic, int slot) {
     long sequence = ++sequences[slot];
     long session = firstSession + slot;
@@ -170,6 +177,9 @@ public final class HostileClient implements LinkListener {
       case EQUIVOCATE -> createSubmission(firstSession, sequence, slot, createUpdates(1, 0));
       case PARTIAL -> createSubmission(session, sequence, slot + 1, createUpdates(1, 0));
       case SPLIT -> createSplitSubmission(sequence, slot < Thresholds.QUORUM ? 0 : 1);
+      case MINORITY ->
+          Corruption.flipLastBit(
+              createSubmission(session + sequence * links.length, 1, slot, createUpdates(1, 0)));
       case INVALID -> createInvalidFrame(session, slot);
       case MANY_OPERATIONS ->
           createSubmission(

@@ -71,6 +71,16 @@ class AttackLatencyTest {
     assertTimely("FLOOD with client LARGE", Nanos.SECOND);
   }
 
+  @Test
+  void keepsLatencyLowWhenClientsDrainTwoVotersAndTwoOthersAbstain() {
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    for (int index = 0; index < 6; index++) {
+      group.startHostileClient(index, HostileClient.Tactic.MINORITY);
+    }
+
+    assertTimely("SLOW with clients MINORITY", 3 * Nanos.SECOND);
+  }
+
   private void assertTimely(String attack, long durationNanos) {
     long initialBatchCount = group.countBatches();
     long[] latencies = group.measureLatencies(durationNanos);
