@@ -119,7 +119,7 @@ public final class ReplicaProcess {
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
     } else if (notice instanceof LogEntry.ViewCommitted change) {
-      heapGovernor.updateView(change.view());
+      heapGovernor.updateView(change.view(), launch.slot());
     }
     admissionSignal.onNotice(notice);
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
@@ -20,7 +21,11 @@ final class DirectFile implements AutoCloseable {
   private static final int ALIGNMENT_BYTES = 4096;
   private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
+  /** These keep the device busy. More would only be ahead of every sync in its queue. */
+  private static final int MAX_CONCURRENT_WRITES = 3;
+
   private final FileChannel channel;
+  private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_WRITES);
 
   /** It holds as many buffers as there have been concurrent calls. */
   private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
@@ -52,11 +57,13 @@ final class DirectFile implements AutoCloseable {
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     ByteBuffer buffer = takeBuffer(length);
     pieces.forEach(buffer::put);
-    // One write keeps the device busy. Each further one would be ahead of every sync in its queue.
-    synchronized (this) {
+    writePermits.acquireUninterruptibly();
+    try {
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }
+    } finally {
+      writePermits.release();
     }
     idleBuffers.add(buffer);
   }

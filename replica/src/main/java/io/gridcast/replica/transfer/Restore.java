@@ -21,7 +21,7 @@ final class Restore {
   private static final long PREDECESSOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** With this many answers waiting for the own disk, more sources would not be faster. */
-  private static final int DISK_BOUND_TASKS = 3;
+  private static final int DISK_BOUND_TASKS = 6;
 
   private static final int PREFERRED_SOURCE_COUNT = 3;
 

@@ -13,7 +13,8 @@ class HeapGovernorTest {
 
   private long usedMib = LIVE_MIB;
   private double scale = 1;
-  private View view = View.INITIAL;
+  private View view =
+      View.INITIAL.replaceSlot(0, new Member(Member.State.MEMBER, 1, VerificationKey.NONE));
   private long maxUsedMib;
   private int collectionCount;
 
@@ -50,9 +51,16 @@ class HeapGovernorTest {
     assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 395);
   }
 
+  @Test
+  void collectsEarlyWhileItIsItselfJoining() {
+    view = view.replaceSlot(0, new Member(Member.State.JOINING, 2, VerificationKey.NONE));
+    promoteFor300Seconds(5);
+    assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 30);
+  }
+
   private void promoteFor300Seconds(int mibPerSecond) {
     HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, scale, 0);
-    governor.updateView(view);
+    governor.updateView(view, 0);
     for (int second = 1; second <= 300; second++) {
       usedMib += mibPerSecond;
       maxUsedMib = Math.max(maxUsedMib, usedMib);
