@@ -27,14 +27,15 @@ final class MessageQueue {
   }
 
   /**
-   * Returns whether a message is urgent, or the next request is full, so that waiting gains
-   * nothing.
+   * Returns whether a message is urgent, or no further message can join the next request, so that
+   * waiting gains nothing.
    */
   boolean shouldFlush() {
     return urgentCount > 0
         || messages.size() >= Limits.MAX_OPERATIONS_PER_REQUEST
         || queryCount >= Limits.MAX_QUERIES_PER_REQUEST
-        || byteCount >= MAX_OPERATION_BYTES;
+        || byteCount >= MAX_OPERATION_BYTES
+        || !hasCommonExpiry();
   }
 
   void addLast(PendingMessage message) {
@@ -110,6 +111,16 @@ final class MessageQueue {
       countMessage(messages.getFirst(), -1);
       completions.failMessage(messages.removeFirst(), failure);
     }
+  }
+
+  private boolean hasCommonExpiry() {
+    long latestExpiryNanos = Long.MAX_VALUE;
+    long earliestExpiryNanos = Long.MIN_VALUE;
+    for (PendingMessage message : messages) {
+      latestExpiryNanos = Math.min(latestExpiryNanos, message.expiryNanos);
+      earliestExpiryNanos = Math.max(earliestExpiryNanos, message.getEarliestExpiryNanos());
+    }
+    return earliestExpiryNanos <= latestExpiryNanos;
   }
 
   private void countMessage(PendingMessage message, int sign) {

@@ -5,6 +5,7 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Operation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,20 @@ class BatchingTest {
     fixture.runFor(SECOND);
 
     assertThat(urgent.latencyNanos).isLessThan(26 * MILLI);
+  }
+
+  @Test
+  void doesNotPaceMessagesWhoseExpiriesCannotShareARequest() {
+    fixture.submitSpaced(20, 7 * MILLI);
+    fixture.group.commitNanos = () -> 25 * MILLI;
+    List<CoreFixture.Call> calls = new ArrayList<>();
+    for (int round = 0; round < 50; round++) {
+      calls.addAll(fixture.submitSpaced(3, 10 * MILLI));
+      calls.add(fixture.submit(SendOptions.DEFAULT.withExpiry(Duration.ofMillis(300))));
+    }
+    fixture.runFor(5 * SECOND);
+
+    assertThat(calls).allMatch(call -> call.latencyNanos > 0 && call.latencyNanos < 80 * MILLI);
   }
 
   @Test
