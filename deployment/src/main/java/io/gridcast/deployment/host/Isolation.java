@@ -97,6 +97,10 @@ public final class Isolation implements AutoCloseable {
     cpuGroups.close();
   }
 
+  CpuGroups getCpuGroups() {
+    return cpuGroups;
+  }
+
   List<String> getWormholePrefix() {
     List<String> prefix = new ArrayList<>();
     if (controlNamespace != null) {

@@ -63,6 +63,10 @@ mount --no-mtab --all --fstab "$root/mounts"
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
+# The host may have throttled the predecessor as a suspect.
+idle_setting=${foreground_processes%/*}/cpu.idle
+[ ! -e "$idle_setting" ] || echo 0 >"$idle_setting"
+
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
