@@ -11,9 +11,7 @@ import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.execution.Sessions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the requests of this replica's next batch. */
@@ -34,16 +32,6 @@ final class BatchSelector {
    */
   record Selection(
       List<RequestPool.Entry> entries, boolean isHedge, boolean isFull, long nextDueNanos) {}
-
-  /** A sequence number in one of a client's sessions. */
-  private record Position(long generation, long session, long sequence) {
-    Position(Request request, int sequenceOffset) {
-      this(
-          request.credential().generation(),
-          request.session(),
-          request.sequence() + sequenceOffset);
-    }
-  }
 
   private final ReplicaContext context;
   private final ClientBudgets budgets;
@@ -102,7 +90,7 @@ final class BatchSelector {
     ArrayDeque<ArrayDeque<RequestPool.Entry>> turns = new ArrayDeque<>();
     for (RequestPool.ClientQueue queue : pool.getQueues()) {
       ArrayDeque<RequestPool.Entry> due = findDueEntries(queue, hedgeHorizonNanos, nowNanos);
-      if (due != null && due.stream().anyMatch(BatchSelector::isUrgent)) {
+      if (due != null && hasUrgentEntry(due)) {
         turns.addFirst(due);
       } else if (due != null) {
         turns.addLast(due);
@@ -126,21 +114,21 @@ final class BatchSelector {
       return null;
     }
     ArrayDeque<RequestPool.Entry> due = null;
-    Set<Position> ownPositions = null;
+    List<RequestPool.Entry> ownEntries = null;
     long shareNanos = 0;
     for (RequestPool.Entry entry : queue.entries) {
       if (entry.isProposed || !isDue(entry, queue, readyNanos, hedgeHorizonNanos, nowNanos)) {
         continue;
       }
-      ownPositions = ownPositions == null ? findProposedPositions(queue) : ownPositions;
-      if (canApply(entry.signed.request(), ownPositions)) {
+      ownEntries = ownEntries == null ? findProposedEntries(queue) : ownEntries;
+      if (canApply(entry.signed.request(), ownEntries)) {
         long costNanos = budgets.getCostNanos(entry.signed, nowNanos);
         if (!RequestCosts.fitsShare(shareNanos, costNanos)) {
           nextDueNanos = nowNanos;
           break;
         }
         shareNanos += costNanos;
-        ownPositions.add(new Position(entry.signed.request(), 0));
+        ownEntries.add(entry);
         due = due == null ? new ArrayDeque<>() : due;
         due.add(entry);
       }
@@ -170,24 +158,28 @@ final class BatchSelector {
     return dueNanos <= Math.min(nowNanos, hedgeHorizonNanos);
   }
 
-  private static Set<Position> findProposedPositions(RequestPool.ClientQueue queue) {
-    Set<Position> positions = new HashSet<>();
+  private static List<RequestPool.Entry> findProposedEntries(RequestPool.ClientQueue queue) {
+    List<RequestPool.Entry> proposed = new ArrayList<>();
     for (RequestPool.Entry entry : queue.entries) {
       if (entry.isProposed) {
-        positions.add(new Position(entry.signed.request(), 0));
+        proposed.add(entry);
       }
     }
-    return positions;
+    return proposed;
   }
 
   /** Returns whether {@code request} is certain to be answered if it commits in this lane. */
-  private boolean canApply(Request request, Set<Position> ownPositions) {
-    if (ownPositions.contains(new Position(request, 0))) {
-      return false; // The client equivocates, and only one body can apply.
+  private boolean canApply(Request request, List<RequestPool.Entry> ownEntries) {
+    boolean hasPredecessor = false;
+    for (RequestPool.Entry own : ownEntries) {
+      if (own.hasPosition(request, request.sequence())) {
+        return false; // The client equivocates, and only one body can apply.
+      }
+      hasPredecessor |= own.hasPosition(request, request.sequence() - 1);
     }
     Sessions.Standing standing = sessions.getStanding(request);
     return standing == Sessions.Standing.EARLY
-        ? ownPositions.contains(new Position(request, -1))
+        ? hasPredecessor
         : standing != Sessions.Standing.CONSUMED;
   }
 
@@ -218,8 +210,13 @@ final class BatchSelector {
         == context.getSlot();
   }
 
-  private static boolean isUrgent(RequestPool.Entry entry) {
-    Request request = entry.signed.request();
-    return request.urgent() && request.getClient().role() != Role.SUBSTATION;
+  private static boolean hasUrgentEntry(ArrayDeque<RequestPool.Entry> entries) {
+    for (RequestPool.Entry entry : entries) {
+      Request request = entry.signed.request();
+      if (request.urgent() && request.getClient().role() != Role.SUBSTATION) {
+        return true;
+      }
+    }
+    return false;
   }
 }

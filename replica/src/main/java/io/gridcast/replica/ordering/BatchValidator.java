@@ -70,8 +70,10 @@ final class BatchValidator {
     View view = context.getView();
     int staleBytes = 0;
     RequestCosts costs = new RequestCosts();
-    if (!batch.getRequests().stream().allMatch(costs::tryAddRequest)) {
-      return -1;
+    for (SignedRequest signed : batch.getRequests()) {
+      if (!costs.tryAddRequest(signed)) {
+        return -1;
+      }
     }
     for (SignedRequest signed : batch.getRequests()) {
       Sighting sighting = pool.findSighting(signed.digest());

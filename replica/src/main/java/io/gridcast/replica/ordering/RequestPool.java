@@ -65,6 +65,14 @@ public final class RequestPool {
       this.proposeFromNanos = arrivalNanos;
       this.sighting = sighting;
     }
+
+    /** Returns whether it has the number {@code sequence} in the session of {@code other}. */
+    boolean hasPosition(Request other, long sequence) {
+      Request request = signed.request();
+      return request.sequence() == sequence
+          && request.session() == other.session()
+          && request.credential().generation() == other.credential().generation();
+    }
   }
 
   /** One client's pending requests, in the order of their arrival. */
@@ -112,15 +120,19 @@ public final class RequestPool {
       sighting.answeredNanos = Math.min(sighting.answeredNanos, nowNanos);
     }
     Request request = answered.request();
-    Entry removed =
-        removeIf(
-            request.getClient(),
-            entry ->
-                entry.signed.request().session() == request.session()
-                    && entry.signed.request().sequence() == request.sequence()
-                    && entry.signed.request().credential().generation()
-                        == request.credential().generation());
-    return removed == null ? -1 : nowNanos - removed.arrivalNanos;
+    ClientQueue queue = queues.get(request.getClient());
+    if (queue == null) {
+      return -1;
+    }
+    long pendingNanos = -1;
+    for (int index = queue.entries.size() - 1; index >= 0; index--) {
+      Entry entry = queue.entries.get(index);
+      if (entry.hasPosition(request, request.sequence())) {
+        pendingNanos = nowNanos - entry.arrivalNanos;
+        removeEntry(queue, index);
+      }
+    }
+    return pendingNanos;
   }
 
   /**
@@ -159,25 +171,16 @@ public final class RequestPool {
     return entry;
   }
 
-  /** Removes the client's matching entries, and returns the last of them. */
-  @Nullable Entry removeIf(ClientId client, Predicate<Entry> isObsolete) {
+  void removeIf(ClientId client, Predicate<Entry> isObsolete) {
     ClientQueue queue = queues.get(client);
     if (queue == null) {
-      return null;
+      return;
     }
-    Entry removed = null;
-    for (Iterator<Entry> entries = queue.entries.iterator(); entries.hasNext(); ) {
-      Entry entry = entries.next();
-      if (isObsolete.test(entry)) {
-        entries.remove();
-        countBytes(queue, -getCost(entry));
-        removed = entry;
+    for (int index = queue.entries.size() - 1; index >= 0; index--) {
+      if (isObsolete.test(queue.entries.get(index))) {
+        removeEntry(queue, index);
       }
     }
-    if (queue.entries.isEmpty()) {
-      queues.remove(client);
-    }
-    return removed;
   }
 
   /**
@@ -226,6 +229,13 @@ public final class RequestPool {
       sightings.put(digest, sighting);
     }
     return sighting;
+  }
+
+  private void removeEntry(ClientQueue queue, int index) {
+    countBytes(queue, -getCost(queue.entries.remove(index)));
+    if (queue.entries.isEmpty()) {
+      queues.remove(queue.client);
+    }
   }
 
   private void countBytes(ClientQueue queue, int byteCount) {
