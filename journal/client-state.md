@@ -38,3 +38,4 @@ TLS, JDK 25, on a machine with other load: 225 to 256 µs of that thread per req
 after 295 in the first. That was not profiled. It is close to what 7 writes and 7 reads cost on sleeping
 sockets (about 250 µs), so the remedy at high rates is coalescing. In `BatchingTest`, 400 messages 7 ms
 apart at a 25 ms latency take about 400 requests with a fixed window of 4, and under 125 with the shrinking one.
+The shrinking window was later replaced by pacing; see [peak-load.md](peak-load.md).

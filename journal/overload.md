@@ -47,6 +47,7 @@ The last two, with batch spacing, took a shortened `attack.toml` from 63,000 lat
 
 About 175 MB/s is needed, and 30% of the batches are still hedges, so duplicates are the next thing to
 remove. Each ordering thread and its collector use about three quarters of a core.
+[peak-load.md](peak-load.md) continues from here, and replaces the rule for heavy requests.
 
 ## Before and after, alternating
 
@@ -70,5 +71,3 @@ together here.
   and a rate limit on the virtual disk.
 - The budgets for reactive rebuilds are the coordinator's soft state, and each election refills them.
   The full `attack.toml` made 158 reactive rebuilds, where the cell's budget allows about 80.
-- At 20,000 messages/s the group spends 0.33 ms of CPU on a message, most of it per request.
-  Clients could coalesce sooner.

@@ -114,8 +114,7 @@ class ClientBudgetsTest {
     return admittedCount;
   }
 
-  private static SignedRequest createRequest(
-      ClientId client, int operationCount, int payloadBytes) {
+  static SignedRequest createRequest(ClientId client, int operationCount, int payloadBytes) {
     byte[] signature = new byte[Signer.SIGNATURE_BYTES];
     Request request =
         new Request(
@@ -127,6 +126,7 @@ class ClientBudgetsTest {
             ProposerOrder.startAt(0),
             Collections.nCopies(
                 operationCount, new Operation(Operation.Kind.UPDATE, new byte[payloadBytes])));
-    return new SignedRequest(request, request.encode(), Digest.ZERO, signature);
+    return new SignedRequest(
+        request, request.encode(), Digest.compute(request.encode()), signature);
   }
 }
