@@ -7,6 +7,7 @@ import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
@@ -87,7 +88,21 @@ final class HostConfigurator {
     } else {
       command.addAll(recovery.replicaWrapper());
     }
-    command.addAll(JavaCommands.createReplicaCommand(options, replicaConfigs));
+    command.addAll(
+        JavaCommands.createReplicaCommand(options, getSizingFlags(bundle), replicaConfigs));
     return command;
+  }
+
+  private static List<String> getSizingFlags(HostBundle bundle) {
+    Inventory inventory = bundle.inventory();
+    // The hosts of a development cell share one machine and its control address.
+    long hostCount =
+        inventory.hosts().stream()
+            .filter(host -> host.controlAddress().equals(bundle.host().controlAddress()))
+            .count();
+    long replicaCount = Math.max(1, hostCount * bundle.getGroups().size());
+    return JvmProfile.getSizingFlags(
+        inventory.substationCount() / inventory.groupCount(),
+        (int) (Runtime.getRuntime().availableProcessors() / replicaCount));
   }
 }

@@ -26,12 +26,14 @@ final class JavaCommands {
   }
 
   /** Returns a command with the wormhole's placeholder for the image. */
-  static List<String> createReplicaCommand(LaunchOptions options, Path configDirectory) {
+  static List<String> createReplicaCommand(
+      LaunchOptions options, List<String> sizingFlags, Path configDirectory) {
     List<String> command = createCommand(options);
     command.addAll(
         JvmProfile.getReplicaArguments(
             "{image}" + ImageCaches.CACHE_SUFFIX,
             appendExtraClassPath(getClassPath("{image}"), options)));
+    command.addAll(sizingFlags);
     command.addAll(List.of(options.replicaMainClass(), "--config", configDirectory.toString()));
     return command;
   }

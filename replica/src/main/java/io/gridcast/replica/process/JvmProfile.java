@@ -35,6 +35,25 @@ public final class JvmProfile {
           "-Djdk.tls.client.SignatureSchemes=ed25519",
           "-Djdk.tls.server.SignatureSchemes=ed25519");
 
+  /**
+   * They follow {@code SMALL_PROCESS_FLAGS}, and cost about 100 MiB and some cores while compiling.
+   */
+  private static final List<String> THROUGHPUT_FLAGS =
+      List.of(
+          "-XX:-UseSerialGC",
+          "-XX:+UseParallelGC",
+          "-XX:ParallelGCThreads=4",
+          "-XX:TieredStopAtLevel=4",
+          "-XX:CICompilerCount=2",
+          "-XX:CompileThresholdScaling=1",
+          "-XX:ReservedCodeCacheSize=96m",
+          "-Xms256m",
+          "-XX:NewSize=128m",
+          "-XX:MaxNewSize=128m");
+
+  private static final int MIN_THROUGHPUT_CLIENTS = 100;
+  private static final int MIN_THROUGHPUT_CORES = 4;
+
   private JvmProfile() {}
 
   /**
@@ -47,6 +66,17 @@ public final class JvmProfile {
     String archive = cacheDirectory + File.separator + StartupCache.ARCHIVE_NAME;
     arguments.add(0, (hasAotCache() ? "-XX:AOTCache=" : "-XX:SharedArchiveFile=") + archive);
     return arguments;
+  }
+
+  /**
+   * Returns the flags that follow {@link #getReplicaArguments}. A group with many clients can
+   * saturate its ordering thread, so where cores are spare it gets C2 and a parallel collector. See
+   * journal/peak-load.md.
+   */
+  public static List<String> getSizingFlags(int clientsPerGroup, int coresPerReplica) {
+    return clientsPerGroup >= MIN_THROUGHPUT_CLIENTS && coresPerReplica >= MIN_THROUGHPUT_CORES
+        ? THROUGHPUT_FLAGS
+        : List.of();
   }
 
   public static List<String> getWormholeFlags() {
