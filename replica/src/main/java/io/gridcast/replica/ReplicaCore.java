@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.replica.ordering.DirectVotePolicy;
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
@@ -46,7 +47,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReadPredictor readPredictor;
   private final RequestPool pool;
   private final Peers peers;
-  private final DirectVoter directVoter;
+  private final DirectVotePolicy directPolicy; private final DirectVoter directVoter;
   private final Voter voter;
   private final Proposer proposer;
   private final BatchFetcher fetcher;
@@ -72,9 +73,10 @@ public final class ReplicaCore implements ReplicaHandler {
     readPredictor = new ReadPredictor(application);
     Authenticator authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
-    fetcher = new BatchFetcher(context, peers, pool);
+    directPolicy = new DirectVotePolicy(context, peers);
+fetcher = new BatchFetcher(context, peers, pool, directPolicy::getMeanCommitNanos);
     directVoter =
-        new DirectVoter(context, peers, pool, executor.getSessions(), fetcher::offerDirectBatch);
+        new DirectVoter(context, directPolicy, pool, executor.getSessions(), fetcher::offerDirectBatch);
     voter = new Voter(context, peers, pool, executor.getSessions(), authenticator, directVoter);
     proposer = new Proposer(context, peers, pool, voter, executor.getSessions(), authenticator);
     clients = new Clients(context, executor, pool, proposer, authenticator);
@@ -234,7 +236,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class ExecutionRouter implements Executor.Listener {
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
-      directVoter.countAnswered(executor.getAppliedMicros());
+      directPolicy.countAnswered(executor.getAppliedMicros());
 
       context
           .getCounters()

@@ -1,5 +1,6 @@
 package io.gridcast.replica.delivery;
 
+import java.util.function.LongSupplier;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
@@ -48,6 +49,7 @@ public final class BatchFetcher {
   private final Peers peers;
   private final RequestPool pool;
   private final BatchLog batchLog;
+private final LongSupplier commitNanos;
   private final Map<Digest, Search> searches = new LinkedHashMap<>();
 
   /** For each slot, the fetches that it has not answered. An answer beyond that is waste. */
@@ -58,7 +60,8 @@ public final class BatchFetcher {
 
   private int firstSourceSlot;
 
-  public BatchFetcher(ReplicaContext context, Peers peers, RequestPool pool) {
+  /** {@code commitNanos} is the group's recent commit time. */
+public BatchFetcher(ReplicaContext context, Peers peers, RequestPool pool, LongSupplier commitNanos) { this.commitNanos = commitNanos;
     this.pool = pool;
     this.context = context;
     this.peers = peers;
@@ -137,7 +140,7 @@ public final class BatchFetcher {
    * it.
    */
   private long getLoadWaitNanos() {
-    return Math.min(MAX_LOAD_WAIT_NANOS, pool.measureLoadBytes() * WAIT_NANOS_PER_LOAD_BYTE);
+    return Math.min(MAX_LOAD_WAIT_NANOS, pool.measureLoadBytes() * WAIT_NANOS_PER_LOAD_BYTE + (context.isMember() ? commitNanos.getAsLong() / 2 : 0));
   }
 
   void endSearch(Digest digest) {

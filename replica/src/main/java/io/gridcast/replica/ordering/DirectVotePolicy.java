@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * <p>A commit needs only a quorum's syncs. So while commits are slow, the members that rank after
  * the quorum stand by: they vote only if the commit is overdue, which spares their hosts' disks.
  */
-final class DirectVotePolicy {
+public final class DirectVotePolicy {
   private static final long WINDOWS_PER_SECOND = 4;
   private static final long WINDOW_MICROS = TimeUnit.SECONDS.toMicros(1) / WINDOWS_PER_SECOND;
   private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
@@ -42,7 +42,7 @@ final class DirectVotePolicy {
   private long meanCommitNanos;
   private int promptVoteCount;
 
-  DirectVotePolicy(ReplicaContext context, Peers peers) {
+  public DirectVotePolicy(ReplicaContext context, Peers peers) {
     this.context = context;
     this.peers = peers;
     ReplicaSettings settings = context.getSettings();
@@ -56,7 +56,7 @@ final class DirectVotePolicy {
   }
 
   /** Load is measured on the log, in agreed time, so that all members switch together. */
-  void countAnswered(long timestampMicros) {
+  public void countAnswered(long timestampMicros) {
     long currentWindow = timestampMicros / WINDOW_MICROS;
     if (currentWindow != window) {
       isEnabled |= windowCount < maxWindowCount / 2 * (currentWindow - window);
@@ -77,7 +77,10 @@ final class DirectVotePolicy {
     meanCommitNanos += (cappedNanos - meanCommitNanos) / 8;
   }
 
-  void recordOverdueCommit() {
+  /** Returns a measure of the delays in the group that no f members can raise. */
+public long getMeanCommitNanos() { return meanCommitNanos; }
+
+void recordOverdueCommit() {
     promptVoteCount = PROMPT_VOTE_COUNT;
   }
 

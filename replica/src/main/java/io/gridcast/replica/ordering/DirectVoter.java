@@ -79,25 +79,22 @@ public final class DirectVoter {
 
   /** {@code storeIfMissing} returns whether the batch has committed before it arrived. */
   public DirectVoter(
-      ReplicaContext context,
-      Peers peers,
-      RequestPool pool,
+      ReplicaContext context, DirectVotePolicy policy, RequestPool pool,
       Sessions sessions,
       Predicate<ProposedBatch> storeIfMissing) {
     this.context = context;
     this.pool = pool;
     this.sessions = sessions;
     this.storeIfMissing = storeIfMissing;
-    policy = new DirectVotePolicy(context, peers);
+    this.policy = policy;
     budget = new TokenBucket(VOTES_PER_SECOND, VOTE_BURST, context.getPorts().clock().getAsLong());
   }
 
-  /** Counts an answered request toward the group's load. */
-  public void countAnswered(long timestampMicros) {
-    policy.countAnswered(timestampMicros);
-  }
+  
 
-  /** Returns the batch of a direct commit, if its request has arrived. */
+  
+
+/** Returns the batch of a direct commit, if its request has arrived. */
   public @Nullable ProposedBatch takeCommitted(Digest digest, long nowNanos) {
     Candidate candidate = candidates.remove(digest);
     if (candidate == null) {
