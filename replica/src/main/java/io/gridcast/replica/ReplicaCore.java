@@ -1,6 +1,5 @@
 package io.gridcast.replica;
 
-import io.gridcast.replica.ordering.DirectVotePolicy;
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
@@ -13,6 +12,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
+import io.gridcast.replica.ordering.DirectVotePolicy;
 import io.gridcast.replica.ordering.DirectVoter;
 import io.gridcast.replica.ordering.ProposedBatch;
 import io.gridcast.replica.ordering.Proposer;
@@ -47,7 +47,8 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReadPredictor readPredictor;
   private final RequestPool pool;
   private final Peers peers;
-  private final DirectVotePolicy directPolicy; private final DirectVoter directVoter;
+  private final DirectVotePolicy directPolicy;
+  private final DirectVoter directVoter;
   private final Voter voter;
   private final Proposer proposer;
   private final BatchFetcher fetcher;
@@ -74,9 +75,10 @@ public final class ReplicaCore implements ReplicaHandler {
     Authenticator authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     directPolicy = new DirectVotePolicy(context, peers);
-fetcher = new BatchFetcher(context, peers, pool, directPolicy::getMeanCommitNanos);
+    fetcher = new BatchFetcher(context, peers, pool, directPolicy::getMeanCommitNanos);
     directVoter =
-        new DirectVoter(context, directPolicy, pool, executor.getSessions(), fetcher::offerDirectBatch);
+        new DirectVoter(
+            context, directPolicy, pool, executor.getSessions(), fetcher::offerDirectBatch);
     voter = new Voter(context, peers, pool, executor.getSessions(), authenticator, directVoter);
     proposer = new Proposer(context, peers, pool, voter, executor.getSessions(), authenticator);
     clients = new Clients(context, executor, pool, proposer, authenticator);

@@ -1,6 +1,5 @@
 package io.gridcast.replica.delivery;
 
-import java.util.function.LongSupplier;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
@@ -49,7 +49,7 @@ public final class BatchFetcher {
   private final Peers peers;
   private final RequestPool pool;
   private final BatchLog batchLog;
-private final LongSupplier commitNanos;
+  private final LongSupplier commitNanos;
   private final Map<Digest, Search> searches = new LinkedHashMap<>();
 
   /** For each slot, the fetches that it has not answered. An answer beyond that is waste. */
@@ -61,7 +61,9 @@ private final LongSupplier commitNanos;
   private int firstSourceSlot;
 
   /** {@code commitNanos} is the group's recent commit time. */
-public BatchFetcher(ReplicaContext context, Peers peers, RequestPool pool, LongSupplier commitNanos) { this.commitNanos = commitNanos;
+  public BatchFetcher(
+      ReplicaContext context, Peers peers, RequestPool pool, LongSupplier commitNanos) {
+    this.commitNanos = commitNanos;
     this.pool = pool;
     this.context = context;
     this.peers = peers;
@@ -140,7 +142,10 @@ public BatchFetcher(ReplicaContext context, Peers peers, RequestPool pool, LongS
    * it.
    */
   private long getLoadWaitNanos() {
-    return Math.min(MAX_LOAD_WAIT_NANOS, pool.measureLoadBytes() * WAIT_NANOS_PER_LOAD_BYTE + (context.isMember() ? commitNanos.getAsLong() / 2 : 0));
+    return Math.min(
+        MAX_LOAD_WAIT_NANOS,
+        pool.measureLoadBytes() * WAIT_NANOS_PER_LOAD_BYTE
+            + (context.isMember() ? commitNanos.getAsLong() / 2 : 0));
   }
 
   void endSearch(Digest digest) {

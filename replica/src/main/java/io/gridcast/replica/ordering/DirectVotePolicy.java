@@ -17,11 +17,11 @@ import java.util.concurrent.TimeUnit;
 public final class DirectVotePolicy {
   private static final long WINDOWS_PER_SECOND = 4;
   private static final long WINDOW_MICROS = TimeUnit.SECONDS.toMicros(1) / WINDOWS_PER_SECOND;
-  private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final long MAX_STANDBY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final int STANDBY_COMMIT_TIMES = 3;
-  private static final int TIMEOUT_COMMIT_TIMES = 6;
+  private static final int TIMEOUT_QUEUEING_TIMES = 6;
 
   /** Nobody stands by for one request in this many, which keeps the mean commit time current. */
   private static final int PROBE_INTERVAL = 16;
@@ -78,16 +78,21 @@ public final class DirectVotePolicy {
   }
 
   /** Returns a measure of the delays in the group that no f members can raise. */
-public long getMeanCommitNanos() { return meanCommitNanos; }
+  public long getMeanCommitNanos() {
+    return meanCommitNanos;
+  }
 
-void recordOverdueCommit() {
+  void recordOverdueCommit() {
     promptVoteCount = PROMPT_VOTE_COUNT;
   }
 
   /** Returns how long the lanes leave a request to the direct votes. */
   long getTimeoutNanos() {
-    return 2 * context.getSettings().hedgeDelayNanos()
-        + Math.min(MAX_TIMEOUT_NANOS, BASE_TIMEOUT_NANOS + TIMEOUT_COMMIT_TIMES * meanCommitNanos);
+    // Queueing has a long tail, and the network's delay does not.
+    long queueingNanos = Math.max(0, meanCommitNanos - slowCommitNanos);
+    return Math.min(
+        MAX_TIMEOUT_NANOS,
+        BASE_TIMEOUT_NANOS + meanCommitNanos + TIMEOUT_QUEUEING_TIMES * queueingNanos);
   }
 
   /** Returns how long this member delays its vote for a request that is not a probe. */

@@ -7,7 +7,6 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.Request;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
@@ -79,7 +78,9 @@ public final class DirectVoter {
 
   /** {@code storeIfMissing} returns whether the batch has committed before it arrived. */
   public DirectVoter(
-      ReplicaContext context, DirectVotePolicy policy, RequestPool pool,
+      ReplicaContext context,
+      DirectVotePolicy policy,
+      RequestPool pool,
       Sessions sessions,
       Predicate<ProposedBatch> storeIfMissing) {
     this.context = context;
@@ -90,11 +91,7 @@ public final class DirectVoter {
     budget = new TokenBucket(VOTES_PER_SECOND, VOTE_BURST, context.getPorts().clock().getAsLong());
   }
 
-  
-
-  
-
-/** Returns the batch of a direct commit, if its request has arrived. */
+  /** Returns the batch of a direct commit, if its request has arrived. */
   public @Nullable ProposedBatch takeCommitted(Digest digest, long nowNanos) {
     Candidate candidate = candidates.remove(digest);
     if (candidate == null) {
@@ -202,7 +199,8 @@ public final class DirectVoter {
     }
     Sessions.Standing standing = sessions.getStanding(request);
     return standing == Sessions.Standing.NEXT
-        || (standing == Sessions.Standing.EARLY && followsDirectRequest(request, pending));
+        || (standing == Sessions.Standing.EARLY
+            && followsDirectRequest(request, pending, nowNanos));
   }
 
   /** Requests that never commit would otherwise let a few clients use up {@code budget}. */
@@ -218,12 +216,17 @@ public final class DirectVoter {
     return count;
   }
 
-  private static boolean followsDirectRequest(Request request, List<RequestPool.Entry> pending) {
+  /** Behind a request that is bound for a lane, it would commit too early. */
+  private boolean followsDirectRequest(
+      Request request, List<RequestPool.Entry> pending, long nowNanos) {
     for (RequestPool.Entry earlier : pending) {
       Request predecessor = earlier.signed.request();
       if (predecessor.session() == request.session()
           && predecessor.sequence() == request.sequence() - 1) {
-        return earlier.sighting.isDirect;
+        boolean hasOvertaken =
+            earlier.sighting.hasCommittedDirectly
+                && sessions.getStanding(predecessor) == Sessions.Standing.EARLY;
+        return earlier.sighting.isDirect && !hasOvertaken && earlier.proposeFromNanos > nowNanos;
       }
     }
     return false;
