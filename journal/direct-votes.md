@@ -9,10 +9,8 @@ batches hold about one request. Members could vote on each request as it arrives
 equal at 2,000 messages/s. They lose on the control channel, whose traffic then follows the clients:
 10 times as many bytes at 5,000 messages/s, and 4 times as many with one hostile client.
 
-**Recommendation.** The product keeps its proposers, because they bound what clients can put on the
-control channel, and the prototype has the gaps below. We expected direct votes to lose, and at low
-rates they do not. They are the best next step for latency with many groups: vote directly within a
-small budget per client, and leave the rest to the lanes. That hybrid is not built.
+**Decision.** We expected direct votes to lose, and at low rates they do not. The product has both:
+direct votes within a fixed budget, and the lanes for everything else. See [The hybrid](#the-hybrid).
 
 ## The prototype
 
@@ -65,3 +63,73 @@ The setup and the runs of `main` are those of [sequencer-alternative.md](sequenc
   the next view, and 4,096 of them block a voter. A longer `hostile_client` attack could exploit that.
 - One hostile member may send 20,000 votes a second. No `flood` attack was run.
 - No simulator run, and no attack kind besides those in the table.
+
+## The hybrid
+
+The lanes are the fallback, so direct votes can be best effort. That closed each gap above with little
+trusted code: a host forwards a direct vote under one more token bucket, and the coordinator remembers
+each voter's newest 64. A vote names the last checkpoint, so the next one voids it, and a voter knows how
+long to keep the batch. Expiry by log position was rejected on paper: a hostile voter could pick a
+position that voids a quorum between its tally and its commit.
+
+30 groups without faults, 2,500 messages/s for 20 to 25 s, on the 32-core machine. Single runs, in
+milliseconds; `docs/performance.md` has the alternating ones.
+
+| change | state in memory: p50 / p99, CPU | on disk: p50 / p99, CPU |
+| --- | --- | --- |
+| lanes only | 3.1 / 12.9, 7.6 | 25.7 / 82.6, 7.1 |
+| direct votes | 1.8 / 5.6, 6.2 | 27.6 / 138, 6.5 |
+| and standby, given up when half of its votes were needed | | 22.7 / 136, 6.8 |
+| and standby that is never given up | | 7.5 / 44.6, 6.2 |
+
+**Wrong guess: CPU sets the latency at 30 groups.** With the state in memory, the same CPU load has an
+eighth of the median. The disk does. Its ext4 has no journal, so each `fdatasync` is three requests (data,
+inode, flush) to a device with one queue. 210 C processes that only sync get a median of 0.8 ms at 10,600
+syncs/s, 1.5 ms at 15,800, and 3 to 13 ms at 19,000. Seven syncs a message are 17,500, before the wormholes'.
+
+So three members stand by while commits are slow. The first rule gave that up whenever their votes were
+often needed. But one disk stall makes all of them needed, and the added syncs then kept the disk
+saturated. The final rule returns to prompt votes for only 3 requests. It takes its timer from probes,
+since two voters among the first four could otherwise lengthen it step by step.
+
+Found by the tests:
+
+- **A hostile preferred proposer doubled the log.** It proposed each request that had just committed
+  directly, and its batches counted as needed. They now use its budget for needless batches.
+- **One lost vote delayed a session for a second,** over 4 sites. Each later request got direct votes,
+  overtook its predecessor and went to a lane in turn. A request behind one that needs a lane now skips
+  the direct votes. With a shorter timeout, the slowest message in 10 simulated site cuts fell from 442 to 293 ms.
+- **Members fetched what their client was about to deliver,** when the commit overtook the request. They
+  now wait half a mean commit time more. On 7 hosts with 60 groups, fetches fell from 343,000 to 107,000,
+  but that run also had 3 generator machines in place of 1.
+
+### Tried against overload, and not kept
+
+Variants alternated every 7 s within one run, since the machines drift. Each figure is the median over a
+variant's windows, as p50 / p99 in ms. The patches are `sync-pacing` and `paced-loop` in `experiments/ordering`.
+
+| variant | 30 groups, no faults, one machine | 60 groups under attack, 7 hosts |
+| --- | --- | --- |
+| standby (kept) | 16 / 44 | 75 / 182 |
+| in its place, a gap after each sync of 4 times its queueing delay | 24 / 44 | 81 / 216 |
+| the same with 12 times | 23 / 48 | 72 / 191 |
+| standby and a gap of 6 times | 23 / 46 | 82 / 200 |
+
+| variant | 30 groups under attack, one machine | 60 groups under attack, 7 hosts |
+| --- | --- | --- |
+| standby (kept) | 84 / 218 | 89 / 265 |
+| in its place, the whole event loop sleeps for that gap (4 times) | 63 / 178 | 76 / 262 |
+| both | 44 / 140 | 95 / 252 |
+| the loop sleeps for 10 times | 63 / 215 | 84 / 234 |
+
+"Both" looks better on one machine, but a variant's own windows differ by up to 3 times there, and it gains
+nothing on 7 hosts. That is too weak for a sleep in the event loop.
+
+- **A lower CPU weight for replicas,** so that kernel threads get more: no visible change on either setup.
+- **Direct I/O for the batch log** raises the disk's limit from 23,600 to 34,800 syncs/s in the C test, with
+  no gain below 16,000. Fetches would then read from the disk on the ordering thread. Not built.
+- **Syncing a clean file after a direct write** would skip the inode. No file system promises that it
+  flushes another file's data. Not built.
+- **A class archive at a fixed address,** so that replicas share its pages, saved 9 MiB and about 5% of the
+  CPU (6 machines, from 3% more to 11% less). We kept address randomization. More inlining and compact
+  headers on top were within the noise.
