@@ -24,13 +24,15 @@ import java.util.function.IntSupplier;
  */
 final class TreeEraser {
   /**
-   * Freeing blocks or cached pages quickly stalls every sync on the disk, so a large file shrinks
-   * by 64 MiB/s. Each tree that waits doubles that rate. See journal/state-transfer.md.
+   * A discard can block the whole disk for tens of milliseconds, so a large file shrinks by at most
+   * 64 MiB/s, in 1/64 of the disk's time. Each tree that waits doubles both. See
+   * journal/state-transfer.md.
    */
   private static final long TRUNCATE_STEP_BYTES = 4 << 20;
 
-  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(64);
-  private static final int MAX_DOUBLING_COUNT = 4;
+  private static final long MIN_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_DOUBLING_COUNT = 6;
 
   /** With less free space than this and twice the remaining size, it uses the highest rate. */
   private static final long MIN_FREE_BYTES = 8L << 30;
@@ -94,10 +96,13 @@ final class TreeEraser {
         long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / 2048);
         FileStore store = Files.getFileStore(path);
         for (long size = file.size() - stepBytes; size > 0; size -= stepBytes) {
+          long startNanos = System.nanoTime();
           file.truncate(size);
+          long stepNanos =
+              Math.max(MIN_STEP_NANOS, Math.min(MAX_STEP_NANOS, System.nanoTime() - startNanos));
           boolean isSpaceShort = store.getUsableSpace() < 2 * size + MIN_FREE_BYTES;
           int doublingCount = isSpaceShort ? MAX_DOUBLING_COUNT : waitingTreeCount.getAsInt();
-          LockSupport.parkNanos(MAX_PAUSE_NANOS >> Math.min(MAX_DOUBLING_COUNT, doublingCount));
+          LockSupport.parkNanos(stepNanos << Math.max(0, MAX_DOUBLING_COUNT - doublingCount));
         }
       }
     }
