@@ -44,6 +44,9 @@ public final class Host implements AutoCloseable {
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
 
+  /** Whether the last wormhole that was started answered or exited within the timeout. */
+  private CompletableFuture<Boolean> startup = CompletableFuture.completedFuture(true);
+
   private boolean closed;
 
   private Host(HostBundle bundle, LaunchOptions options, Isolation isolation, DirectoryLock lock)
@@ -120,6 +123,7 @@ public final class Host implements AutoCloseable {
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));
     wormhole = process;
+    startup = CompletableFuture.supplyAsync(() -> finishStartup(process), Host::startDaemonThread);
     if (options.restartWormhole()) {
       scheduleRestart(process);
     }
@@ -129,10 +133,12 @@ public final class Host implements AutoCloseable {
   /** Waits until the wormhole answers, or throws with its last line of output if it exits. */
   public void waitUntilStarted() throws IOException {
     Process process;
+    CompletableFuture<Boolean> pendingStartup;
     synchronized (this) {
       process = Objects.requireNonNull(wormhole, "the host is stopped");
+      pendingStartup = startup;
     }
-    if (!ChildProcesses.waitUntil(() -> !process.isAlive() || isAnswering(), START_TIMEOUT)) {
+    if (!pendingStartup.join()) {
       throw new IOException(
           "%s: the wormhole did not answer in %s s; see %s"
               .formatted(bundle.host().name(), START_TIMEOUT.toSeconds(), getLogFile()));
@@ -210,6 +216,37 @@ public final class Host implements AutoCloseable {
     Optional<ProcessHandle> process = findWormholeProcess();
     wormhole = null;
     return process;
+  }
+
+  /**
+   * Raises the priority only now: at real-time priority, the JVM's start would starve the kernel
+   * thread that completes disk requests, for all that share the machine.
+   */
+  private boolean finishStartup(Process process) {
+    boolean isInTime =
+        ChildProcesses.waitUntil(() -> !process.isAlive() || isAnswering(), START_TIMEOUT);
+    Optional<String> failure;
+    try {
+      failure = process.isAlive() ? isolation.raisePriority(process.pid()) : Optional.empty();
+    } catch (IOException e) {
+      failure = Optional.of(e.toString());
+    }
+    if (failure.isPresent() && process.isAlive()) {
+      options
+          .log()
+          .accept(
+              "warning: "
+                  + bundle.host().name()
+                  + " runs without real-time priority: "
+                  + failure.get());
+    }
+    return isInTime;
+  }
+
+  private static void startDaemonThread(Runnable task) {
+    Thread thread = new Thread(task, "gridcast-startup");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private boolean isAnswering() {

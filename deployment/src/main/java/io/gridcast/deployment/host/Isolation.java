@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
-  private static final List<String> REAL_TIME_PREFIX = List.of("chrt", "--rr", "10");
+  private static final String REAL_TIME_PRIORITY = "10";
   private static final List<String> NO_GROUP_FILES = List.of("/dev/null", "/dev/null");
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
   private static final Path OWN_NAMESPACE =
@@ -102,17 +102,22 @@ public final class Isolation implements AutoCloseable {
   }
 
   List<String> getWormholePrefix() {
-    List<String> prefix = new ArrayList<>();
-    if (controlNamespace != null) {
-      prefix.addAll(List.of("nsenter", "--net=" + controlNamespace));
-    }
-    if (realTime) {
-      prefix.addAll(REAL_TIME_PREFIX);
-    }
-    return prefix;
+    return controlNamespace == null ? List.of() : List.of("nsenter", "--net=" + controlNamespace);
   }
 
-  /** Returns the prefix that sheds what a child inherits from {@link #getWormholePrefix}. */
+  /** Gives a running wormhole real-time priority, and returns the cause if that fails. */
+  Optional<String> raisePriority(long pid) throws IOException {
+    if (!realTime) {
+      return Optional.empty();
+    }
+    List<String> command =
+        List.of("chrt", "--all-tasks", "--rr", "--pid", REAL_TIME_PRIORITY, Long.toString(pid));
+    // The second pass covers a thread that started or ended during the first.
+    ChildProcesses.findFailure(command);
+    return ChildProcesses.findFailure(command);
+  }
+
+  /** Returns the prefix that sheds what a child inherits from the wormhole. */
   List<String> getChildPrefix() {
     List<String> prefix = new ArrayList<>();
     if (realTime) {
@@ -172,8 +177,7 @@ public final class Isolation implements AutoCloseable {
 
   private void probeProcessGuards() throws IOException {
     sandboxed = recordProbe("the replica sandbox", probeSandbox());
-    List<String> command = new ArrayList<>(REAL_TIME_PREFIX);
-    command.add("true");
+    List<String> command = List.of("chrt", "--rr", REAL_TIME_PRIORITY, "true");
     realTime = recordProbe("real-time priority", ChildProcesses.findFailure(command));
   }
 
