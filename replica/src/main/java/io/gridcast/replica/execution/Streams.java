@@ -148,6 +148,11 @@ public final class Streams {
     if (key.id() == StreamId.OUTBOX || stream.openPageBytes >= PAGE_BYTES) {
       closePage(stream);
     }
+    // An outbox never grows to these limits.
+    while (stream.extent.getEventCount() > MAX_SHARED_EVENTS
+        || stream.extent.payloadBytes() > MAX_SHARED_BYTES) {
+      dropOldestPage(stream);
+    }
   }
 
   void dropOldestWhile(StreamKey outbox, Predicate<Event> isObsolete) {
@@ -198,26 +203,25 @@ public final class Streams {
         StateKeys.getEventKey(stream.key, stream.extent.nextSequence() - 1),
         new Encoder(Integer.BYTES + stream.openPageBytes).putList(stream.openPage).toBytes());
     if (stream.key.id() != StreamId.OUTBOX) {
-      trimSharedStream(stream);
+      getClosedPages(stream).addLast(PageSummary.summarize(stream.openPage));
     }
     stream.openPage.clear();
     stream.openPageBytes = 0;
   }
 
-  /** Counts the page that has just been stored, and drops the oldest ones beyond the limits. */
-  private void trimSharedStream(OpenStream stream) {
-    ArrayDeque<PageSummary> pages =
-        closedPages.computeIfAbsent(stream.key, key -> new ArrayDeque<>());
-    pages.addLast(PageSummary.summarize(stream.openPage));
-    while (stream.extent.getEventCount() > MAX_SHARED_EVENTS
-        || stream.extent.payloadBytes() > MAX_SHARED_BYTES) {
-      long firstSequence = stream.extent.firstSequence();
-      dropPage(
-          stream,
-          pages.getFirst().firstSequence == firstSequence
-              ? pages.removeFirst()
-              : PageSummary.summarize(readPage(stream.key, stream.extent, firstSequence)));
-    }
+  private ArrayDeque<PageSummary> getClosedPages(OpenStream stream) {
+    return closedPages.computeIfAbsent(stream.key, key -> new ArrayDeque<>());
+  }
+
+  private void dropOldestPage(OpenStream stream) {
+    ArrayDeque<PageSummary> pages = getClosedPages(stream);
+    long firstSequence = stream.extent.firstSequence();
+    boolean isKnown = !pages.isEmpty() && pages.getFirst().firstSequence == firstSequence;
+    dropPage(
+        stream,
+        isKnown
+            ? pages.removeFirst()
+            : PageSummary.summarize(readPage(stream.key, stream.extent, firstSequence)));
   }
 
   /** Returns the closed page that holds {@code sequence}. */

@@ -209,6 +209,22 @@ class ExecutorTest {
   }
 
   @Test
+  void dropsPagesFromBeforeARestoreAndThenItsOwn() {
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      commit(createRequest(CLIENT, 1, sequence, Operation.Kind.MULTICAST, new byte[65_536]));
+      if (sequence == 100) {
+        executor.sealCheckpoint();
+        executor = new Executor(store, counter, 0, 10_000_000);
+        executor.resumeFrom(sequence);
+      }
+    }
+
+    assertThat(getExtent(StreamId.GROUP))
+        .isEqualTo(new Streams.Extent(137, 201, Streams.MAX_SHARED_BYTES));
+    assertThat(store.entries.values().stream().filter(value -> value.length > 65_536)).hasSize(64);
+  }
+
+  @Test
   void readsTheGroupStreamFromTheMiddleOfAPage() {
     for (int batch = 0; batch < 3; batch++) {
       SignedRequest[] requests = new SignedRequest[100];
