@@ -36,18 +36,21 @@ public final class JvmProfile {
           "-Djdk.tls.server.SignatureSchemes=ed25519");
 
   /**
-   * They follow {@code SMALL_PROCESS_FLAGS}, and cost about 100 MiB and some cores while compiling.
+   * They follow {@code SMALL_PROCESS_FLAGS}, and cost about 150 MiB and some cores while compiling.
    */
   private static final List<String> THROUGHPUT_FLAGS =
       List.of(
           "-XX:-UseSerialGC",
-          "-XX:+UseParallelGC",
+          "-XX:+UseG1GC",
           "-XX:ParallelGCThreads=4",
+          "-XX:ConcGCThreads=1",
+          // G1 collects the old generation concurrently, so it needs no help from HeapGovernor.
+          "-XX:+DisableExplicitGC",
           "-XX:TieredStopAtLevel=4",
           "-XX:CICompilerCount=2",
           "-XX:CompileThresholdScaling=1",
           "-XX:ReservedCodeCacheSize=96m",
-          "-Xms256m",
+          "-Xms320m",
           "-XX:NewSize=128m",
           "-XX:MaxNewSize=128m");
 
@@ -70,7 +73,7 @@ public final class JvmProfile {
 
   /**
    * Returns the flags that follow {@link #getReplicaArguments}. A group with many clients can
-   * saturate its ordering thread, so where cores are spare it gets C2 and a parallel collector. See
+   * saturate its ordering thread, so where cores are spare it gets C2 and G1. See
    * journal/peak-load.md.
    */
   public static List<String> getSizingFlags(int clientsPerGroup, int coresPerReplica) {
