@@ -110,3 +110,12 @@ The weakness remains for the lanes, so for large requests and for groups above 4
 A member's direct votes have one budget for all clients. Six clients that sent wrongly signed requests to
 2 members emptied theirs, and with 2 slow members an honest request then waited for the fallback:
 a simulated p99 of 30 ms. A client may now have 4 uncommitted direct requests from the last second.
+
+## Left open after direct votes
+
+- On disk, `slow` and `equivocate` raise p99 from 11 to 25 and 32 ms, and on tmpfs hardly at all. The
+  likely cause is the standby wait, which they can impose on one request in 4. Not confirmed.
+- In `overload.toml`, 87% of a command's median latency is before its commit, presumably behind the
+  lane's open batches. Another member's empty lane could carry it.
+- Floods and garbage are excluded after 9 to 20 s, where the earlier table had 3 to 17 s. The cause was
+  not established; the reactive budgets changed in between.

@@ -86,11 +86,11 @@ change, since these machines still had idle time. p99 in ms at 200 messages/s, a
 
 | machine | before | after |
 | --- | --- | --- |
-| A | 38, 82 | 28, 38, 41 |
-| B | 53, 62 | 50, 38, 46 |
-| C, saturated | 68, 58 | 86, 60 |
+| A | 38, 82, 53 | 28, 38, 41 |
+| B | 53, 62, 46 | 50, 38, 46 |
+| C, saturated | 68, 58, 68 | 86, 60, 49 |
 
-The gain is within the noise. It stays because it bounds what a convicted attacker takes from its neighbours.
+It won 6 of 9 pairs, so the gain is not established. It stays because it bounds what a convicted attacker takes from its neighbours.
 
 In those runs the tail belonged to the machine, not to an attack: on A and B the five groups' p99 ranged
 from 24 to 44 and from 31 to 56 ms. Messages within 1 s of a view had 50 and 49 ms against 33 and 43
