@@ -72,15 +72,16 @@ Three alternating 20 s runs on a quiet 32-core machine, at `19694da`:
 | up to 128 MiB | 70, 70, 68 | 10,400; 367; 4,609 |
 
 In single runs on a busy host, C2 took the median from 93 to 58 ms, and the parallel collector took the
-late messages from 74,020 to 443. Then, with C2, one run each beside builds:
+late messages from 74,020 to 443. Then, with C2, single runs beside builds:
 
 | collector | p50 | p99 | max | late | PSS |
 | --- | --- | --- | --- | --- | --- |
 | parallel, 30 s (`1aef02f`) | 67 ms | 135 ms | 222 ms | 206 | 351 MiB |
 | G1, 20 s | 61 | 115 | 189 | 0 | 369 |
+| G1, 30 s (`60161e2`) | 52 | 102 | 156 | 0 | 375 |
 | ZGC, 20 s | 60 | 120 | 251 | 1,742 | 507 |
 
-One run cannot separate G1 from ZGC. G1 needs less memory, and neither stops for a full collection. C2 and
+So few runs cannot separate G1 from ZGC. G1 needs less memory, and neither stops for a full collection. C2 and
 G1 cost too much for hundreds of replicas on a host ([jvm-profile.md](jvm-profile.md)): on 8 cores shared by
 a whole cell, rebuilds took 8 to 16 s. So `JvmProfile.getSizingFlags` gives them only to groups with at
 least 100 substations, on machines with 4 cores for each replica.
