@@ -32,6 +32,9 @@ final class RebuildScheduler {
 
   private static final int CELL_REACTIVE_BURST = Thresholds.SLOT_COUNT;
 
+  /** Rebuilds that start together also load the hosts together, in each of their phases. */
+  private static final long MAX_UNPLANNED_GAP_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
   private static final int MAX_JOIN_BACKOFF_SHIFT = 4;
 
   private record SlotId(int group, int slot) {}
@@ -60,6 +63,7 @@ final class RebuildScheduler {
   private final int[] transferCounts = new int[Thresholds.SLOT_COUNT];
   private final int[] unplannedTransferCounts = new int[Thresholds.SLOT_COUNT];
   private long scanAtNanos = Long.MIN_VALUE;
+  private long nextUnplannedNanos = Long.MIN_VALUE;
   private long nowNanos;
   private long nowMicros;
 
@@ -201,7 +205,13 @@ final class RebuildScheduler {
   }
 
   private void tryUnplannedRebuild(GroupState group) {
-    findUnplannedRebuild(group).ifPresent(candidate -> announceRebuild(group, candidate));
+    Optional<Candidate> candidate =
+        nowNanos < nextUnplannedNanos ? Optional.empty() : findUnplannedRebuild(group);
+    if (candidate.isPresent()) {
+      nextUnplannedNanos =
+          nowNanos + Math.min(MAX_UNPLANNED_GAP_MICROS, cellTokenMicros / 4) * 1000;
+      announceRebuild(group, candidate.get());
+    }
   }
 
   private Optional<Candidate> findUnplannedRebuild(GroupState group) {

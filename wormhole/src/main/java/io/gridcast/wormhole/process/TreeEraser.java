@@ -24,8 +24,8 @@ import java.util.function.IntSupplier;
  */
 final class TreeEraser {
   /**
-   * A discard can block the whole disk for tens of milliseconds, so a large file shrinks by at most
-   * 64 MiB/s, in 1/64 of the disk's time. Each tree that waits doubles both. See
+   * A discard can block the whole disk for tens of milliseconds, so erasing takes at most 1/64 of
+   * the disk's time, and 64 MiB/s. Each tree that waits doubles both. See
    * journal/state-transfer.md.
    */
   private static final long TRUNCATE_STEP_BYTES = 4 << 20;
@@ -81,7 +81,7 @@ final class TreeEraser {
         }
       }
     }
-    Files.delete(directory);
+    deletePath(directory, waitingTreeCount);
   }
 
   /** A file with another hard link is only unlinked, since truncating it would destroy that one. */
@@ -98,14 +98,24 @@ final class TreeEraser {
         for (long size = file.size() - stepBytes; size > 0; size -= stepBytes) {
           long startNanos = System.nanoTime();
           file.truncate(size);
-          long stepNanos =
-              Math.max(MIN_STEP_NANOS, Math.min(MAX_STEP_NANOS, System.nanoTime() - startNanos));
+          long stepNanos = Math.max(MIN_STEP_NANOS, System.nanoTime() - startNanos);
           boolean isSpaceShort = store.getUsableSpace() < 2 * size + MIN_FREE_BYTES;
-          int doublingCount = isSpaceShort ? MAX_DOUBLING_COUNT : waitingTreeCount.getAsInt();
-          LockSupport.parkNanos(stepNanos << Math.max(0, MAX_DOUBLING_COUNT - doublingCount));
+          pauseAfterStep(
+              stepNanos, isSpaceShort ? MAX_DOUBLING_COUNT : waitingTreeCount.getAsInt());
         }
       }
     }
+    deletePath(path, waitingTreeCount);
+  }
+
+  private static void deletePath(Path path, IntSupplier waitingTreeCount) throws IOException {
+    long startNanos = System.nanoTime();
     Files.delete(path);
+    pauseAfterStep(System.nanoTime() - startNanos, waitingTreeCount.getAsInt());
+  }
+
+  private static void pauseAfterStep(long stepNanos, int doublingCount) {
+    LockSupport.parkNanos(
+        Math.min(MAX_STEP_NANOS, stepNanos) << Math.max(0, MAX_DOUBLING_COUNT - doublingCount));
   }
 }
