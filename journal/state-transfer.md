@@ -114,13 +114,38 @@ before the 1 s of the process's start and the group's own syncs.
   to 185 MB/s from the disk before this change, and 22 to 97 MB/s after it, checkpoints included.
 - **Branches are written through the page cache.** The transfer thread read each of them back from the
   disk, behind the joiner's own writes, and the final walk read them again.
-- **One direct write at a time.** Four writers that filled a sparse file raised a nearby sync from 0.9 to
-  14.5 ms, and wrote 9% faster. The file has such gaps whenever writes overtake each other.
+- **At most 3 direct writes at a time.** Four writers that filled a sparse file raised a nearby sync from
+  0.9 to 14.5 ms, and the file has such gaps whenever writes overtake each other. One write at a time cost
+  about 13% in 52 rebuilds of 1 GiB with random variants, on two 8-core machines.
+- **A joiner collects early**, which enlarges its young generation: 790 young collections had stopped it for
+  1.0 to 1.8 s in 4 GiB. On 8 cores, where CPU is the limit, this gained nothing (2.87 against 2.88 s for
+  1 GiB). It was not measured alone on 32 cores.
+- The same variants showed no clear gain from syncing every 64 MiB, from 6 workers instead of 16, or from
+  preferring quick sources while all are cached.
 
 ## Erasure
 
 With steps of 4 MiB at 700 MB/s, nearly all messages over 20 ms in one 4 GB run fell into the two erasures,
-up to 128 ms and about 2 s apart. At 64 MiB/s the next run on a quiet machine had none during the first
-erasure. The mechanism is not known. The period suggested the hypervisor's free page reporting, but a C
-program that erased a new 2 GiB file at that rate, cached or not, never delayed a sync by more than 10 ms.
-The first run also shared its machine with builds.
+up to 128 ms and about 2 s apart. The period suggested the hypervisor's free page reporting, but a C program
+that erased a new 2 GiB file at that rate, cached or not, never delayed a sync by more than 10 ms. At
+64 MiB/s the disk's counters showed discards of 1 ms for most of a run, and of 20 to 38 ms in a few seconds.
+The pause is now 64 times the last step. When free space is short it is not: after a rebuild of 8 GiB on
+an almost full disk, erasing at 1.2 GB/s made 152 messages late.
+
+## Still open: the disk slows down under repeated rebuilds
+
+`rebuild-4gb.toml` on a quiet 32-core machine, one run each:
+
+| commit | traffic | rebuilds, s | p99, ms | late |
+| --- | --- | --- | --- | --- |
+| 226b8bb | overwrites | 7.8, 17.4 | 167 | 43 |
+| 2aa397e | overwrites | 6.0, 6.7, 11.3 | 92 | 0 |
+| 4f188d4 | overwrites | 6.2, 6.9, 13.7 | 457 | 141 |
+| 4f188d4 | plain | 5.9, 6.8, 7.5 | 14.3 | 0 |
+
+In the third row no message took over 20 ms until 52 s, in the third rebuild. In the second, at that point,
+writes fell from 800 to 160 MB/s, every kind of request took 10 to 50 times as long, and no CPU was stolen.
+Pacing discards by their duration did not help, so they were probably victims. The hypervisor may throttle
+writes after 100 GB of loading and three transfers on one disk, but 16 GiB of plain writes right after one
+run showed no such drop. The next thing to try is to lower the joiner's write rate when its writes slow down,
+which would protect latency and lengthen the rebuild.

@@ -26,9 +26,10 @@ There were three causes.
 | --- | --- |
 | none | 3.5 s, beside a rebuild |
 | direct reads of uncached nodes, and prefetching on 3 workers | 4.1 s, beside a rebuild; 220 to 290 MB/s read |
-| 12 workers | 10 ms, on a slower day and with no rebuild beside it |
+| 12 workers | 10 ms in two runs, with no rebuild beside it |
 
-The last two rows differ in more than the workers, so the table does not isolate their gain.
+The last two rows differ in more than the workers, so the table does not isolate their gain. Six later
+4 GB runs and one of 8 GB passed the unchanged check.
 
 - **How to learn the keys.** The application is a pure function of its state, so a call on an empty
   state reveals the keys that depend only on the message. A method that lists them would be exact, but
