@@ -41,11 +41,32 @@ These were weighed on paper; only the last was built.
 | A follower outside the syncing quorum never received records that it had lost while the log was idle | scenario test | committed records are always due |
 | The coordinator stepped down when one syncing follower restarted: its answers were forgotten, and the others' were 250 ms old | scenario test | the time of the last quorum never moves back |
 | An operator's order was refused during an election | attack workload | it waits out an election |
+| A host that halted on a fork forgot it in a restart, since the commit index is not stored | review | the halt is a file |
 | Erasing a wiped directory listed all its paths in memory, and failed on a deep tree | review | subdirectories are moved up, one level at a time |
+
+## Failover on a wide-area network
+
+Cutting off the coordinator's site made messages of up to 289 ms. `CellLogTest` cuts it off 100 times, over
+4 sites with round trips of 10 to 20 ms, and times a batch whose votes were cast at the cut.
+
+| change | median | worst |
+| --- | --- | --- |
+| none: a timeout of 5 round trips | 190 ms | 225 ms |
+| a timeout of 3 round trips alone; silence does not take longer to notice on a long link | 150 | 181 |
+| hosts send their votes to the candidate, not waiting for its first commit, alone | 155 | 185 |
+| both | 120 | 142 |
+| not kept: of two pre-votes that cross, one yields | 126 | 142 |
+
+A candidate may tally before earlier terms are applied, because every command is checked when it is applied.
+Direct votes were at first lost with the coordinator, and are now sent again too.
+
+This does not yet make every message timely. In the whole-system simulator, with 3 clients that each send 28
+messages a second, latencies of 200 to 440 ms go on for about a second after the failover, with or without
+direct votes. We suspect that the hedge timers take the outage for load while the lost members still rank
+first. At 6 messages a second for each client, 2 messages were late in 10 cuts.
 
 ## Known costs
 
-- The log is synced on the event loop. That saves two thread switches a round, and a coordinator with a
-  stalled disk is replaced. The price is that a host forwards no votes during its own sync.
 - A snapshot is copied on the event loop, and written in the background. Segment sizes differ by host,
   so that the copies do not coincide.
+- [cell-log-syncs.md](cell-log-syncs.md) has the costs of the log's syncs.

@@ -24,6 +24,8 @@ to 20% in CPU, so smaller gains below are not established. Each figure is one ru
 
 ### Who syncs a round
 
+This rule was later replaced by paced rounds; see [cell-log-syncs.md](cell-log-syncs.md).
+
 | load | followers that sync | p50 ms | p99 ms | CPU ms per commit | syncs per commit |
 | --- | --- | --- | --- | --- | --- |
 | 1 group, 83/s | all 6 | 1.8, 1.5, 1.3 | 2.9, 3.1, 2.2 | 5.2, 4.3, 3.7 | 6.8 |

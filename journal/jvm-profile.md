@@ -90,3 +90,21 @@ but would add 24 MiB to every idle replica. So it starts at 8 MiB and grows at f
 
 The wormhole promotes after one copy, into a pre-touched 96 MiB heap. That cut its collection time from
 1.2 to 1.7 s to 0.8 s per run, and its worst commit from 36 to 57 ms to 13 to 24 ms.
+
+## The wormhole's old generation
+
+A wormhole is never replaced, and at 2,500 commits/s it promotes 0.55 MB a second, mostly snapshots. On
+JDK 25 the serial collector let that grow toward the limit of 1 GiB. `CommitBenchmark`, 30 groups on 8 cores,
+one run of 200 to 420 s each:
+
+| collector | young pause, median | longest pause | resident memory |
+| --- | --- | --- | --- |
+| serial | 1.0 ms | 30 ms | rises; 111 MB of heap after 200 s |
+| serial, with a full collection after 56 MiB of garbage | 1.0 ms | 35 to 46 ms, every 140 s | 162 to 186 MiB |
+| G1 with one worker | 1.9 ms | 82 ms, once; 5 to 9 ms to unload classes | not sampled |
+| the same, without class unloading | 1.9 ms | 84 ms, once | 173 to 191 MiB |
+| the same, with 128 MiB, no growth for throughput and no refinement thread (chosen) | G1ROW |
+
+The second row was on main briefly. With a heartbeat interval of 20 ms, its pauses can cause an election. G1's
+one long pause came when it grew the heap by 20 MiB, to lower its share of the time, and touched the new pages.
+ZGC had a worse p99 than the serial collector in 3 of 4 short runs.

@@ -69,5 +69,3 @@ together here.
 - With 30 groups and no fault, one second in four has half the latency of the others (p50 8 against
   20 ms). The cause is unknown. Candidates are the load estimate's decay, the benchmark's own sampling
   and a rate limit on the virtual disk.
-- The budgets for reactive rebuilds are the coordinator's soft state, and each election refills them.
-  The full `attack.toml` made 158 reactive rebuilds, where the cell's budget allows about 80.

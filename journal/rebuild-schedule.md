@@ -28,3 +28,10 @@ accused continuously, and an order in all groups at once. It requires 58 of the 
   counts only if the host is heard after it.
 - A fixed join timeout restarts an overloaded host's joiners for ever. It doubles now, up to 16 times;
   the alarm and the release of the position stay at the deadline.
+- The budgets for reactive rebuilds were the coordinator's soft state, so each election refilled them:
+  one attack made 158 rebuilds where about 80 were allowed. Each budget is now one replicated time, at
+  which it is full again. The announcement carries the new times, so the state needs no settings.
+- Views are never held back, so a group that could not checkpoint and whose replicas kept crashing grew by
+  about 1 KB a second, until the wormhole's heap would have ended the whole cell. A hard limit would leave
+  the group dead even after a repair. The time between starts now doubles with every 128 entries
+  beyond the throttling limit, which bounds the growth to about 4,000 entries.

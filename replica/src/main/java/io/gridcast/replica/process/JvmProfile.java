@@ -9,14 +9,9 @@ import java.util.List;
  * them are in journal/jvm-profile.md.
  */
 public final class JvmProfile {
-  /**
-   * Serial collection needs no threads, and its pauses are short while the young generation is
-   * small. C1 alone compiles in a fraction of C2's time and memory, and cryptography is native.
-   */
+  /** C1 alone compiles in a fraction of C2's time and memory, and cryptography is native. */
   private static final List<String> SMALL_PROCESS_FLAGS =
       List.of(
-          "-XX:+UseSerialGC",
-          "-XX:-ShrinkHeapInSteps",
           "-XX:TieredStopAtLevel=1",
           "-XX:CICompilerCount=1",
           // Each wake-up finds the caches and the TLB cold, and interpreted code touches more
@@ -84,15 +79,26 @@ public final class JvmProfile {
 
   public static List<String> getWormholeFlags() {
     List<String> flags = new ArrayList<>(SMALL_PROCESS_FLAGS);
-    // Log records outlive several young collections, so copying them more than once is wasted.
+    // A serial collection of the old generation takes 40 ms, which can cause an election.
     flags.addAll(
         List.of(
-            "-Xms96m", "-Xmn8m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
+            "-XX:+UseG1GC",
+            "-XX:ParallelGCThreads=1",
+            "-XX:ConcGCThreads=1",
+            "-XX:G1ConcRefinementThreads=0",
+            "-XX:-ClassUnloadingWithConcurrentMark"));
+    // The heap grows only for live data, since touching new pages lengthens a pause.
+    flags.addAll(List.of("-Xms128m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
+    // Log records outlive several young collections, so copying them more than once is wasted.
+    flags.addAll(List.of("-Xmn8m", "-XX:MaxTenuringThreshold=1"));
     return flags;
   }
 
   static List<String> getUncachedReplicaArguments(String cacheDirectory, String classPath) {
     List<String> arguments = new ArrayList<>(SMALL_PROCESS_FLAGS);
+    // Serial collection needs no threads, and its pauses are short while the young generation is
+    // small.
+    arguments.addAll(List.of("-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps"));
     // A full collection resizes the young generation, so only a busy replica gets a large one.
     arguments.addAll(
         List.of("-Xms24m", "-Xmx768m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));

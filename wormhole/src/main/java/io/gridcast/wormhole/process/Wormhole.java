@@ -21,7 +21,6 @@ import java.util.function.Supplier;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
-  private static final long GARBAGE_ALLOWANCE_BYTES = 56L << 20;
 
   private final WormholeConfig config;
   private final EventLoop loop;
@@ -30,7 +29,6 @@ public final class Wormhole {
   private final ReplicaSupervisor supervisor;
   private final SystemPorts ports;
   private final WormholeCore core;
-  private long liveHeapBytes;
 
   Wormhole(WormholeConfig config, ControlFilter filter) throws IOException {
     this.config = config;
@@ -86,20 +84,7 @@ public final class Wormhole {
           ports.flushNotices();
           return Math.min(deadlineNanos, ports.resumeSockets());
         },
-        () -> {
-          supervisor.exitWatcher.reportExits();
-          collectGarbageIfDue();
-        });
-  }
-
-  /** JDK 25's serial collector would let the old generation grow to the maximum heap size. */
-  private synchronized void collectGarbageIfDue() {
-    Runtime runtime = Runtime.getRuntime();
-    if (runtime.totalMemory() - runtime.freeMemory()
-        > 2 * liveHeapBytes + GARBAGE_ALLOWANCE_BYTES) {
-      runtime.gc();
-      liveHeapBytes = runtime.totalMemory() - runtime.freeMemory();
-    }
+        supervisor.exitWatcher::reportExits);
   }
 
   /** Runs on the admin thread, which does the slow parts itself. */
