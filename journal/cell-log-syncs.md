@@ -70,6 +70,12 @@ a second its compilations, at real-time priority, tripled the CPU of the first 2
 
 ## What makes the longest syncs
 
-Not found. In a block trace of 15 s with a rebuild every second, no discard took over 15 ms and no write of
+Only partly found. In a block trace of 15 s with a rebuild every second, no discard took over 15 ms and no write of
 over 128 KiB over 21 ms, so neither erasure nor snapshots explain 100 ms. The slowest request, at 114 ms, was a small
-metadata write. That file system has no journal. We suspect the hypervisor.
+metadata write. That file system has no journal.
+
+One cause is ours. A real-time thread that runs on the CPU which completes disk requests starves that CPU's
+kernel worker, and every sync waits. The hash of the image, before each start, was such a burst. It now pauses
+after each 128 KiB. With the hash pinned to that CPU on a noisy machine, in 3 alternating runs, the longest sync
+fell from 22, 37 and 40 ms to 15, 13 and 15 ms, and a hash took about 50 ms longer. Collections and
+compilations are still such bursts.

@@ -4,17 +4,25 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
 import java.security.MessageDigest;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The digest that pins a replica image. */
 public final class ImageDigest {
+  /**
+   * A wormhole hashes at real-time priority. Without pauses it can starve the kernel thread that
+   * completes disk requests, and so stall every sync on its host.
+   */
+  private static final int STEP_BYTES = 128 << 10;
+
+  private static final long STEP_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+
   private ImageDigest() {}
 
   /**
@@ -39,8 +47,12 @@ public final class ImageDigest {
 
   private static byte[] hashFile(Path path) throws IOException {
     MessageDigest hasher = Digest.createHasher();
-    try (InputStream input = new DigestInputStream(Files.newInputStream(path), hasher)) {
-      input.transferTo(OutputStream.nullOutputStream());
+    byte[] buffer = new byte[STEP_BYTES];
+    try (InputStream input = Files.newInputStream(path)) {
+      for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        hasher.update(buffer, 0, count);
+        LockSupport.parkNanos(STEP_PAUSE_NANOS);
+      }
     }
     return hasher.digest();
   }
