@@ -103,8 +103,9 @@ one run of 200 to 420 s each:
 | serial, with a full collection after 56 MiB of garbage | 1.0 ms | 35 to 46 ms, every 140 s | 162 to 186 MiB |
 | G1 with one worker | 1.9 ms | 82 ms, once; 5 to 9 ms to unload classes | not sampled |
 | the same, without class unloading | 1.9 ms | 84 ms, once | 173 to 191 MiB |
-| the same, with 128 MiB, no growth for throughput and no refinement thread (chosen) | G1ROW |
+| the same, with 128 MiB, no growth for throughput and no refinement thread (chosen) | 2.0 ms | 20 ms | 205 to 206 MiB |
 
 The second row was on main briefly. With a heartbeat interval of 20 ms, its pauses can cause an election. G1's
 one long pause came when it grew the heap by 20 MiB, to lower its share of the time, and touched the new pages.
 ZGC had a worse p99 than the serial collector in 3 of 4 short runs.
+At one group, G1 and the serial collector had the same latency and CPU in 3 alternating runs.
