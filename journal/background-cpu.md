@@ -67,7 +67,8 @@ That first version had a fault. With 20 groups on 8 cores, three young members w
 presumably because their links could not open. The handshake threads now leave the idle group at
 admission, and a new member starts with the extended timeout.
 
-The machines have cgroup version 1. Version 2 was checked in an emulated Linux 6.1.
+The machines have cgroup version 1. Version 2 was checked in an emulated Linux 6.1, with the sandbox
+around a shell script and without a whole cell.
 
 ## Handshakes of convicted peers
 
@@ -90,11 +91,21 @@ change, since these machines still had idle time. p99 in ms at 200 messages/s, a
 | B | 53, 62, 46 | 50, 38, 46 |
 | C, saturated | 68, 58, 68 | 86, 60, 49 |
 
-It won 6 of 9 pairs, so the gain is not established. It stays because it bounds what a convicted attacker takes from its neighbours.
+It won 6 of 9 pairs, so the gain is not established. It is removed again (the code is in `7185518`); see below.
 
 In those runs the tail belonged to the machine, not to an attack: on A and B the five groups' p99 ranged
 from 24 to 44 and from 31 to 56 ms. Messages within 1 s of a view had 50 and 49 ms against 33 and 43
 otherwise, those in an attack's first second 39 and 64, and those after an admission 37 and 44.
+
+## No thread of a member may be idle
+
+A shortened `attack.toml` on the 32-core machine, with state in memory and a build running in the idle class
+beside it (`2361202`), stalled several groups for up to 4.3 s, and reported `stolen_key_accepted` 6 times. Its
+details were overwritten before they were read, so the cause is inferred. Other idle work starves our idle
+groups completely. A young member then stops at its next collection, and with 2 attackers and a rebuild its group
+has no spare voter. A starved suspect reads no new view, and so goes on answering a removed key.
+
+So the compiler leaves the idle group at admission, and suspects keep their share. Only a joiner is idle.
 
 ## Rejected on paper
 

@@ -97,10 +97,6 @@ public final class Isolation implements AutoCloseable {
     cpuGroups.close();
   }
 
-  CpuGroups getCpuGroups() {
-    return cpuGroups;
-  }
-
   List<String> getWormholePrefix() {
     return controlNamespace == null ? List.of() : List.of("nsenter", "--net=" + controlNamespace);
   }

@@ -63,10 +63,6 @@ mount --no-mtab --all --fstab "$root/mounts"
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
-# The host may have throttled the predecessor as a suspect.
-idle_setting=${foreground_processes%/*}/cpu.idle
-[ ! -e "$idle_setting" ] || echo 0 >"$idle_setting"
-
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
@@ -82,16 +78,9 @@ mkfifo -m 622 "$admission_pipe"
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 
-# Joining, and then compiling, use only idle CPU time. Both phases have a timeout,
-# since a busy host has none. COMMAND or its threads may end at any point.
+# A joiner uses only idle CPU time, up to a timeout, since a busy host has none. No thread of a member
+# may: a collection waits for all of them. COMMAND may end at any point.
 set +e
-if read -r -n 1 -t 3 <&3; then
-  echo "$replica_pid" >"$foreground_processes"
-  for task in "$root/proc/$replica_pid/task"/*; do
-    read -r name <"$task/comm"
-    [[ $name != "C1 Compiler"* ]] || echo "${task##*/}" >"$background_threads"
-  done
-  read -r -n 1 -t 8 <&3
-fi 2>/dev/null
+read -r -n 1 -t 3 <&3
 echo "$replica_pid" 2>/dev/null >"$foreground_processes"
 wait "$replica_pid"
