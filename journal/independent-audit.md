@@ -35,7 +35,7 @@ honest. Orders are now repeated at each state of the slot, and both groups stop,
 backlog had filled the outbox that the recorder never acknowledges. The load was kept, and the checker now
 accepts a rejection only if 256 commands could be retained at its position.
 
-## Open: late messages on one machine
+## Late messages on one machine: the first guesses
 
 The scenario's 7 hosts share one disk and 8 virtual cores. Once the orders were fixed, 5 of 30 runs on disk
 missed the deadline, and none of 7 on tmpfs.
@@ -52,6 +52,61 @@ The first guess was the kernel's write-back of the freshly copied build after 30
 expire dirty pages after 600 s. All 5 runs started within a minute of unsynced copies to the machine, and none
 of 15 runs after a `sync` was late. That is a correlation, and too few runs to be a cause. On separate
 machines, the coordinator's power failure and restart made no message late.
+
+## Late messages on one machine: the causes
+
+Three probes ran beside each scenario at real-time priority: a 4 KiB `fdatasync` every 10 ms, a 5 ms sleep, and
+`/proc/stat` every 100 ms. Each late call was then set against them. There were four causes.
+
+**1. Stolen CPU time.** With the earlier flat load, 3 of 5 runs missed, even in the fault-free phase. By second of
+the phases that promise the deadline:
+
+| stolen | seconds | with a late call | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| under 2% | 61 | 0 | 5.5 | 59 |
+| 2 to 10% | 122 | 0 | 7.5 to 10 | 52 to 65 |
+| 10 to 20% | 55 | 6 | 16 | 197 |
+| over 20% | 37 | 12 | 35 | 371 |
+
+Two later runs lost about 55% for a minute, and most of their calls were late. The scenario now prints the
+stolen share of each phase. The check does not excuse it.
+
+**2. A wormhole's start stalled the disk.** Twice the disk completed nothing for 298 and 388 ms, 2.1 s into the
+phase that kills the coordinator, which is when its host restarts. That matches the first row above. The second
+guess was reads or discards, but the device counted none. The disk's one queue completes on the last CPU, where a
+kernel thread at normal priority does part of the work. A loop of 300 ms under `SCHED_RR` on that CPU delayed a sync by
+303 ms, and by 72 ms in a second try. On any other CPU, or at normal priority, the delay was at most 5 ms. A JVM's
+start is such a loop, so the host now raises the wormhole's priority once it answers. The longest sync while all 7
+hosts restart fell from 118 to 308 ms (6 runs) to 54 to 177 ms (4 runs, the 177 in a run with much stolen time).
+On separate machines only the starting host was exposed.
+
+**3. The client paced requests that it could not merge.** This appeared once the load had bursts. Commits took
+3 ms, yet the two busiest clients waited over 200 ms, in requests of one or two messages. The pacer allowed one
+request in 30 to 50 ms, on the premise that waiting messages share the next. Messages with different expiries
+cannot, and a tenth of the calls have a short one. Such a request now leaves at once. In seconds with under 2%
+stolen, 7 of 323 had a late call before and 0 of 233 after, and the p99 fell from 100 to 71 ms. The benchmark did
+not show it.
+
+**4. Too few cores.** A burst during the flood leaves 8 cores 8% idle, with 20 to 44 runnable threads. One such run
+had 25 late calls, the slowest taking 245 ms. This remains.
+
+## Both ordering paths
+
+At 100 calls a second only large records reached the lanes. Each group now gets 7 times that rate for 0.75 s in
+every 4 s, so each phase sees both paths and the switches between them. About half of the calls commit directly.
+
+## The systemd units
+
+They ran under systemd 252 in a container: enable, SIGKILL of the main process, stop, and a stop of the network
+unit, which returned the interface. The container's control groups were read-only, which exercised the warning.
+Under an emulated Linux 6.1 with cgroup v2, the threaded groups were created, the replica moved from the idle group
+to its own, the wormholes had `SCHED_RR`, and the groups survived `daemon-reload` and came back after a SIGKILL.
+
+## Second readings
+
+The benchmark's impostor still counts every answer: the hostile replica stopped sending to removed keys, and the
+impostor waits only within the lease. The drain waits for ordered rebuilds within its unchanged 60 s. The two scenarios
+that guard a batch's last copy run without direct votes, so no broken variant covers `DirectVoter.isOpen`.
 
 The correction of the full-outbox rule (`d9f66f3`) had a second, independent reading: it accepts a
 rejection only with 256 retained commands at its position.
