@@ -15,7 +15,9 @@ import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
@@ -32,10 +34,13 @@ class PermitsIT {
     Deployment deployment =
         Deployment.createDevelopment(
             directory.resolve("cell"), inventory, Path.of("target/permits.jar"));
+    List<String> logLines = new CopyOnWriteArrayList<>();
     try (LocalCell cell =
-            LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal());
+            LocalCell.start(
+                deployment, LaunchOptions.DEFAULT.withLog(logLines::add), Isolation.createLocal());
         ClientRuntime runtime = ClientRuntime.start()) {
       cell.waitUntilReady(Duration.ofMinutes(2));
+      assertEquals(List.of(), logLines.stream().filter(line -> line.contains("training")).toList());
       PermitClient first =
           new PermitClient(runtime, deployment.getClientBundle(ClientId.ofConsole(0)));
       PermitClient second =

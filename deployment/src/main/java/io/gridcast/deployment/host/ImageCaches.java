@@ -65,7 +65,10 @@ public final class ImageCaches {
       FileTrees.deleteTree(cache);
       try {
         StartupCache.prepare(
-            cache, JavaCommands.getClassPath(directory.toString()), createSampleUpdates());
+            cache,
+            JavaCommands.getClassPath(directory.toString()),
+            store.findApplicationJar(image).orElse(null),
+            createSampleUpdates());
       } catch (IOException e) {
         log.accept("warning: replicas will start slowly: " + e.getMessage());
         return;

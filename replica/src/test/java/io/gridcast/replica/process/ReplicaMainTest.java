@@ -38,7 +38,7 @@ class ReplicaMainTest {
 
   @Test
   void ordersRequestsAndAdmitsJoinerOnRealSockets() throws Exception {
-    Process process = startJava(TrainingRun.class, directory.toString(), "00");
+    Process process = startJava(TrainingRun.class, directory.toString(), "", "00");
 
     assertThat(readOutput(process)).isEmpty();
     assertThat(process.waitFor()).isZero();

@@ -18,13 +18,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The workload from which the JVM records its class archive: a throwaway group in one process, on
  * the loopback interface, that orders requests, hedges, checkpoints and admits a joiner. A replica
  * that starts from the archive finds those classes and call sites ready.
  *
- * <p>Arguments: an empty scratch directory, then sample updates in hexadecimal.
+ * <p>Arguments: an empty scratch directory, the application's jar or an empty string, then sample
+ * updates in hexadecimal.
  */
 public final class TrainingRun {
   private static final int JOINER_SLOT = Thresholds.QUORUM;
@@ -47,12 +49,14 @@ public final class TrainingRun {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    List<byte[]> updates = Arrays.stream(arguments).skip(1).map(HexFormat.of()::parseHex).toList();
-    new TrainingRun(Path.of(arguments[0]), updates).runWorkload();
+    List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
+    new TrainingRun(Path.of(arguments[0]), updates)
+        .runWorkload(arguments[1].isEmpty() ? null : arguments[1]);
     loadProjectClasses();
   }
 
-  private void runWorkload() throws IOException, InterruptedException {
+  private void runWorkload(@Nullable String applicationJar)
+      throws IOException, InterruptedException {
     GroupDescriptor descriptor =
         new GroupDescriptor(
             0,
@@ -63,7 +67,7 @@ public final class TrainingRun {
             descriptor,
             ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
             CHECKPOINT_INTERVAL_MICROS,
-            null,
+            applicationJar,
             null)
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
     List<TrainingClient> clients =
