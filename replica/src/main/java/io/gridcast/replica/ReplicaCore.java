@@ -189,6 +189,7 @@ public final class ReplicaCore implements ReplicaHandler {
     if (!view.hasKey(context.getSlot(), ports.key())) {
       throw new IllegalStateException("view=" + view.number() + " has removed this incarnation");
     }
+    convictFaultySources(); // Afterwards their slots may hold other incarnations.
     boolean wasMember = context.isMember();
     context.setView(view);
     ports.stateStore().updateView(view);
@@ -211,14 +212,18 @@ public final class ReplicaCore implements ReplicaHandler {
     clients.removeIdleAccounts(nowNanos);
     pool.removeStale(nowNanos);
     if (delivery != null) {
-      for (int slot; (slot = ports.stateStore().pollFaultySlot()) >= 0; ) {
-        peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
-      }
+      convictFaultySources();
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
       delivery.checkProgress(nowNanos);
       reportCounters(nowNanos);
+    }
+  }
+
+  private void convictFaultySources() {
+    for (int slot; (slot = ports.stateStore().pollFaultySlot()) >= 0; ) {
+      peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
     }
   }
 

@@ -7,6 +7,7 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.ProposedBatch;
+import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
@@ -35,6 +36,8 @@ public final class DeliveryQueue {
   /** A joiner asks for admission once it is at most this many entries behind. */
   private static final int MAX_ADMISSION_BACKLOG = 16;
 
+  private static final int MAX_STALLED_RESTORE_TICKS = 15;
+
   private record Queued(LogEntry entry, @Nullable ProposedBatch batch, long arrivalNanos) {}
 
   private final ReplicaContext context;
@@ -50,6 +53,8 @@ public final class DeliveryQueue {
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
 
   private int cachedBytes;
+  private StateStore.@Nullable Statistics restoreStatistics;
+  private int stalledRestoreTickCount;
   private boolean isRestored;
   private boolean hasRequestedAdmission;
 
@@ -163,7 +168,23 @@ public final class DeliveryQueue {
     if (oldest != null
         && isStalled
         && oldest.entry.index() <= checkpoints.getOlderCommittedIndex()) {
-      throw new StrandedReplicaException(oldest.entry.index());
+      throw new StrandedReplicaException("batch", oldest.entry.index());
+    }
+    if (!isRestored) {
+      checkRestoreProgress();
+    }
+  }
+
+  /** Only the members that held a joiner's checkpoint when it was named keep that checkpoint. */
+  private void checkRestoreProgress() {
+    StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
+    stalledRestoreTickCount =
+        statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
+    restoreStatistics = statistics;
+    long index = welcome.checkpoint().index();
+    if (stalledRestoreTickCount > MAX_STALLED_RESTORE_TICKS
+        && index < checkpoints.getOlderCommittedIndex()) {
+      throw new StrandedReplicaException("checkpoint", index);
     }
   }
 
