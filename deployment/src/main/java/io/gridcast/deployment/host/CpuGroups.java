@@ -5,7 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * The control groups that divide a machine's CPU time, below the caller's own. Each replica has a
@@ -17,6 +21,7 @@ final class CpuGroups implements AutoCloseable {
   private static final Path MOUNT_POINT = Path.of("/sys/fs/cgroup");
 
   private final List<Path> createdGroups = new ArrayList<>();
+  private final Map<Integer, String> pathPrefixesByHost = new HashMap<>();
 
   /** The caller's control group. */
   private record Parent(Path directory, boolean isVersion2) {}
@@ -40,8 +45,15 @@ final class CpuGroups implements AutoCloseable {
     for (int group : groups) {
       createGroup(Path.of(prefix + group), parent);
     }
+    pathPrefixesByHost.put(hostId, prefix);
     String threadFile = parent.isVersion2 ? "/cgroup.threads" : "/tasks";
     return List.of(prefix + "{group}/cgroup.procs", prefix + "background" + threadFile);
+  }
+
+  /** Returns the {@code cpu.idle} file of each replica's foreground group, if the host has them. */
+  synchronized Optional<IntFunction<Path>> findIdleFiles(int hostId) {
+    return Optional.ofNullable(pathPrefixesByHost.get(hostId))
+        .map(prefix -> group -> Path.of(prefix + group, "cpu.idle"));
   }
 
   /** Removes the groups. The kernel keeps one that still has a thread. */
@@ -58,7 +70,7 @@ final class CpuGroups implements AutoCloseable {
     }
   }
 
-  private static void writeSetting(Path file, String value) throws IOException {
+  static void writeSetting(Path file, String value) throws IOException {
     try {
       Files.writeString(file, value, StandardOpenOption.WRITE);
     } catch (IOException e) {

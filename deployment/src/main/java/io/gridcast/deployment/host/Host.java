@@ -39,6 +39,7 @@ public final class Host implements AutoCloseable {
   private final DirectoryLock lock;
   private final WormholeConfig config;
   private final AdminClient adminClient;
+  private final Optional<SuspectThrottle> suspectThrottle;
 
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
@@ -59,6 +60,9 @@ public final class Host implements AutoCloseable {
     ImageCaches.prepareImages(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
+    this.suspectThrottle =
+        isolation.getCpuGroups().findIdleFiles(bundle.host().basePort()).map(SuspectThrottle::new);
+    suspectThrottle.ifPresent(throttle -> throttle.startPolling(adminClient));
   }
 
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */
@@ -186,6 +190,7 @@ public final class Host implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
+    suspectThrottle.ifPresent(SuspectThrottle::close);
     stop();
     lock.close();
   }

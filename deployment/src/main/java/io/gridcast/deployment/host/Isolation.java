@@ -97,6 +97,10 @@ public final class Isolation implements AutoCloseable {
     cpuGroups.close();
   }
 
+  CpuGroups getCpuGroups() {
+    return cpuGroups;
+  }
+
   List<String> getWormholePrefix() {
     return controlNamespace == null ? List.of() : List.of("nsenter", "--net=" + controlNamespace);
   }

@@ -63,6 +63,10 @@ mount --no-mtab --all --fstab "$root/mounts"
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
+# The host may have throttled the predecessor as a suspect.
+idle_setting=${foreground_processes%/*}/cpu.idle
+[ ! -e "$idle_setting" ] || echo 0 >"$idle_setting"
+
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
@@ -78,8 +82,8 @@ mkfifo -m 622 "$admission_pipe"
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 
-# A joiner uses only idle CPU time, up to a timeout, since a busy host has none. No thread of a member
-# may: a collection waits for all of them. COMMAND may end at any point.
+# A joiner uses only idle CPU time, up to a timeout, since a busy host has none. No thread of a correct
+# member may: a collection waits for all of them. COMMAND may end at any point.
 set +e
 read -r -n 1 -t 3 <&3
 echo "$replica_pid" 2>/dev/null >"$foreground_processes"

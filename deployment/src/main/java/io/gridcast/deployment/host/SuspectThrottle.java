@@ -1,0 +1,79 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
+
+/**
+ * Leaves a host's suspects only idle CPU time, since their rebuilds can wait long for the cell's
+ * budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
+ */
+final class SuspectThrottle implements AutoCloseable {
+  private static final long POLL_INTERVAL_SECONDS = 1;
+  private static final Set<String> THROTTLED_REASONS =
+      Set.of(
+          AccusationReason.FLOODING.name(),
+          AccusationReason.EQUIVOCATING.name(),
+          AccusationReason.BAD_DATA.name());
+
+  private final IntFunction<Path> idleFiles;
+  private final Set<Integer> throttledGroups = new HashSet<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> {
+            Thread thread = new Thread(task, "suspect-throttle");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  SuspectThrottle(IntFunction<Path> idleFiles) {
+    this.idleFiles = idleFiles;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
+  void startPolling(AdminClient adminClient) {
+    timer.scheduleWithFixedDelay(
+        () -> pollStatus(adminClient),
+        POLL_INTERVAL_SECONDS,
+        POLL_INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
+  }
+
+  /** The sandbox lifts the throttle at each start, so a suspect's is set again on every call. */
+  void updateReplica(int group, Member.State state, String suspicion) throws IOException {
+    if (state == Member.State.MEMBER && THROTTLED_REASONS.contains(suspicion)) {
+      throttledGroups.add(group);
+      CpuGroups.writeSetting(idleFiles.apply(group), "1");
+    } else if (throttledGroups.remove(group)) {
+      CpuGroups.writeSetting(idleFiles.apply(group), "0");
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+  }
+
+  private void pollStatus(AdminClient adminClient) {
+    try {
+      WormholeStatus status = adminClient.getStatus();
+      for (GroupStatus group : status.cell().groups()) {
+        GroupStatus.Slot slot = group.slots().get(status.host());
+        updateReplica(group.group(), slot.state(), slot.suspicion());
+      }
+    } catch (IOException | RefusedException ignored) {
+      // The wormhole is down or busy, and the next call tries again.
+    }
+  }
+}
