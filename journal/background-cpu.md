@@ -91,13 +91,13 @@ change, since these machines still had idle time. p99 in ms at 200 messages/s, a
 | B | 53, 62, 46 | 50, 38, 46 |
 | C, saturated | 68, 58, 68 | 86, 60, 49 |
 
-It won 6 of 9 pairs, so the gain is not established. It is removed again (the code is in `7185518`); see below.
+It won 6 of 9 pairs, so the gain is not established. At 30 groups it matters more; see below.
 
 In those runs the tail belonged to the machine, not to an attack: on A and B the five groups' p99 ranged
 from 24 to 44 and from 31 to 56 ms. Messages within 1 s of a view had 50 and 49 ms against 33 and 43
 otherwise, those in an attack's first second 39 and 64, and those after an admission 37 and 44.
 
-## No thread of a member may be idle
+## No thread of a correct member may be idle
 
 A shortened `attack.toml` on the 32-core machine, with state in memory and a build running in the idle class
 beside it (`2361202`), stalled several groups for up to 4.3 s, and reported `stolen_key_accepted` 6 times. Its
@@ -105,7 +105,14 @@ details were overwritten before they were read, so the cause is inferred. Other 
 groups completely. A young member then stops at its next collection, and with 2 attackers and a rebuild its group
 has no spare voter. A starved suspect reads no new view, and so goes on answering a removed key.
 
-So the compiler leaves the idle group at admission, and suspects keep their share. Only a joiner is idle.
+So the compiler now leaves the idle group at admission.
+
+**Wrong guess: the suspects' throttle could go too,** since its gain was not established at 5 groups. At 30
+groups most suspects wait long for the cell's rebuild budget. Without the two throttles (`5e6258a`), compilers
+and handshakes took 6.3 cores in place of 1.8, and `muravia.toml` went from 6% late to 16% (one run each). So
+suspects are idle again. The price is that a starved suspect may answer a removed key for some seconds. In
+`muravia.toml` at `121be95`, two such answers came 5.5 and 6.6 s after the removal: within the lease, but the
+benchmark counts every answer.
 
 ## Rejected on paper
 

@@ -62,8 +62,8 @@ Direct votes were at first lost with the coordinator, and are now sent again too
 
 This does not yet make every message timely. In the whole-system simulator, with 3 clients that each send 28
 messages a second, latencies of 200 to 440 ms go on for about a second after the failover, with or without
-direct votes. We suspect that the hedge timers take the outage for load while the lost members still rank
-first. At 6 messages a second for each client, 2 messages were late in 10 cuts.
+direct votes. We suspected that the hedge timers take the outage for load, but capping them made it worse.
+Part of it was a chain of direct votes; see `direct-votes.md`. At 6 messages a second for each client, 2 messages were late in 10 cuts.
 
 ## Known costs
 

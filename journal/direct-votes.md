@@ -103,6 +103,11 @@ Found by the tests:
   now wait half a mean commit time more. On 7 hosts with 60 groups, fetches fell from 343,000 to 107,000,
   but that run also had 3 generator machines in place of 1.
 
+**The standby wait has a price.** Under `attacks/slow.toml` on a noisy 8-core machine, where commits take
+over 4 ms, p99 was 61, 19 and 49 ms against 34, 14 and 19 with lanes alone (alternating). Standing by only while
+a member's own syncs also take over 1.2 ms gave 20, 18 and 21 against 28, 22 and 22 there, but 82, 34 and 24
+against 21, 32 and 27 under `equivocate`. That is not kept.
+
 ### Tried against overload, and not kept
 
 Variants alternated every 7 s within one run, since the machines drift. Each figure is the median over a

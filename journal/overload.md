@@ -64,8 +64,25 @@ together here.
 | `one-group.toml`, 30 s (after = `0e1920b`) | p99, ms | 5.6; 9.1; 8.9 | 7.3; 6.4; 6.7: no change |
 | | control channel, kB/s | 284 | 337: worse |
 
+## Discards and waves of rebuilds
+
+With direct votes, `attack.toml` had a p99 of 60 to 90 ms between rebuilds and 300 to 700 ms during them. A log
+of the disk's counters showed the worst seconds to be those with 170 to 270 ms of discards. The file system is
+mounted with `discard`, and its device serves one request at a time. Three changes followed:
+
+- The eraser paces every deletion, not only the truncation of large files.
+- A cell starts its unplanned rebuilds up to 0.5 s apart. Ten had started in the same 0.1 s.
+- The benchmark's attackers append their reports. Replacing 60 files a second was 50 discards a second, which
+  was the harness's load and not the attack's.
+
+Together they cut discards to at most 54 ms a second, and the late messages of a shortened run from 22,341 and
+8,389 to 491. They were not measured apart, and these are single runs on a machine whose disk varies by a factor of 3.
+
+Halving the cell log's rounds to 250 a second gave 483 late against 1,466 in one pair of runs, and no clear
+change without faults. It also halves a lane that has one batch open, so it is not kept.
+
 ## Leads not followed
 
-- With 30 groups and no fault, one second in four has half the latency of the others (p50 8 against
-  20 ms). The cause is unknown. Candidates are the load estimate's decay, the benchmark's own sampling
-  and a rate limit on the virtual disk.
+- The 7 wormholes make about a quarter of the shared disk's syncs.
+- A joiner fetches each batch since its checkpoint in a frame of its own, about 700 for a rebuild.
+- The lanes' code is cold when a burst ends the direct votes, and clients have not ranked the proposers.

@@ -25,6 +25,22 @@ parts of the design are also model-checked.
   guess. 5,000 random seeds that paused a host while skewing its clock missed it, since the others
   elect a new coordinator and discard the record. The fault now also pauses the whole cell at times.
 
+### A lying source's successor is convicted
+
+- **Symptom.** Seed 40938 of `5e6258a`: `JUSTIFIED_EXCLUSION`, for `BAD_DATA`.
+- **Cause.** The state service names a lying source by its slot, and the core collected those once a
+  second. If the slot had been rebuilt meanwhile, its new incarnation was convicted.
+- **Fix.** The core also collects them before it installs a view.
+- **Test.** `SimulationTest.passesSeedThatFoundABug`. It covers this only while the seed replays alike.
+
+### A joiner waits for a checkpoint that nobody keeps
+
+- **Symptom.** Seed 45139 of `5e6258a`: `CONVERGENCE`.
+- **Cause.** The joiner stalled while the members restarted, so nobody pinned its checkpoint any more. Only
+  its join timeout could end that, and earlier timeouts had doubled it to 16 minutes.
+- **Fix.** A restore that has made no progress for 15 s, behind two newer checkpoints, restarts the replica.
+- **Test.** The same.
+
 ### Hostile voters get correct members excluded by starving their lanes
 
 - **Symptom.** Seeds 7096 and 79764 of commit 79a3fcc: `JUSTIFIED_EXCLUSION`, with correct members
