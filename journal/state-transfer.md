@@ -132,20 +132,38 @@ that erased a new 2 GiB file at that rate, cached or not, never delayed a sync b
 The pause is now 64 times the last step. When free space is short it is not: after a rebuild of 8 GiB on
 an almost full disk, erasing at 1.2 GB/s made 152 messages late.
 
-## Still open: the disk slows down under repeated rebuilds
+## Still open: the virtual disk slows down under repeated rebuilds
 
-`rebuild-4gb.toml` on a quiet 32-core machine, one run each:
+`rebuild-4gb.toml` on a 32-core virtual machine that ran nothing else, one run each:
 
-| commit | traffic | rebuilds, s | p99, ms | late |
+| commit | traffic | rebuilds, s | p50 / p99 / max, ms | late |
 | --- | --- | --- | --- | --- |
-| 226b8bb | overwrites | 7.8, 17.4 | 167 | 43 |
-| 2aa397e | overwrites | 6.0, 6.7, 11.3 | 92 | 0 |
-| 4f188d4 | overwrites | 6.2, 6.9, 13.7 | 457 | 141 |
-| 4f188d4 | plain | 5.9, 6.8, 7.5 | 14.3 | 0 |
+| 226b8bb | overwrites | 7.8, 17.4 | p99 167 | 43 |
+| 2aa397e | overwrites | 6.0, 6.7, 11.3 | p99 92 | 0 |
+| 4f188d4 | overwrites | 6.2, 6.9, 13.7 | p99 457 | 141 |
+| 5e6258a | overwrites | 6.6, 7.2, 8.9 | 4.5 / 16.9 / 231 | 6 |
+| 6b79faf | overwrites | 5.5, 11.6 | 4.4 / 246 / 516 | 77 |
+| 4f188d4 | plain | 5.9, 6.8, 7.5 | p99 14.3 | 0 |
+| 6b79faf | plain | 5.8, 6.1, 6.6 | 3.4 / 8.7 / 24 | 0 |
 
-In the third row no message took over 20 ms until 52 s, in the third rebuild. In the second, at that point,
-writes fell from 800 to 160 MB/s, every kind of request took 10 to 50 times as long, and no CPU was stolen.
-Pacing discards by their duration did not help, so they were probably victims. The hypervisor may throttle
-writes after 100 GB of loading and three transfers on one disk, but 16 GiB of plain writes right after one
-run showed no such drop. The next thing to try is to lower the joiner's write rate when its writes slow down,
-which would protect latency and lengthen the rebuild.
+`rebuild-4gb-slow-state.toml` passed on 6b79faf: one rebuild of 5.3 s, 2.8 / 4.9 / 19 ms. In every run
+with overwrites the first rebuild met its limit of 10 s. The block device's counters show:
+
+- **Erasure is not the cause.** On 5e6258a at least 34 GiB stayed free, twice the threshold of the fast
+  rate. Each tree was discarded at about 45 MiB/s, and the rate fell during both logged stalls.
+- **The disk slows down without Gridcast.** Right after that run, `dd bs=512k oflag=direct` wrote 12 GiB at
+  1.2 to 1.9 GiB/s, and then 190 to 590 MiB/s for the remaining 21 s.
+- **The stall on 5e6258a** lasted one second, in which a checkpoint coincided with the start of the third
+  transfer. A write took 7.8 ms on average, against 0.3 to 0.8 ms in the earlier transfers.
+- **The late messages on 6b79faf came with no transfer running**, 20 s after the last one. Reads went from
+  0.15 ms to 12–68 ms each at an unchanged request rate, while writes were at most 12 MiB/s. A flush went
+  from 0.1 ms to 1–36 ms. Rebuilt members have nothing cached, so each overwrite makes them read a leaf. The
+  hypervisor had probably evicted those blocks from its own cache; the guest cannot confirm that.
+
+**Not kept: a write backoff.** After a direct write or a paced sync that took more than 10 ms, the writer
+paused for 8 times the excess, at most 250 ms. Two runs with overwrites had no late message, with rebuilds
+of 11.2 and 13.0 s (p99 41 ms, failed) and of 9.1 and 8.5 s (p99 19.1 ms, passed). They show no gain: neither
+reached a third rebuild, and their virtual CPUs waited 327 and 98 s for the host, against 1 to 5 s in the
+runs without it. The backoff also does nothing about slow reads.
+
+Untried: fewer concurrent prefetches while reads are slow, and a disk for each host, as in a real cell.
