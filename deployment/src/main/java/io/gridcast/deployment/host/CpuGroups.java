@@ -9,26 +9,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntFunction;
 
 /**
  * The control groups that divide a machine's CPU time, below the caller's own. Each replica has a
  * foreground group with one share, however many processes it starts. A host's replicas share one
- * background group, which runs only on idle CPUs. The sandbox moves the threads between the two.
- * See journal/background-cpu.md. Thread-safe.
+ * background group with half a share. The sandbox moves a joiner between the two. No group is idle:
+ * a starved thread can hold a kernel lock that others need. See journal/background-cpu.md.
+ * Thread-safe.
  */
 final class CpuGroups implements AutoCloseable {
+  private static final double BACKGROUND_SHARE = 0.5;
   private static final Path MOUNT_POINT = Path.of("/sys/fs/cgroup");
 
   private final List<Path> createdGroups = new ArrayList<>();
-  private final Map<Integer, String> pathPrefixesByHost = new HashMap<>();
+  private final Map<Integer, ShareSetter> settersByHost = new HashMap<>();
+
+  /** Gives the replica of {@code group} a fraction of one share. */
+  interface ShareSetter {
+    void setShare(int group, double fraction) throws IOException;
+  }
 
   /** The caller's control group. */
   private record Parent(Path directory, boolean isVersion2) {}
 
   /**
    * Creates or reuses the groups of a host's replicas. It throws if the caller may not use the CPU
-   * controller, or if the kernel is older than 5.15.
+   * controller.
    *
    * @param hostId unique on this machine
    * @return the file that moves a process to a foreground group, with the wormhole's placeholder
@@ -41,19 +47,19 @@ final class CpuGroups implements AutoCloseable {
     }
     String prefix = parent.directory.resolve("gridcast-" + hostId + "-").toString();
     createGroup(Path.of(prefix + "background"), parent);
-    writeSetting(Path.of(prefix + "background", "cpu.idle"), "1");
+    writeShare(Path.of(prefix + "background"), parent, BACKGROUND_SHARE);
+    ShareSetter setter = (group, fraction) -> writeShare(Path.of(prefix + group), parent, fraction);
     for (int group : groups) {
       createGroup(Path.of(prefix + group), parent);
+      setter.setShare(group, 1);
     }
-    pathPrefixesByHost.put(hostId, prefix);
+    settersByHost.put(hostId, setter);
     String threadFile = parent.isVersion2 ? "/cgroup.threads" : "/tasks";
     return List.of(prefix + "{group}/cgroup.procs", prefix + "background" + threadFile);
   }
 
-  /** Returns the {@code cpu.idle} file of each replica's foreground group, if the host has them. */
-  synchronized Optional<IntFunction<Path>> findIdleFiles(int hostId) {
-    return Optional.ofNullable(pathPrefixesByHost.get(hostId))
-        .map(prefix -> group -> Path.of(prefix + group, "cpu.idle"));
+  synchronized Optional<ShareSetter> findShareSetter(int hostId) {
+    return Optional.ofNullable(settersByHost.get(hostId));
   }
 
   /** Removes the groups. The kernel keeps one that still has a thread. */
@@ -70,7 +76,14 @@ final class CpuGroups implements AutoCloseable {
     }
   }
 
-  static void writeSetting(Path file, String value) throws IOException {
+  private static void writeShare(Path group, Parent parent, double fraction) throws IOException {
+    int defaultWeight = parent.isVersion2 ? 100 : 1024;
+    writeSetting(
+        group.resolve(parent.isVersion2 ? "cpu.weight" : "cpu.shares"),
+        Long.toString(Math.round(fraction * defaultWeight)));
+  }
+
+  private static void writeSetting(Path file, String value) throws IOException {
     try {
       Files.writeString(file, value, StandardOpenOption.WRITE);
     } catch (IOException e) {

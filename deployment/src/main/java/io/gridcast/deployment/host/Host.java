@@ -61,7 +61,10 @@ public final class Host implements AutoCloseable {
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
     this.suspectThrottle =
-        isolation.getCpuGroups().findIdleFiles(bundle.host().basePort()).map(SuspectThrottle::new);
+        isolation
+            .getCpuGroups()
+            .findShareSetter(bundle.host().basePort())
+            .map(SuspectThrottle::new);
     suspectThrottle.ifPresent(throttle -> throttle.startPolling(adminClient));
   }
 

@@ -7,27 +7,26 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 
 /**
- * Leaves a host's suspects only idle CPU time, since their rebuilds can wait long for the cell's
- * budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
+ * Leaves a host's suspects an eighth of a CPU share, since their rebuilds can wait long for the
+ * cell's budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
  */
 final class SuspectThrottle implements AutoCloseable {
   private static final long POLL_INTERVAL_SECONDS = 1;
+  private static final double SUSPECT_SHARE = 0.125;
   private static final Set<String> THROTTLED_REASONS =
       Set.of(
           AccusationReason.FLOODING.name(),
           AccusationReason.EQUIVOCATING.name(),
           AccusationReason.BAD_DATA.name());
 
-  private final IntFunction<Path> idleFiles;
+  private final CpuGroups.ShareSetter shares;
   private final Set<Integer> throttledGroups = new HashSet<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -37,8 +36,8 @@ final class SuspectThrottle implements AutoCloseable {
             return thread;
           });
 
-  SuspectThrottle(IntFunction<Path> idleFiles) {
-    this.idleFiles = idleFiles;
+  SuspectThrottle(CpuGroups.ShareSetter shares) {
+    this.shares = shares;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
@@ -50,13 +49,13 @@ final class SuspectThrottle implements AutoCloseable {
         TimeUnit.SECONDS);
   }
 
-  /** The sandbox lifts the throttle at each start, so a suspect's is set again on every call. */
   void updateReplica(int group, Member.State state, String suspicion) throws IOException {
     if (state == Member.State.MEMBER && THROTTLED_REASONS.contains(suspicion)) {
-      throttledGroups.add(group);
-      CpuGroups.writeSetting(idleFiles.apply(group), "1");
+      if (throttledGroups.add(group)) {
+        shares.setShare(group, SUSPECT_SHARE);
+      }
     } else if (throttledGroups.remove(group)) {
-      CpuGroups.writeSetting(idleFiles.apply(group), "0");
+      shares.setShare(group, 1);
     }
   }
 

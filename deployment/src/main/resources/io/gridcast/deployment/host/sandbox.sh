@@ -8,7 +8,7 @@
 # not this shell's, and the kernel kills every process of the namespace when PID 1 exits.
 #
 # Writing an ID to FOREGROUND_PROCESSES moves a process to the replica's own CPU control group.
-# BACKGROUND_THREADS moves a thread to the group that runs only on idle CPUs.
+# BACKGROUND_THREADS moves a thread to the group that joiners share.
 set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
@@ -63,10 +63,6 @@ mount --no-mtab --all --fstab "$root/mounts"
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
-# The host may have throttled the predecessor as a suspect.
-idle_setting=${foreground_processes%/*}/cpu.idle
-[ ! -e "$idle_setting" ] || echo 0 >"$idle_setting"
-
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
@@ -82,8 +78,7 @@ mkfifo -m 622 "$admission_pipe"
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 
-# A joiner uses only idle CPU time, up to a timeout, since a busy host has none. No thread of a correct
-# member may: a collection waits for all of them. COMMAND may end at any point.
+# A joiner gets less CPU time than a member, up to a timeout. COMMAND may end at any point.
 set +e
 read -r -n 1 -t 3 <&3
 echo "$replica_pid" 2>/dev/null >"$foreground_processes"

@@ -28,7 +28,7 @@ final class FailureDetector {
     this.context = context;
   }
 
-  /** A new incarnation still has to compile its code, which it does on idle CPU time. */
+  /** A new incarnation still has to compile its code, which is slow on a busy host. */
   void onPeerAdded(Peer peer) {
     peer.extendedTimeoutTicks = context.isMember() ? EXTENDED_TIMEOUT_TICKS : 0;
   }
