@@ -114,6 +114,17 @@ suspects are idle again. The price is that a starved suspect may answer a remove
 `muravia.toml` at `121be95`, two such answers came 5.5 and 6.6 s after the removal: within the lease, but the
 benchmark counts every answer.
 
+## No idle group at all
+
+With only joiners and suspects idle (`fa94dbe`), a full `attack.toml` still stalled a group for 3.8 s, from the
+start of a rebuild until its end. With only joiners idle (`5e6258a`), two runs of `muravia.toml` had rebuilds of
+400 s, and excluded 19 and 16 correct members as silent. The likely cause, not traced: moving a task between
+groups, and creating a thread, take global kernel locks, and a starved task can hold them. A source that then starts
+a worker blocks with the JVM's thread list locked, and its next collection stops the replica.
+
+So both now have a small weight, which bounds the wait: half a share for a host's joiners, an eighth for a
+suspect. The first table shows what that gives up against the idle class.
+
 ## Rejected on paper
 
 - **That budget for every peer's address, convicted or not.** It would remove most attackers' handshakes. But a
