@@ -22,6 +22,9 @@ cell 8 s later. Its key, inventory and image came back empty: `cp` does not sync
 The cell then lacked a host, and was out for 92 s over two blackouts. No data was lost. `start` and
 `image prepare` now sync what they read. With the same faults, the two outages took 7 s and 36 s.
 
+**No class archive for an operator's application.** Its image has no bundled state machine, so the training run
+always failed, and every host warned. The training now loads the operator's jar.
+
 **The manual** assumed a checkout on every host, left out the control firewall for hosts without systemd,
 named VXLAN without its commands, and did not state the outbox's capacity.
 
@@ -89,6 +92,18 @@ not show it.
 
 **4. Too few cores.** A burst during the flood leaves 8 cores 8% idle, with 20 to 44 runnable threads. One such run
 had 25 late calls, the slowest taking 245 ms. This remains.
+
+On the final commit, 5 of 11 runs held the deadline. Causes 1 and 4 fit the other 6.
+
+## A halt with 4 faults
+
+On a starved machine one group never came back from the last phase. Only the 2 liars were admitted, and the checker
+reported 58,361 losses. The first guess was a joiner that was stranded on an old checkpoint. Two copies of the disks,
+started with correct code, settled it. With the liars' directories emptied, all 7 replicas stopped at index 11,805
+with `missing_batch`; the last acknowledged index was 11,804. With them, the group resumed. So the next batch was on the
+liars' disks and, presumably, on the erased and the rolled-back one. That is 4 faults against a bound of 3, which the
+docs did not state and now do. The phase is unchanged, so it can fail again without a bug, and the checker cannot tell
+a stream that is unavailable from one that lost events.
 
 ## Both ordering paths
 
