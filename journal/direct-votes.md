@@ -106,7 +106,8 @@ Found by the tests:
 **The standby wait has a price.** Under `attacks/slow.toml` on a noisy 8-core machine, where commits take
 over 4 ms, p99 was 61, 19 and 49 ms against 34, 14 and 19 with lanes alone (alternating). Standing by only while
 a member's own syncs also take over 1.2 ms gave 20, 18 and 21 against 28, 22 and 22 there, but 82, 34 and 24
-against 21, 32 and 27 under `equivocate`. That is not kept.
+against 21, 32 and 27 under `equivocate`. That is not kept, but it deserves a run of `crash.toml`, whose p99 rose from
+17.6 to 20.5 ms. The patch is `standby-on-slow-syncs` in `experiments/ordering`, against `6b79faf`.
 
 ### Tried against overload, and not kept
 
