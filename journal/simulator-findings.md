@@ -39,6 +39,7 @@ parts of the design are also model-checked.
 - **Cause.** The joiner stalled while the members restarted, so nobody pinned its checkpoint any more. Only
   its join timeout could end that, and earlier timeouts had doubled it to 16 minutes.
 - **Fix.** A restore that has made no progress for 15 s, behind two newer checkpoints, restarts the replica.
+  The first version also restarted a joiner that was only cut off, which a scenario caught. It must now hear 4 peers.
 - **Test.** The same.
 
 ### Hostile voters get correct members excluded by starving their lanes

@@ -23,6 +23,7 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -216,7 +217,7 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
-      delivery.checkProgress(nowNanos);
+      delivery.checkProgress(peers.countResponsive(nowNanos) >= Thresholds.QUORUM, nowNanos);
       reportCounters(nowNanos);
     }
   }

@@ -158,7 +158,7 @@ public final class DeliveryQueue {
   /**
    * Raises the alarm for a batch that nobody supplies, or restarts if a checkpoint has passed it.
    */
-  public void checkProgress(long nowNanos) {
+  public void checkProgress(boolean hearsQuorum, long nowNanos) {
     Queued oldest = queue.peek();
     boolean isStalled =
         oldest != null
@@ -171,15 +171,18 @@ public final class DeliveryQueue {
       throw new StrandedReplicaException("batch", oldest.entry.index());
     }
     if (!isRestored) {
-      checkRestoreProgress();
+      checkRestoreProgress(hearsQuorum);
     }
   }
 
-  /** Only the members that held a joiner's checkpoint when it was named keep that checkpoint. */
-  private void checkRestoreProgress() {
+  /**
+   * Only the members that held a joiner's checkpoint when it was named keep that checkpoint. A
+   * joiner that is cut off waits, since they may still have it.
+   */
+  private void checkRestoreProgress(boolean hearsQuorum) {
     StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
     stalledRestoreTickCount =
-        statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
+        hearsQuorum && statistics.equals(restoreStatistics) ? stalledRestoreTickCount + 1 : 0;
     restoreStatistics = statistics;
     long index = welcome.checkpoint().index();
     if (stalledRestoreTickCount > MAX_STALLED_RESTORE_TICKS

@@ -150,6 +150,14 @@ public final class Peers implements LinkListener {
     return peer != null && detector.isResponsive(peer, nowNanos);
   }
 
+  public int countResponsive(long nowNanos) {
+    int count = 0;
+    for (Peer peer : peers) {
+      count += detector.isResponsive(peer, nowNanos) ? 1 : 0;
+    }
+    return count;
+  }
+
   public boolean areAllConnected() {
     return peers.stream().allMatch(peer -> peer.isOpen);
   }
