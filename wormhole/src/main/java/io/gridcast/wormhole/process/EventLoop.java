@@ -36,6 +36,8 @@ final class EventLoop implements Executor {
   /** Bounds how long a sudden stall delays a heartbeat, so that it causes no election. */
   private static final long STANDBY_NANOS = 20 * MILLISECOND_NANOS;
 
+  private static final long PERIODIC_NANOS = 2 * STANDBY_NANOS;
+
   /** Handles a channel that is ready. */
   interface Handler {
     void onReady(SelectionKey key) throws IOException;
@@ -110,7 +112,7 @@ final class EventLoop implements Executor {
    * Runs for ever.
    *
    * @param poller called after each batch of events, and at the time that it returns
-   * @param periodicTask called about every 20 ms, outside the lock, by the thread that is not
+   * @param periodicTask called about every 40 ms, outside the lock, by the thread that is not
    *     selecting
    */
   void run(LongSupplier poller, Runnable periodicTask) {
@@ -132,14 +134,15 @@ final class EventLoop implements Executor {
       while (true) {
         long nowNanos = System.nanoTime();
         if (selecting && nowNanos >= periodicAtNanos) {
-          periodicAtNanos = nowNanos + STANDBY_NANOS;
+          periodicAtNanos = nowNanos + PERIODIC_NANOS;
           lock.unlock();
           periodicTask.run();
           lock.lock();
         } else if (!syncs.isEmpty() && !syncing) {
           runSync(syncs.remove());
         } else if (selecting || (syncing && nowNanos < takeoverAtNanos)) {
-          standby.awaitNanos((selecting ? periodicAtNanos : takeoverAtNanos) - nowNanos);
+          standby.awaitNanos(
+              Math.min(STANDBY_NANOS, (selecting ? periodicAtNanos : takeoverAtNanos) - nowNanos));
         } else {
           selectEvents();
         }

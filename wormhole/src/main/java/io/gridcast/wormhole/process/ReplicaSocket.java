@@ -149,7 +149,16 @@ final class ReplicaSocket {
         core.onReplicaCall(group, incarnation, WormholeCall.readFrom(new Decoder(frame)));
       }
       input.compact();
-    } catch (IOException | MalformedDataException e) {
+    } catch (IOException e) {
+      return false;
+    } catch (MalformedDataException e) {
+      System.err.println(
+          "wormhole: malformed call from group="
+              + group
+              + " incarnation="
+              + incarnation
+              + ": "
+              + e.getMessage());
       return false;
     }
     if (callBudget.getWaitNanos(0, nowNanos) > 0) {

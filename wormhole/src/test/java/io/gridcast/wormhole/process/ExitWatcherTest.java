@@ -2,9 +2,14 @@ package io.gridcast.wormhole.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExitWatcherTest {
   @Test
@@ -23,5 +28,23 @@ class ExitWatcherTest {
     watcher.reportExits();
 
     assertThat(exitedPids).containsExactly(child.pid());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SigPnd:.*, SigPnd:\t0000000000000100, true",
+    "SigPnd:.*, SigPnd:\t0000000000040f00, true",
+    "SigPnd:.*, SigPnd:\tfffffffffffffeff, false",
+    "VmSize:.*, '', true",
+    "Name:.*, Name:\tSigPnd:\t1111111, false"
+  })
+  void recognizesPendingKillAndReleasedMemory(String line, String replacement, boolean expected)
+      throws Exception {
+    byte[] status =
+        Files.readString(Path.of("/proc/self/status"))
+            .replaceFirst(line, replacement)
+            .getBytes(StandardCharsets.UTF_8);
+
+    assertThat(ExitWatcher.isExiting(status, status.length)).isEqualTo(expected);
   }
 }

@@ -1,6 +1,7 @@
 package io.gridcast.testkit.bench.host;
 
 import io.gridcast.testkit.bench.RunClock;
+import io.gridcast.testkit.bench.ThreadPriorities;
 import io.gridcast.testkit.bench.workload.Fault;
 import io.gridcast.testkit.bench.workload.FaultKind;
 import java.io.IOException;
@@ -37,6 +38,10 @@ abstract class ScheduledFault {
       for (Path directory : listCandidateDirectories()) {
         diskImage.saveCopy(directory);
       }
+    }
+    if (fault.kind() == FaultKind.KILL) {
+      // The victims' threads would otherwise preempt this one between two kills.
+      ThreadPriorities.raiseCurrentThread();
     }
     context.clock().sleepUntil(startMicros - HostContext.LEAD_MICROS);
     if (selectTargets()) {

@@ -7,6 +7,7 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.testkit.bench.BenchException;
 import io.gridcast.testkit.bench.RunClock;
 import io.gridcast.testkit.bench.Tasks;
+import io.gridcast.testkit.bench.ThreadPriorities;
 import io.gridcast.testkit.bench.check.HistoryChecker;
 import io.gridcast.testkit.bench.history.GroupHistory;
 import io.gridcast.testkit.bench.history.HistorySpool;
