@@ -40,6 +40,9 @@ public final class DeliveryQueue {
 
   private record Queued(LogEntry entry, @Nullable ProposedBatch batch, long arrivalNanos) {}
 
+  private record Loaded(
+      LogEntry entry, List<SignedRequest> requests, int batchBytes, long arrivalNanos) {}
+
   private final ReplicaContext context;
   private final Executor executor;
   private final BatchFetcher fetcher;
@@ -50,6 +53,10 @@ public final class DeliveryQueue {
   private final SyncReporter syncReporter;
   private final AppliedReporter appliedReporter;
   private final BatchRetention retention = new BatchRetention();
+
+  /** The oldest unapplied entries, decoded. The others follow in {@code queue}. */
+  private final ArrayDeque<Loaded> loaded = new ArrayDeque<>();
+
   private final ArrayDeque<Queued> queue = new ArrayDeque<>();
 
   private int cachedBytes;
@@ -85,7 +92,7 @@ public final class DeliveryQueue {
 
   /** Queues the next entry, with its batch if that is at hand. */
   public void addEntry(LogEntry entry, @Nullable ProposedBatch batch, long nowNanos) {
-    if (queue.size() == MAX_ENTRIES) {
+    if (countUnapplied() == MAX_ENTRIES) {
       throw new IllegalStateException(
           "unappliedEntryCount=" + MAX_ENTRIES + ": too far behind the group");
     }
@@ -123,25 +130,23 @@ public final class DeliveryQueue {
     }
     checkpoints.advance();
     int workCount = 0;
-    while (takeDueCheckpoint() && !queue.isEmpty()) {
+    while (takeDueCheckpoint() && countUnapplied() > 0) {
       if (workCount >= MAX_WORK_PER_POLL
           || (workCount > 0
               && context.getPorts().clock().getAsLong() - nowNanos > MAX_APPLY_NANOS)) {
         context.pollBy(nowNanos);
         break;
       }
-      startPrefetches(nowNanos);
-      int entryWorkCount =
-          prefetcher.mayApplyOldest(nowNanos) ? applyOldestEntry(listener, nowNanos) : 0;
-      if (entryWorkCount == 0) {
+      loadEntries(nowNanos);
+      if (loaded.isEmpty() || !prefetcher.mayApplyOldest(nowNanos)) {
         break;
       }
-      workCount += entryWorkCount;
+      workCount += applyOldestEntry(listener, nowNanos);
     }
     if (!hasRequestedAdmission
         && isReadyToJoin
         && executor.getAppliedIndex() >= welcome.viewIndex()
-        && queue.size() <= MAX_ADMISSION_BACKLOG) {
+        && countUnapplied() <= MAX_ADMISSION_BACKLOG) {
       hasRequestedAdmission = true;
       syncReporter.requestReport(executor.getAppliedIndex());
     }
@@ -152,6 +157,9 @@ public final class DeliveryQueue {
 
   /** Returns when the oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
   public long getBacklogStartNanos() {
+    if (!loaded.isEmpty()) {
+      return loaded.getFirst().arrivalNanos;
+    }
     return queue.isEmpty() ? Long.MAX_VALUE : queue.getFirst().arrivalNanos;
   }
 
@@ -191,6 +199,10 @@ public final class DeliveryQueue {
     }
   }
 
+  private int countUnapplied() {
+    return loaded.size() + queue.size();
+  }
+
   /** Starts the checkpoint that is due, if any. Returns false if it has to wait. */
   private boolean takeDueCheckpoint() {
     if (!executor.isCheckpointDue()) {
@@ -210,54 +222,60 @@ public final class DeliveryQueue {
     return true;
   }
 
-  private void startPrefetches(long nowNanos) {
-    while (prefetcher.getPendingCount() < queue.size() && prefetcher.needsEntry()) {
-      Queued next = queue.stream().skip(prefetcher.getPendingCount()).findFirst().orElseThrow();
-      List<SignedRequest> requests = List.of();
-      if (next.batch != null) {
-        requests = next.batch.getRequests();
-      } else if (next.entry instanceof LogEntry.BatchCommitted commit) {
-        byte[] bytes = context.getPorts().batchLog().read(commit.digest());
-        if (bytes == null) {
-          return;
-        }
-        requests = Decoder.decode(bytes, Batch::readFrom).requests();
+  /** Loads entries ahead while the prefetcher asks for them, and otherwise only the oldest. */
+  private void loadEntries(long nowNanos) {
+    while (!queue.isEmpty()) {
+      boolean needsPrefetch = prefetcher.needsEntry();
+      Loaded next = needsPrefetch || loaded.isEmpty() ? loadNextEntry(nowNanos) : null;
+      if (next == null) {
+        return;
       }
-      prefetcher.startPrefetch(next.entry, requests, nowNanos);
+      loaded.add(next);
+      if (!needsPrefetch) {
+        return;
+      }
+      prefetcher.startPrefetch(next.entry, next.requests, nowNanos);
     }
   }
 
-  /** Returns the amount of work done, or 0 if the entry's batch is missing. */
-  private int applyOldestEntry(Executor.Listener listener, long nowNanos) {
-    Queued oldest = queue.getFirst();
-    LogEntry entry = oldest.entry;
+  /** Removes the head of {@code queue}, or returns null if its batch is missing. */
+  private @Nullable Loaded loadNextEntry(long nowNanos) {
+    Queued next = queue.getFirst();
     List<SignedRequest> requests = List.of();
-    if (entry instanceof LogEntry.BatchCommitted commit) {
-      byte[] bytes =
-          oldest.batch != null
-              ? oldest.batch.getBytes()
-              : context.getPorts().batchLog().read(commit.digest());
+    int batchBytes = 0;
+    if (next.batch != null) {
+      requests = next.batch.getRequests();
+      batchBytes = next.batch.getBytes().length;
+      cachedBytes -= batchBytes;
+    } else if (next.entry instanceof LogEntry.BatchCommitted commit) {
+      byte[] bytes = context.getPorts().batchLog().read(commit.digest());
       if (bytes == null) {
         fetcher.startSearch(commit, nowNanos);
-        return 0;
+        return null;
       }
       // Correct members decoded it before they voted. Validating it again could split the group.
-      requests =
-          oldest.batch != null
-              ? oldest.batch.getRequests()
-              : Decoder.decode(bytes, Batch::readFrom).requests();
-      cachedBytes -= oldest.batch != null ? bytes.length : 0;
-      retention.onApplied(commit, bytes.length);
+      requests = Decoder.decode(bytes, Batch::readFrom).requests();
+      batchBytes = bytes.length;
     }
     queue.removeFirst();
+    return new Loaded(next.entry, requests, batchBytes, next.arrivalNanos);
+  }
+
+  /** Returns the amount of work done. */
+  private int applyOldestEntry(Executor.Listener listener, long nowNanos) {
+    Loaded oldest = loaded.removeFirst();
+    LogEntry entry = oldest.entry;
+    if (entry instanceof LogEntry.BatchCommitted commit) {
+      retention.onApplied(commit, oldest.batchBytes);
+    }
     prefetcher.onOldestApplied();
     appliedReporter.reportBefore(entry, nowNanos);
-    executor.applyEntry(entry, requests, listener);
+    executor.applyEntry(entry, oldest.requests, listener);
     syncReporter.onApplied(entry);
     if (context.isMember()) {
       followUpEntry(entry);
     }
-    return 1 + requests.size();
+    return 1 + oldest.requests.size();
   }
 
   private void followUpEntry(LogEntry entry) {

@@ -57,11 +57,6 @@ final class Prefetcher {
         && pendingKeyCount < MAX_PENDING_KEYS;
   }
 
-  /** Returns the number of the oldest unapplied entries for which a prefetch has started. */
-  int getPendingCount() {
-    return pending.size();
-  }
-
   /** Starts to load for the entry that follows the pending ones. */
   void startPrefetch(LogEntry entry, List<SignedRequest> requests, long nowNanos) {
     List<byte[]> keys = predictor.predictKeys(entry, requests);
