@@ -1,4 +1,5 @@
 import io.gridcast.protocol.crypto.CryptoProvider;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.replica.storage.FileSystemDisk;
@@ -46,6 +47,7 @@ final class StoreProcess implements AutoCloseable {
                 wakeups::release),
             TransferDecorator.NONE);
     store = runtime.getStore();
+    store.updateLease(new ViewLease(0, Long.MAX_VALUE));
   }
 
   void restoreCheckpoint(Checkpoint checkpoint) {

@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.wormhole.api.View;
 
 /** What the parts of one replica's core share: its ports, its newest view and its next deadline. */
@@ -8,6 +9,7 @@ public final class ReplicaContext {
   private final ReplicaPorts ports;
   private final Counters counters;
   private View view = View.INITIAL;
+  private ViewLease lease = ViewLease.NONE;
   private long nextPollNanos = Long.MAX_VALUE;
 
   ReplicaContext(ReplicaSettings settings, ReplicaPorts ports) {
@@ -35,6 +37,16 @@ public final class ReplicaContext {
   /** Returns the newest committed view, which may be ahead of the applied state. */
   public View getView() {
     return view;
+  }
+
+  /** Returns whether a wormhole has confirmed the view less than one lease ago. */
+  public boolean isViewLeased(long nowNanos) {
+    return lease.coversView(view, nowNanos);
+  }
+
+  public void updateLease(ViewLease newLease) {
+    lease = newLease;
+    ports.stateStore().updateLease(newLease);
   }
 
   /** Returns whether this incarnation is admitted. It implies that the state is restored. */

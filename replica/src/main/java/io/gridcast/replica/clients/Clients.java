@@ -171,7 +171,7 @@ public final class Clients {
   }
 
   public void onCertificate(ViewCertificate certificate) {
-    if (certificate.view().number() > announcedViewNumber) {
+    if (context.isMember() && certificate.view().number() > announcedViewNumber) {
       announcedViewNumber = certificate.view().number();
       byte[] frame = new ReplicaFrame.ViewUpdate(certificate).encode();
       viewUpdate = frame;
@@ -180,15 +180,15 @@ public final class Clients {
     leases.grantLeases(certificate, this::send);
   }
 
-  /** Resumes paused clients and, on a member, sends events and asks for leases. */
+  /** Resumes paused clients, asks for leases and, on a member, sends events. */
   public void serveClients(long nowNanos) {
     if (!pausedAccounts.isEmpty()) {
       pausedAccounts.removeIf(account -> resumeAccount(account, nowNanos));
     }
     if (context.isMember()) {
       subscriptions.sendEvents(nowNanos);
-      leases.requestCertificate(nowNanos);
     }
+    leases.requestCertificate(nowNanos);
   }
 
   /**

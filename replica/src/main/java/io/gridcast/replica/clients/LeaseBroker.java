@@ -4,22 +4,31 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers clients' nonces into few requests for the wormhole's signature. */
+/**
+ * Gathers clients' nonces into few requests for the wormhole's signature. Each request also has a
+ * nonce of this replica, which renews its own {@link ViewLease}.
+ */
 final class LeaseBroker {
   private static final long RENEWAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The age at which the own lease is renewed, if no client has asked by then. */
+  private static final long OWN_RENEWAL_AGE_NANOS = Budgets.LEASE_NANOS / 2;
 
   private final ReplicaContext context;
   private final TokenBucket budget;
@@ -30,6 +39,8 @@ final class LeaseBroker {
   private List<Map.Entry<ClientLink, Digest>> requestedLeaves = List.of();
 
   private @Nullable NonceTree requestedTree;
+  private Digest ownNonce = Digest.ZERO;
+  private long ownNonceNanos = Long.MIN_VALUE;
   private long retryNanos;
   private long dueNanos = Long.MAX_VALUE;
 
@@ -58,28 +69,39 @@ final class LeaseBroker {
   }
 
   void requestCertificate(long nowNanos) {
-    if (requestedTree != null) {
+    boolean isRetry = requestedTree != null;
+    if (isRetry) {
       if (!context.isDue(retryNanos, nowNanos)) {
         return;
       }
       requestedNonces.forEach(waitingNonces::putIfAbsent);
-      requestedTree = null;
       requestBy(nowNanos);
     }
-    if (dueNanos == Long.MAX_VALUE
-        || !context.isDue(
-            Math.max(dueNanos, nowNanos + budget.getWaitNanos(1, nowNanos)), nowNanos)) {
+    long ownRenewalNanos = ownNonceNanos + OWN_RENEWAL_AGE_NANOS;
+    long requestNanos = Math.min(dueNanos, ownRenewalNanos);
+    if (!context.isDue(requestNanos, nowNanos)
+        || !context.isDue(nowNanos + budget.getWaitNanos(1, nowNanos), nowNanos)) {
       return;
+    }
+    // A retry keeps the own nonce, so that the answer to a slow first request still matches.
+    if (!isRetry || ownRenewalNanos <= nowNanos) {
+      LongSupplier random = context.getPorts().random();
+      ownNonce = new Digest(random.getAsLong(), random.getAsLong(), 0, 0);
+      ownNonceNanos = nowNanos;
     }
     budget.take(1, nowNanos);
     requestedNonces.clear();
-    requestedNonces.putAll(waitingNonces);
-    waitingNonces.clear();
+    if (context.isMember()) {
+      requestedNonces.putAll(waitingNonces);
+      waitingNonces.clear();
+    }
     requestedLeaves =
         requestedNonces.entrySet().stream()
             .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
             .toList();
-    requestedTree = new NonceTree(List.copyOf(requestedNonces.values()));
+    List<Digest> nonces = new ArrayList<>(requestedNonces.values());
+    nonces.add(ownNonce);
+    requestedTree = new NonceTree(nonces);
     context
         .getPorts()
         .wormhole()
@@ -97,6 +119,8 @@ final class LeaseBroker {
     if (tree == null || !tree.getRoot().equals(certificate.nonceRoot())) {
       return;
     }
+    context.updateLease(
+        new ViewLease(certificate.view().number(), ownNonceNanos + Budgets.LEASE_NANOS));
     for (int index = 0; index < requestedLeaves.size(); index++) {
       Map.Entry<ClientLink, Digest> leaf = requestedLeaves.get(index);
       if (requestedNonces.remove(leaf.getKey()) != null) {

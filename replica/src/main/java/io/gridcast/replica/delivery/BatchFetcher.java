@@ -104,11 +104,12 @@ public final class BatchFetcher {
   }
 
   public void serveFetch(int slot, Digest digest, long nowNanos) {
+
     if (!peers.mayServeFetch(slot, nowNanos)) {
       peers.chargeWaste(slot, 0, nowNanos);
       return;
     }
-    byte[] batch = batchLog.read(digest);
+    byte[] batch = context.isViewLeased(nowNanos) ? batchLog.read(digest) : null;
     peers.chargeFetch(slot, batch == null ? 0 : batch.length, nowNanos);
     if (batch != null) {
       peers.send(slot, new PeerFrame.Fetched(digest, batch).encode());

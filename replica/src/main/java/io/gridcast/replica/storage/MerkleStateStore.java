@@ -56,6 +56,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public void updateLease(ViewLease lease) {
+    transfer.updateLease(lease);
+  }
+
+  @Override
   public void startRestore(Checkpoint checkpoint) {
     lastStartedIndex = checkpoint.index();
     transfer.startRestore(checkpoint);

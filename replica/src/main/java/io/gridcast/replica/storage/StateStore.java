@@ -30,6 +30,9 @@ public interface StateStore {
   /** Sets whom state is served to and fetched from: the members and joiners of {@code view}. */
   void updateView(View view);
 
+  /** Requests for state wait while the last {@code lease} does not cover the view. */
+  void updateLease(ViewLease lease);
+
   /**
    * Starts to make {@code checkpoint} the state, from what can be verified locally and from peers.
    * Called once. Whatever is found locally is served to peers in the meantime.

@@ -7,6 +7,8 @@ import io.gridcast.wormhole.api.View;
 public interface StateTransfer {
   void updateView(View view);
 
+  void updateLease(ViewLease lease);
+
   /** Collects the checkpoint's nodes, then calls {@link CheckpointWriter#adoptCheckpoint}. */
   void startRestore(Checkpoint checkpoint);
 

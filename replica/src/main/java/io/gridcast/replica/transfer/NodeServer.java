@@ -2,6 +2,7 @@ package io.gridcast.replica.transfer;
 
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.file.Extent;
 import io.gridcast.replica.storage.file.NodeSlice;
 import io.gridcast.wormhole.api.Decoder;
@@ -21,8 +22,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves nodes by digest to the keys of the current view. Each slot has one link, a bounded number
- * of requests and reads, and its own rate limit, so no peer can delay another or ordering.
+ * Serves nodes by digest to the keys of the current view, under its lease. Each slot has one link,
+ * a bounded number of requests and reads, and its own rate limit, so no peer can delay another or
+ * ordering.
  */
 final class NodeServer implements LinkListener {
   private static final int MAX_CONCURRENT_READS = 2;
@@ -38,6 +40,7 @@ final class NodeServer implements LinkListener {
   private final TransferContext context;
   private final @Nullable Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
+  private ViewLease lease = ViewLease.NONE;
 
   /** One slot. Its limits outlive its links, so that reconnecting does not reset them. */
   private static final class Peer {
@@ -73,6 +76,10 @@ final class NodeServer implements LinkListener {
         peer.closeLink();
       }
     }
+  }
+
+  void updateLease(ViewLease newLease) {
+    lease = newLease;
   }
 
   @Override
@@ -115,6 +122,10 @@ final class NodeServer implements LinkListener {
 
   /** Starts the reads that the limits allow, and returns when to poll again. */
   long poll(long nowNanos) {
+    if (!lease.coversView(view, nowNanos)) {
+      return Long.MAX_VALUE; // The requests wait for the renewal.
+    }
+
     long deadlineNanos = Long.MAX_VALUE;
     for (Peer peer : peers) {
       if (peer != null && peer.link != null) {
@@ -156,9 +167,14 @@ final class NodeServer implements LinkListener {
     int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
-    if (link.equals(peer.link)) {
+    if (!link.equals(peer.link)) {
+      return;
+    }
+    if (lease.coversView(view, nowNanos)) {
       peer.lastSentNanos = nowNanos;
       frames.forEach(link::send);
+    } else {
+      peer.closeLink(); // The lease expired during the read. A joiner reconnects and asks again.
     }
   }
 

@@ -8,6 +8,7 @@ import io.gridcast.replica.storage.MerkleStateStore;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StateTransfer;
 import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.replica.storage.tree.NodeCache;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -125,6 +126,11 @@ public final class StateService implements TransferHandler {
     @Override
     public void updateView(View newView) {
       context.mailbox().postAction(nowNanos -> applyView(newView, nowNanos));
+    }
+
+    @Override
+    public void updateLease(ViewLease lease) {
+      context.mailbox().postAction(nowNanos -> server.updateLease(lease));
     }
 
     @Override

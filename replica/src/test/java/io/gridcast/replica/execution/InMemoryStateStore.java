@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.replica.storage.StateStore;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
@@ -43,6 +44,11 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public void updateView(View view) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void updateLease(ViewLease lease) {
     throw new UnsupportedOperationException();
   }
 

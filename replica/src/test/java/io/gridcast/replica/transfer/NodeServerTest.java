@@ -9,6 +9,7 @@ import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.storage.MemoryDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.tree.Node;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
@@ -26,12 +27,12 @@ class NodeServerTest {
 
   private final TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
   private final VerificationKey peerKey = cluster.createKey();
+  private TestCluster.Replica source;
   private Digest largestNode;
 
   @BeforeEach
   void startSource() {
-    TestCluster.Replica source =
-        cluster.restoreReplica(SOURCE_SLOT, new MemoryDisk(), Checkpoint.INITIAL);
+    source = cluster.restoreReplica(SOURCE_SLOT, new MemoryDisk(), Checkpoint.INITIAL);
     source.store.put(new byte[StateStore.MAX_KEY_BYTES], new byte[StateStore.MAX_VALUE_BYTES]);
     largestNode = cluster.writeCheckpoint(source, 1).root();
     cluster.changeView(PEER_SLOT, Member.State.JOINING, peerKey);
@@ -57,6 +58,30 @@ class NodeServerTest {
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isOne();
     assertThat(List.of(requester.closed, reconnected.closed)).containsOnly(true);
+  }
+
+  @Test
+  void holdsRequestsFromLeaseExpiryUntilRenewal() {
+    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + SECOND));
+    Requester requester = new Requester(peerKey);
+    requester.requestNodes(1);
+    cluster.runFor(SECOND);
+    requester.requestNodes(1);
+    cluster.runFor(SECOND);
+    assertThat(requester.responseCount).isOne();
+
+    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + SECOND));
+    cluster.runFor(SECOND);
+    assertThat(requester.responseCount).isEqualTo(2);
+  }
+
+  @Test
+  void servesNothingWhileViewIsOlderThanLeasedView() {
+    source.store.updateLease(new ViewLease(Long.MAX_VALUE, Long.MAX_VALUE));
+    Requester requester = new Requester(peerKey);
+    requester.requestNodes(1);
+    cluster.runFor(SECOND);
+    assertThat(requester.responseCount).isZero();
   }
 
   @Test

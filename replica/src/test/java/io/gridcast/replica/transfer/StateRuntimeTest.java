@@ -7,6 +7,7 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
@@ -103,6 +104,7 @@ class StateRuntimeTest {
         view.replaceSlot(
             slot, new Member(Member.State.JOINING, view.number() + 1, identity.getKey()));
     runtimes.forEach(each -> each.getStore().updateView(view));
+    runtime.getStore().updateLease(new ViewLease(0, Long.MAX_VALUE));
     runtime.getStore().startRestore(checkpoint);
     while (!runtime.getStore().isRestored()) {
       wakeups.acquire();

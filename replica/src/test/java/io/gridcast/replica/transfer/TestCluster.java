@@ -10,6 +10,7 @@ import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.MemoryDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
@@ -140,6 +141,7 @@ final class TestCluster {
     Replica replica = new Replica(slot, disk, predecessorDisk);
     replicas[slot] = replica;
     changeView(slot, Member.State.JOINING, replica.key);
+    replica.store.updateLease(new ViewLease(0, Long.MAX_VALUE));
     replica.store.startRestore(checkpoint);
     return replica;
   }

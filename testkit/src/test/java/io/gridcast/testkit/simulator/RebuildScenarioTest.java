@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.client.Operations;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
@@ -22,12 +23,15 @@ import io.gridcast.testkit.simulator.runtime.SimulatedLink;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -270,6 +274,39 @@ class RebuildScenarioTest {
     scenario.cell.runFor(5 * Nanos.SECOND);
 
     assertThat(answeredLinks).isEmpty();
+  }
+
+  @Test
+  void memberCutOffFromTheLogStopsServingOldKeysAfterItsLease() {
+    Scenario scenario = new Scenario();
+    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    Set<Integer> servingPorts = new HashSet<>();
+    scenario.cell.addFrameObserver(
+        (link, frame) -> {
+          int port = link.getAddress().port();
+          if (link.getRemoteProcess().getMachine().getIndex() == Environment.ATTACKER_MACHINE
+              && (port == 1
+                  || Decoder.decode(frame, PeerFrame::readFrom) instanceof PeerFrame.Fetched)) {
+            servingPorts.add(port);
+          }
+        });
+    scenario.sendMessages(20);
+    impostors.stealKey(scenario.getReplica(6));
+    SimulatedReplica staleMember = scenario.getReplica(0);
+    scenario.faults.partitionControlChannel(List.of(0));
+    long expiryNanos = scenario.environment.getScheduler().getNowNanos() + Budgets.LEASE_NANOS;
+    scenario.rebuildSlot(6);
+    impostors.contactMembers();
+    scenario.cell.runFor(Nanos.SECOND);
+    assertThat(servingPorts).as("ports that serve within the lease").containsOnly(0, 1);
+
+    scenario.cell.runFor(expiryNanos - scenario.environment.getScheduler().getNowNanos());
+    servingPorts.clear();
+    impostors.contactMembers();
+    scenario.cell.runFor(5 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(0)).as("the cut-off member still runs").isSameAs(staleMember);
+    assertThat(servingPorts).isEmpty();
   }
 
   private static void assertOthersRebuiltOnTime(Scenario scenario, int failedSlot) {

@@ -19,6 +19,7 @@ import io.gridcast.testkit.simulator.runtime.SimulatedLink;
 import io.gridcast.testkit.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
@@ -82,8 +83,15 @@ public final class Impostors {
     return () -> redirectClient(client, group::getAddress);
   }
 
-  /** Dials every slot with every stolen key, and asks for a pong and for state. */
+  /** Dials every slot with every stolen key, and asks for a pong, the last batch and state. */
   public void contactMembers() {
+    Digest lastBatch = Digest.ZERO;
+    for (LogEntry entry : group.getLog().getEntries()) {
+      if (entry instanceof LogEntry.BatchCommitted commit) {
+        lastBatch = commit.digest();
+      }
+    }
+
     for (StolenKey stolen : stolenKeys) {
       Network peers = environment.getLinks().createNetwork(process, stolen.key, group::getAddress);
       Network sources =
@@ -92,6 +100,7 @@ public final class Impostors {
         Link peerLink = peers.connect(slot, FrameSink.DISCARD);
         peerLink.send(new PeerFrame.Hello(stolen.slot).encode());
         peerLink.send(new PeerFrame.Ping(1).encode());
+        peerLink.send(new PeerFrame.Fetch(lastBatch).encode());
         Link transferLink = sources.connect(slot, FrameSink.DISCARD);
         transferLink.send(new NodeRequest(0, List.of(Digest.ZERO)).encode());
         process.sendEvent(
