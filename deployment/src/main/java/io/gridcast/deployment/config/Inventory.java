@@ -144,8 +144,12 @@ public record Inventory(
         .toList();
   }
 
-  /** A rank's turn must not come before the previous rank's batch can have arrived. */
   public long getHedgeDelayNanos() {
+    return computeHedgeDelayNanos(roundTripMillis);
+  }
+
+  /** A rank's turn must not come before the previous rank's batch can have arrived. */
+  public static long computeHedgeDelayNanos(double roundTripMillis) {
     double extraMillis = Math.max(0, roundTripMillis - DEFAULT_ROUND_TRIP_MILLIS);
     return ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS + Math.round(extraMillis * 1e6);
   }

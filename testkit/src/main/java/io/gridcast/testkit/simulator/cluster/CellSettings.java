@@ -1,5 +1,6 @@
 package io.gridcast.testkit.simulator.cluster;
 
+import io.gridcast.deployment.config.Inventory;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.testkit.simulator.runtime.Nanos;
 import io.gridcast.wormhole.CoreSettings;
@@ -26,7 +27,8 @@ public record CellSettings(
     long syncNanos,
     int bufferBytes,
     int maxDirectRequestsPerSecond) {
-  private static final long MAX_LAN_ROUND_TRIP_NANOS = 2 * Nanos.MILLISECOND;
+  /** The longest round trip has the full jitter in both directions. */
+  private static final int DELAYS_PER_ROUND_TRIP = 4;
 
   /** One group on a LAN, without a rebuild schedule. */
   public static final CellSettings DEFAULT =
@@ -43,67 +45,27 @@ public record CellSettings(
           ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
 
   public CellSettings withGroupCount(int value) {
-    return new CellSettings(
-        value,
-        rebuildIntervalMillis,
-        electionTimeoutMillis,
-        coldStartTimeoutMillis,
-        segmentBytes,
-        checkpointIntervalMicros,
-        networkDelayNanos,
-        syncNanos,
-        bufferBytes,
-        maxDirectRequestsPerSecond);
+    return copyWith(value, rebuildIntervalMillis, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   public CellSettings withRebuildIntervalMillis(long value) {
-    return new CellSettings(
-        groupCount,
-        value,
-        electionTimeoutMillis,
-        coldStartTimeoutMillis,
-        segmentBytes,
-        checkpointIntervalMicros,
-        networkDelayNanos,
-        syncNanos,
-        bufferBytes,
-        maxDirectRequestsPerSecond);
+    return copyWith(groupCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
   /** Returns these settings with every request in a lane. */
   public CellSettings withoutDirectVotes() {
-    return new CellSettings(
-        groupCount,
-        rebuildIntervalMillis,
-        electionTimeoutMillis,
-        coldStartTimeoutMillis,
-        segmentBytes,
-        checkpointIntervalMicros,
-        networkDelayNanos,
-        syncNanos,
-        bufferBytes,
-        0);
+    return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, 0);
   }
 
   /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
   public CellSettings withRoundTripMillis(long maxRoundTripMillis) {
-    return new CellSettings(
-        groupCount,
-        rebuildIntervalMillis,
-        Math.max(50, 3 * maxRoundTripMillis),
-        coldStartTimeoutMillis,
-        segmentBytes,
-        checkpointIntervalMicros,
-        maxRoundTripMillis * Nanos.MILLISECOND / 4,
-        syncNanos,
-        bufferBytes,
-        maxDirectRequestsPerSecond);
+    long delayNanos = maxRoundTripMillis * Nanos.MILLISECOND / DELAYS_PER_ROUND_TRIP;
+    return copyWith(groupCount, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
   }
 
-  /** As in a deployment, it grows with the round trip beyond that of a LAN. */
   public long getHedgeDelayNanos() {
-    return ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS
-        + Math.max(0, 4 * networkDelayNanos - MAX_LAN_ROUND_TRIP_NANOS);
+    return Inventory.computeHedgeDelayNanos(
+        (double) DELAYS_PER_ROUND_TRIP * networkDelayNanos / Nanos.MILLISECOND);
   }
 
   /** Returns the settings of the wormhole on {@code host}. */
@@ -124,5 +86,21 @@ public record CellSettings(
         defaults.maxTransfersPerHost(),
         defaults.controlBytesPerSecond(),
         segmentBytes);
+  }
+
+  /** The election timeout grows to at least 3 round trips. */
+  private CellSettings copyWith(
+      int newGroupCount, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
+    return new CellSettings(
+        newGroupCount,
+        intervalMillis,
+        Math.max(electionTimeoutMillis, 3 * DELAYS_PER_ROUND_TRIP * delayNanos / Nanos.MILLISECOND),
+        coldStartTimeoutMillis,
+        segmentBytes,
+        checkpointIntervalMicros,
+        delayNanos,
+        syncNanos,
+        bufferBytes,
+        directRequestsPerSecond);
   }
 }
