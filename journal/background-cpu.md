@@ -130,8 +130,7 @@ suspect. The first table shows what that gives up against the idle class.
 - **That budget for every peer's address, convicted or not.** It would remove most attackers' handshakes. But a
   hostile replica of another group has the address of a correct joiner, and could spend its budget at 60
   connections a second, where it needs thousands today.
-- **A memory cgroup for each replica.** In version 2, a process cannot have its own memory group while
-  some of its threads are in a shared idle group.
+- **A memory cgroup for each replica.** See [resource-limits.md](resource-limits.md).
 
 ## Compiling less
 

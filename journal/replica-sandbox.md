@@ -54,4 +54,4 @@ not recorded then and it did not recur, so its cause is unknown. `status --json`
 
 ## Left open
 
-Memory limits are per process, and disk bandwidth has none; CPU shares are in `background-cpu.md`. Disk quotas and a network namespace per replica are also missing.
+Memory and disk are in `resource-limits.md`, and CPU shares in `background-cpu.md`. A network namespace per replica is missing.

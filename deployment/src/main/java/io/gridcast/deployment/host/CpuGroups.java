@@ -1,86 +1,123 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.deployment.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * The control groups that divide a machine's CPU time, below the caller's own. Each replica has a
- * foreground group with one share, however many processes it starts. A host's replicas share one
- * background group with half a share. The sandbox moves a joiner between the two. No group is idle:
- * a starved thread can hold a kernel lock that others need. See journal/background-cpu.md.
- * Thread-safe.
+ * The control groups that divide the CPU time among one host's replicas, below the caller's own.
+ * Each replica has a foreground group with one share, however many processes it starts. Joiners
+ * share a background group with half a share, until the sandbox moves them. No group is idle: a
+ * starved thread can hold a kernel lock that others need. See journal/background-cpu.md.
  */
 final class CpuGroups implements AutoCloseable {
+  private static final String BACKGROUND = "background";
   private static final double BACKGROUND_SHARE = 0.5;
   private static final Path MOUNT_POINT = Path.of("/sys/fs/cgroup");
+  private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(10);
 
+  /** The owner's process ID, the host ID, and the replica's group. */
+  private static final Pattern NAME = Pattern.compile("gridcast-(\\d{1,9})-\\d+-\\w+");
+
+  private final Parent parent;
+  private final int hostId;
   private final List<Path> createdGroups = new ArrayList<>();
-  private final Map<Integer, ShareSetter> settersByHost = new HashMap<>();
-
-  /** Gives the replica of {@code group} a fraction of one share. */
-  interface ShareSetter {
-    void setShare(int group, double fraction) throws IOException;
-  }
 
   /** The caller's control group. */
   private record Parent(Path directory, boolean isVersion2) {}
 
+  private CpuGroups(Parent parent, int hostId) {
+    this.parent = parent;
+    this.hostId = hostId;
+  }
+
   /**
-   * Creates or reuses the groups of a host's replicas. It throws if the caller may not use the CPU
-   * controller.
+   * Creates a host's groups, and removes those of owners that were killed. It throws if the caller
+   * may not use the CPU controller.
    *
-   * @param hostId unique on this machine
-   * @return the file that moves a process to a foreground group, with the wormhole's placeholder
-   *     for the group, and the file that moves a thread to the background group
+   * @param hostId unique in this process
    */
-  synchronized List<String> createGroups(int hostId, List<Integer> groups) throws IOException {
+  static CpuGroups create(int hostId, List<Integer> groups) throws IOException {
     Parent parent = findParent();
+    removeStaleGroups(parent.directory);
     if (parent.isVersion2) {
       writeSetting(parent.directory.resolve("cgroup.subtree_control"), "+cpu");
     }
-    String prefix = parent.directory.resolve("gridcast-" + hostId + "-").toString();
-    createGroup(Path.of(prefix + "background"), parent);
-    writeShare(Path.of(prefix + "background"), parent, BACKGROUND_SHARE);
-    ShareSetter setter = (group, fraction) -> writeShare(Path.of(prefix + group), parent, fraction);
-    for (int group : groups) {
-      createGroup(Path.of(prefix + group), parent);
-      setter.setShare(group, 1);
+    CpuGroups cpuGroups = new CpuGroups(parent, hostId);
+    try {
+      cpuGroups.createGroup(BACKGROUND, BACKGROUND_SHARE);
+      for (int group : groups) {
+        cpuGroups.createGroup(Integer.toString(group), 1);
+      }
+      return cpuGroups;
+    } catch (IOException e) {
+      cpuGroups.close();
+      throw e;
     }
-    settersByHost.put(hostId, setter);
-    String threadFile = parent.isVersion2 ? "/cgroup.threads" : "/tasks";
-    return List.of(prefix + "{group}/cgroup.procs", prefix + "background" + threadFile);
   }
 
-  synchronized Optional<ShareSetter> findShareSetter(int hostId) {
-    return Optional.ofNullable(settersByHost.get(hostId));
+  /** Returns the file that moves a process, with the wormhole's placeholder for the group. */
+  Path getForegroundFile() {
+    return getDirectory("{group}").resolve("cgroup.procs");
   }
 
-  /** Removes the groups. The kernel keeps one that still has a thread. */
+  /** Returns the file that moves a thread. */
+  Path getBackgroundFile() {
+    return getDirectory(BACKGROUND).resolve(parent.isVersion2 ? "cgroup.threads" : "tasks");
+  }
+
+  Path getDirectory(String suffix) {
+    return parent.directory.resolve(
+        "gridcast-" + ProcessHandle.current().pid() + "-" + hostId + "-" + suffix);
+  }
+
+  /** Gives the replica of {@code group} a fraction of one share. */
+  void setShare(int group, double fraction) throws IOException {
+    writeShare(getDirectory(Integer.toString(group)), fraction);
+  }
+
+  /** Removes the groups. The kernel refuses that until their killed threads have exited. */
   @Override
   public synchronized void close() {
-    createdGroups.forEach(group -> group.toFile().delete());
-    createdGroups.clear();
+    ChildProcesses.waitUntil(
+        () -> {
+          createdGroups.removeIf(group -> group.toFile().delete() || !Files.exists(group));
+          return createdGroups.isEmpty();
+        },
+        REMOVAL_TIMEOUT);
   }
 
-  private void createGroup(Path group, Parent parent) throws IOException {
-    createdGroups.add(Files.isDirectory(group) ? group : Files.createDirectory(group));
+  private synchronized void createGroup(String suffix, double fraction) throws IOException {
+    Path group = Files.createDirectories(getDirectory(suffix));
+    createdGroups.add(group);
     if (parent.isVersion2) {
       writeSetting(group.resolve("cgroup.type"), "threaded");
     }
+    writeShare(group, fraction);
   }
 
-  private static void writeShare(Path group, Parent parent, double fraction) throws IOException {
+  private void writeShare(Path group, double fraction) throws IOException {
     int defaultWeight = parent.isVersion2 ? 100 : 1024;
     writeSetting(
         group.resolve(parent.isVersion2 ? "cpu.weight" : "cpu.shares"),
         Long.toString(Math.round(fraction * defaultWeight)));
+  }
+
+  /** A live owner's group is also empty during a rebuild, so emptiness does not make one stale. */
+  private static void removeStaleGroups(Path directory) throws IOException {
+    for (Path group : FileTrees.listDirectory(directory)) {
+      Matcher name = NAME.matcher(String.valueOf(group.getFileName()));
+      if (name.matches() && ProcessHandle.of(Long.parseLong(name.group(1))).isEmpty()) {
+        group.toFile().delete();
+      }
+    }
   }
 
   private static void writeSetting(Path file, String value) throws IOException {

@@ -39,7 +39,8 @@ public final class Host implements AutoCloseable {
   private final DirectoryLock lock;
   private final WormholeConfig config;
   private final AdminClient adminClient;
-  private final Optional<SuspectThrottle> suspectThrottle;
+  private final @Nullable CpuGroups cpuGroups;
+  private final @Nullable SuspectThrottle suspectThrottle;
 
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
@@ -58,14 +59,13 @@ public final class Host implements AutoCloseable {
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
     ImageCaches.prepareImages(bundle, options.log());
-    this.config = HostConfigurator.writeConfiguration(bundle, options, isolation);
+    this.cpuGroups = isolation.createCpuGroups(bundle, options.log());
+    this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, cpuGroups);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
-    this.suspectThrottle =
-        isolation
-            .getCpuGroups()
-            .findShareSetter(bundle.host().basePort())
-            .map(SuspectThrottle::new);
-    suspectThrottle.ifPresent(throttle -> throttle.startPolling(adminClient));
+    this.suspectThrottle = cpuGroups == null ? null : new SuspectThrottle(cpuGroups::setShare);
+    if (suspectThrottle != null) {
+      suspectThrottle.startPolling(adminClient);
+    }
   }
 
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */
@@ -96,7 +96,7 @@ public final class Host implements AutoCloseable {
       }
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
-              bundle, LaunchOptions.DEFAULT, Isolation.createDisabled()));
+              bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
     }
   }
 
@@ -193,8 +193,13 @@ public final class Host implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    suspectThrottle.ifPresent(SuspectThrottle::close);
+    if (suspectThrottle != null) {
+      suspectThrottle.close();
+    }
     stop();
+    if (cpuGroups != null) {
+      cpuGroups.close();
+    }
     lock.close();
   }
 

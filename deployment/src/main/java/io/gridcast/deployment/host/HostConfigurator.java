@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Generates the configuration of a host's wormhole and replicas from its bundle. */
 final class HostConfigurator {
@@ -30,7 +31,8 @@ final class HostConfigurator {
   }
 
   static WormholeConfig writeConfiguration(
-      HostBundle bundle, LaunchOptions options, Isolation isolation) throws IOException {
+      HostBundle bundle, LaunchOptions options, Isolation isolation, @Nullable CpuGroups cpuGroups)
+      throws IOException {
     Inventory inventory = bundle.inventory();
     Path replicaConfigs = writeReplicaConfigs(bundle);
     WormholeConfig config =
@@ -46,7 +48,7 @@ final class HostConfigurator {
             Files.createDirectories(bundle.getLogDirectory()),
             bundle.getImageStore().directory(),
             bundle.image(),
-            createReplicaCommand(bundle, options, isolation, replicaConfigs));
+            createReplicaCommand(bundle, options, isolation, cpuGroups, replicaConfigs));
     config.write(getConfigFile(bundle));
     return config;
   }
@@ -68,7 +70,11 @@ final class HostConfigurator {
   }
 
   private static List<String> createReplicaCommand(
-      HostBundle bundle, LaunchOptions options, Isolation isolation, Path replicaConfigs)
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      @Nullable CpuGroups cpuGroups,
+      Path replicaConfigs)
       throws IOException {
     RecoverySpec recovery = bundle.inventory().recovery();
     List<String> command = new ArrayList<>(isolation.getChildPrefix());
@@ -84,7 +90,7 @@ final class HostConfigurator {
       readOnlyPaths.add("{image}" + ImageCaches.CACHE_SUFFIX);
       readOnlyPaths.add(replicaConfigs.toString());
       options.extraClassPath().forEach(path -> readOnlyPaths.add(path.toString()));
-      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, options.log()));
+      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, cpuGroups));
     } else {
       command.addAll(recovery.replicaWrapper());
     }

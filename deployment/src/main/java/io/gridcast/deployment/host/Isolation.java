@@ -31,7 +31,7 @@ public final class Isolation implements AutoCloseable {
       Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");
 
   private final List<String> missingGuards = new ArrayList<>();
-  private final CpuGroups cpuGroups = new CpuGroups();
+
   private boolean sandboxed;
   private boolean realTime;
   private @Nullable Path controlNamespace;
@@ -94,11 +94,6 @@ public final class Isolation implements AutoCloseable {
     if (namespaceHolder != null) {
       ChildProcesses.killTrees(List.of(namespaceHolder.toHandle()));
     }
-    cpuGroups.close();
-  }
-
-  CpuGroups getCpuGroups() {
-    return cpuGroups;
   }
 
   List<String> getWormholePrefix() {
@@ -131,7 +126,8 @@ public final class Isolation implements AutoCloseable {
   }
 
   /** Installs the sandbox in the host's run directory, and returns the prefix that enters it. */
-  List<String> installSandbox(HostBundle bundle, List<String> readOnlyPaths, Consumer<String> log)
+  List<String> installSandbox(
+      HostBundle bundle, List<String> readOnlyPaths, @Nullable CpuGroups cpuGroups)
       throws IOException {
     if (!sandboxed) {
       return List.of();
@@ -144,23 +140,31 @@ public final class Isolation implements AutoCloseable {
     prefix.add(Integer.toString(inventory.getCellCount()));
     prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
     prefix.addAll(List.of("{group}", "{directory}", "{socket}"));
-    prefix.addAll(createCpuGroups(bundle, log));
+    prefix.addAll(
+        cpuGroups == null
+            ? NO_GROUP_FILES
+            : List.of(
+                cpuGroups.getForegroundFile().toString(),
+                cpuGroups.getBackgroundFile().toString()));
     prefix.addAll(readOnlyPaths);
     prefix.add("--");
     return prefix;
   }
 
-  /** The groups affect only latency, so a host also runs without them. */
-  private List<String> createCpuGroups(HostBundle bundle, Consumer<String> log) {
+  /** Returns the groups that the sandbox uses. They affect only latency, so they are optional. */
+  @Nullable CpuGroups createCpuGroups(HostBundle bundle, Consumer<String> log) {
+    if (!sandboxed || !bundle.inventory().recovery().replicaWrapper().isEmpty()) {
+      return null;
+    }
     try {
-      return cpuGroups.createGroups(bundle.host().basePort(), bundle.getGroups());
+      return CpuGroups.create(bundle.host().basePort(), bundle.getGroups());
     } catch (IOException e) {
       log.accept(
           "warning: "
               + bundle.host().name()
               + " runs without CPU control groups: "
               + e.getMessage());
-      return NO_GROUP_FILES;
+      return null;
     }
   }
 

@@ -26,7 +26,12 @@ final class SuspectThrottle implements AutoCloseable {
           AccusationReason.EQUIVOCATING.name(),
           AccusationReason.BAD_DATA.name());
 
-  private final CpuGroups.ShareSetter shares;
+  /** Gives the replica of {@code group} a fraction of one share. */
+  interface ShareSetter {
+    void setShare(int group, double fraction) throws IOException;
+  }
+
+  private final ShareSetter shares;
   private final Set<Integer> throttledGroups = new HashSet<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -36,7 +41,7 @@ final class SuspectThrottle implements AutoCloseable {
             return thread;
           });
 
-  SuspectThrottle(CpuGroups.ShareSetter shares) {
+  SuspectThrottle(ShareSetter shares) {
     this.shares = shares;
   }
 
@@ -50,12 +55,13 @@ final class SuspectThrottle implements AutoCloseable {
   }
 
   void updateReplica(int group, Member.State state, String suspicion) throws IOException {
-    if (state == Member.State.MEMBER && THROTTLED_REASONS.contains(suspicion)) {
-      if (throttledGroups.add(group)) {
-        shares.setShare(group, SUSPECT_SHARE);
-      }
-    } else if (throttledGroups.remove(group)) {
+    boolean isSuspect = state == Member.State.MEMBER && THROTTLED_REASONS.contains(suspicion);
+    if (isSuspect && !throttledGroups.contains(group)) {
+      shares.setShare(group, SUSPECT_SHARE);
+      throttledGroups.add(group);
+    } else if (!isSuspect && throttledGroups.contains(group)) {
       shares.setShare(group, 1);
+      throttledGroups.remove(group);
     }
   }
 

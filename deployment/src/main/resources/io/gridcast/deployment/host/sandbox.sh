@@ -35,7 +35,8 @@ bind_path() {
 
 mount --no-mtab -t tmpfs -o mode=755,size=1m,nosuid,nodev sandbox "$root"
 mount --no-mtab -t tmpfs -o mode=1777,size=64m,nosuid,nodev,X-mount.mkdir sandbox "$root/tmp"
-mount --no-mtab -t proc -o hidepid=2,nosuid,nodev,noexec,X-mount.mkdir proc "$root/proc"
+# Read-only, or COMMAND could lower its oom_score_adj.
+mount --no-mtab -t proc -o ro,hidepid=2,nosuid,nodev,noexec,X-mount.mkdir proc "$root/proc"
 for path in /dev/null /dev/random /dev/urandom; do
   bind_path noexec "$path"
 done
@@ -50,7 +51,13 @@ done
 shift
 option=
 for argument in "$@"; do
-  [ "$option" != --previous-directory ] || bind_path ro,nodev,noexec "$argument"
+  if [ "$option" = --previous-directory ]; then
+    # The predecessor's files must not use up this user's disk quota. Without a quota there can be
+    # any number of them, hence the timeout.
+    timeout 1 chown -RhP 0 "$argument" || :
+    chmod 755 "$argument"
+    bind_path ro,nodev,noexec "$argument"
+  fi
   option=$argument
 done
 

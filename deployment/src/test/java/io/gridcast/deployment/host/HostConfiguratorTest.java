@@ -41,7 +41,7 @@ class HostConfiguratorTest {
                 directory, Inventory.createLocal(1, 9000).withRecovery(recovery), null)
             .getHostBundle("host-0");
     return HostConfigurator.writeConfiguration(
-            bundle, LaunchOptions.DEFAULT, Isolation.createDisabled())
+            bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null)
         .replicaCommand();
   }
 

@@ -81,7 +81,12 @@ class IsolationTest {
     String ownFile =
         "create " + getProbedHost(cell).getBundle().getReplicaDirectory(0).resolve("a");
     List<String> operations = new ArrayList<>(listForbiddenOperations(cell));
-    operations.addAll(List.of(ownFile, "run true", "run unshare --user true"));
+    operations.addAll(
+        List.of(
+            ownFile,
+            "run true",
+            "run unshare --user true",
+            "run echo 0 >/proc/self/oom_score_adj"));
     assertThat(runProbes(cell, operations)).containsExactly(ownFile, "run true");
   }
 
@@ -110,18 +115,24 @@ class IsolationTest {
           .containsPattern("Max data size +4294967296 ")
           .containsPattern("Max realtime priority +0 ");
       assertThat(getSchedulingPolicy(pid)).isZero();
+      assertThat(getProcFile(pid, "oom_score_adj")).hasContent("500");
     }
     assertThat(userIds).hasSize(Thresholds.SLOT_COUNT).doesNotContain(0);
     assertThat(getSchedulingPolicy(getWormhole(cell).pid())).isEqualTo(2); // SCHED_RR
   }
 
   @Test
-  void replicaStartsInTheIdleCpuGroupAndEndsInItsOwn() throws Exception {
+  void replicaStartsInTheBackgroundCpuGroupAndEndsInItsOwn() throws Exception {
     LocalCell cell = getIsolatedCell();
     assumeTrue(
         LOG_LINES.stream().noneMatch(line -> line.contains("CPU control groups")),
         LOG_LINES.toString());
-    String prefix = "/gridcast-" + getProbedHost(cell).getBundle().host().basePort() + "-";
+    String prefix =
+        "/gridcast-"
+            + ProcessHandle.current().pid()
+            + "-"
+            + getProbedHost(cell).getBundle().host().basePort()
+            + "-";
     Path startFile =
         getProbedHost(cell)
             .getBundle()
@@ -138,14 +149,17 @@ class IsolationTest {
   void detachedProcessDiesInRebuild() throws Exception {
     LocalCell cell = getIsolatedCell();
     ProcessHandle detached = startDetachedProcess(cell);
-    long rebuildCount = getProbedHost(cell).getAdminClient().orderRebuild(0, 0, true);
-    cell.waitForStatus(
-        status ->
-            status.isReady()
-                && status.groups().get(0).replicas().get(0).committed().rebuildCount()
-                    > rebuildCount,
-        TIMEOUT);
+    rebuildProbedReplica(cell);
     assertThat(detached.info().command()).isEmpty();
+  }
+
+  @Test
+  void predecessorsFilesAreReadableButDoNotCountAgainstTheUsersQuota() throws Exception {
+    LocalCell cell = getIsolatedCell();
+    rebuildProbedReplica(cell);
+    Path directory = getProbedHost(cell).getBundle().getReplicaDirectory(0);
+    assertThat(Files.readAllLines(directory.resolve(ProbingReplicaMain.PREDECESSOR_FILE)))
+        .containsOnly("uid=0 readable=true");
   }
 
   @Test
@@ -184,6 +198,16 @@ class IsolationTest {
     assumeTrue(missingGuards.isEmpty(), "this machine lacks " + missingGuards);
     isolatedCell.waitUntilReady(TIMEOUT);
     return isolatedCell;
+  }
+
+  private static void rebuildProbedReplica(LocalCell cell) throws Exception {
+    long rebuildCount = getProbedHost(cell).getAdminClient().orderRebuild(0, 0, true);
+    cell.waitForStatus(
+        status ->
+            status.isReady()
+                && status.groups().get(0).replicas().get(0).committed().rebuildCount()
+                    > rebuildCount,
+        TIMEOUT);
   }
 
   private static List<String> listForbiddenOperations(LocalCell cell) {

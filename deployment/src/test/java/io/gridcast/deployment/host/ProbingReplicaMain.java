@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 
@@ -23,6 +24,7 @@ import java.util.concurrent.Callable;
 public final class ProbingReplicaMain {
   static final String REQUEST_FILE = "probe-request";
   static final String START_CGROUP_FILE = "start-cgroup";
+  static final String PREDECESSOR_FILE = "predecessor-files";
   static final String RESULT_FILE = "probe-result";
 
   private ProbingReplicaMain() {}
@@ -31,10 +33,25 @@ public final class ProbingReplicaMain {
     Path directory = Path.of(arguments[List.of(arguments).indexOf("--directory") + 1]);
     Files.write(
         directory.resolve(START_CGROUP_FILE), Files.readAllBytes(Path.of("/proc/self/cgroup")));
+    int previousIndex = List.of(arguments).indexOf("--previous-directory");
+    if (previousIndex >= 0) {
+      Files.write(
+          directory.resolve(PREDECESSOR_FILE),
+          describeFiles(Path.of(arguments[previousIndex + 1])));
+    }
     Thread prober = new Thread(() -> serveRequests(directory));
     prober.setDaemon(true);
     prober.start();
     ReplicaMain.main(arguments);
+  }
+
+  private static List<String> describeFiles(Path directory) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : FileTrees.listDirectory(directory)) {
+      lines.add(
+          "uid=" + Files.getAttribute(file, "unix:uid") + " readable=" + Files.isReadable(file));
+    }
+    return lines;
   }
 
   private static void serveRequests(Path directory) {

@@ -6,24 +6,28 @@ import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspectThrottleTest {
 
-  @Test
-  void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView() throws IOException {
-    List<Double> shares = new ArrayList<>();
-    try (SuspectThrottle throttle = new SuspectThrottle((group, share) -> shares.add(share))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"FLOODING", "EQUIVOCATING", "BAD_DATA"})
+  void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView(String evidence)
+      throws IOException {
+    List<String> shares = new ArrayList<>();
+    try (SuspectThrottle throttle =
+        new SuspectThrottle((group, share) -> shares.add(group + "=" + share))) {
       for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
-        throttle.updateReplica(0, Member.State.MEMBER, suspicion);
+        throttle.updateReplica(3, Member.State.MEMBER, suspicion);
         assertThat(shares).as(suspicion).isEmpty();
       }
 
-      throttle.updateReplica(0, Member.State.MEMBER, "FLOODING");
-      assertThat(shares).containsExactly(0.125);
+      throttle.updateReplica(3, Member.State.MEMBER, evidence);
+      assertThat(shares).containsExactly("3=0.125");
 
-      throttle.updateReplica(0, Member.State.JOINING, "FLOODING");
-      assertThat(shares).containsExactly(0.125, 1.0);
+      throttle.updateReplica(3, Member.State.JOINING, evidence);
+      assertThat(shares).containsExactly("3=0.125", "3=1.0");
     }
   }
 }
