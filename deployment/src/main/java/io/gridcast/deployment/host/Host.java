@@ -100,8 +100,10 @@ public final class Host implements AutoCloseable {
     }
   }
 
+  /** The directory may be the root of a new file system, which has an entry of its own. */
   public static boolean hasCellLog(HostBundle bundle) throws IOException {
-    return !FileTrees.listDirectory(bundle.getWormholeDataDirectory()).isEmpty();
+    return FileTrees.listDirectory(bundle.getWormholeDataDirectory()).stream()
+        .anyMatch(entry -> !entry.endsWith("lost+found"));
   }
 
   /** Starts the wormhole unless it is running, and returns at once. */
