@@ -193,8 +193,7 @@ final class NodeServer implements LinkListener {
         freeBytes -= nodeBytes;
       }
     }
-    // If a checkpoint was released meanwhile, every node counts as absent, and the joiner asks
-    // again.
+    // After a concurrent release every node counts as absent, and the joiner asks again.
     return context.nodeFile().copyNodes(targets)
         ? frames
         : Collections.nCopies(frames.size(), NodeResponse.allocateFrame(request.requestId(), 0));

@@ -34,21 +34,38 @@ final class TreeEraser {
   private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_DOUBLING_COUNT = 6;
 
-  /** With less free space than this and twice the remaining size, it uses the highest rate. */
-  private static final long MIN_FREE_BYTES = 8L << 30;
+  /** Each whole GiB by which the free space is below this doubles the rate too. */
+  private static final int RESERVE_GIB = 7;
 
-  private TreeEraser() {}
+  private static final int MAX_STEPS_PER_FILE = 2048;
+
+  /**
+   * The rest of a tree is unlinked at once, so that sparse or countless files delay no other tree.
+   */
+  private static final int MAX_STEPS_PER_TREE = 2 * MAX_STEPS_PER_FILE;
+
+  private final Path root;
+  private final FileStore store;
+  private final IntSupplier waitingTreeCount;
+  private int remainingStepCount = MAX_STEPS_PER_TREE;
+
+  private TreeEraser(Path root, IntSupplier waitingTreeCount) throws IOException {
+    this.root = root;
+    this.store = Files.getFileStore(root);
+    this.waitingTreeCount = waitingTreeCount;
+  }
 
   /** Erases {@code root}, which holds only directories. The next boot retries after a failure. */
   static void eraseTree(Path root, IntSupplier waitingTreeCount) {
     try {
+      TreeEraser eraser = new TreeEraser(root, waitingTreeCount);
       boolean found = true;
       while (found) {
         found = false;
         try (DirectoryStream<Path> directories = Files.newDirectoryStream(root)) {
           for (Path directory : directories) {
             found = true;
-            eraseDirectory(directory, root, waitingTreeCount);
+            eraser.eraseDirectory(directory);
           }
         }
       }
@@ -56,6 +73,12 @@ final class TreeEraser {
     } catch (IOException | DirectoryIteratorException e) {
       System.err.println("wormhole: cannot erase directory=" + root + ": " + e);
     }
+  }
+
+  /** Returns the pause after a step that took {@code stepNanos}. */
+  static long computePauseNanos(long stepNanos, int waitingTreeCount, long freeBytes) {
+    long doublingCount = Math.max(waitingTreeCount, RESERVE_GIB - (freeBytes >> 30));
+    return Math.min(MAX_STEP_NANOS, stepNanos) << Math.max(0, MAX_DOUBLING_COUNT - doublingCount);
   }
 
   /** Undoes a chmod by the replica. {@code path} must not be a symbolic link. */
@@ -66,8 +89,7 @@ final class TreeEraser {
     }
   }
 
-  private static void eraseDirectory(Path directory, Path root, IntSupplier waitingTreeCount)
-      throws IOException {
+  private void eraseDirectory(Path directory) throws IOException {
     if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
         for (Path entry : entries) {
@@ -76,46 +98,52 @@ final class TreeEraser {
             Files.move(
                 entry, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
           } else {
-            eraseFile(entry, waitingTreeCount);
+            eraseFile(entry);
           }
         }
       }
     }
-    deletePath(directory, waitingTreeCount);
+    deletePath(directory);
   }
 
   /** A file with another hard link is only unlinked, since truncating it would destroy that one. */
-  private static void eraseFile(Path path, IntSupplier waitingTreeCount) throws IOException {
+  private void eraseFile(Path path) throws IOException {
     if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
         && Files.size(path) > TRUNCATE_STEP_BYTES
         && Files.getAttribute(path, "unix:nlink").equals(1)) {
       grantOwnerAccess(path);
       try (FileChannel file = FileChannel.open(path, StandardOpenOption.WRITE)) {
-        // The step grows with the file, so that a huge sparse one cannot occupy the eraser for
-        // long.
-        long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / 2048);
-        FileStore store = Files.getFileStore(path);
-        for (long size = file.size() - stepBytes; size > 0; size -= stepBytes) {
+        long stepBytes = Math.max(TRUNCATE_STEP_BYTES, file.size() / MAX_STEPS_PER_FILE);
+        for (long size = file.size() - stepBytes;
+            size > 0 && remainingStepCount > 0;
+            size -= stepBytes) {
           long startNanos = System.nanoTime();
           file.truncate(size);
-          long stepNanos = Math.max(MIN_STEP_NANOS, System.nanoTime() - startNanos);
-          boolean isSpaceShort = store.getUsableSpace() < 2 * size + MIN_FREE_BYTES;
-          pauseAfterStep(
-              stepNanos, isSpaceShort ? MAX_DOUBLING_COUNT : waitingTreeCount.getAsInt());
+          pauseAfterStep(Math.max(MIN_STEP_NANOS, System.nanoTime() - startNanos));
         }
       }
     }
-    deletePath(path, waitingTreeCount);
+    deletePath(path);
   }
 
-  private static void deletePath(Path path, IntSupplier waitingTreeCount) throws IOException {
+  private void deletePath(Path path) throws IOException {
     long startNanos = System.nanoTime();
     Files.delete(path);
-    pauseAfterStep(System.nanoTime() - startNanos, waitingTreeCount.getAsInt());
+    pauseAfterStep(System.nanoTime() - startNanos);
   }
 
-  private static void pauseAfterStep(long stepNanos, int doublingCount) {
-    LockSupport.parkNanos(
-        Math.min(MAX_STEP_NANOS, stepNanos) << Math.max(0, MAX_DOUBLING_COUNT - doublingCount));
+  /** A long pause is computed again as it goes, since a joiner fills gigabytes meanwhile. */
+  private void pauseAfterStep(long stepNanos) throws IOException {
+    if (remainingStepCount == 0) {
+      return;
+    }
+    remainingStepCount--;
+    long remainingNanos = Long.MAX_VALUE;
+    for (long pausedNanos = 0; remainingNanos > MAX_STEP_NANOS; pausedNanos += MAX_STEP_NANOS) {
+      remainingNanos =
+          computePauseNanos(stepNanos, waitingTreeCount.getAsInt(), store.getUsableSpace())
+              - pausedNanos;
+      LockSupport.parkNanos(Math.min(MAX_STEP_NANOS, remainingNanos));
+    }
   }
 }

@@ -7,6 +7,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +40,28 @@ class TreeEraserTest {
     TreeEraser.eraseTree(directory.resolve("root"), () -> 1);
     assertThat(directory.resolve("root")).doesNotExist();
     assertThat(outside).hasSize(LARGE_BYTES);
+  }
+
+  @Test
+  void boundsPacedStepsOfTreeWithManySparseFiles() throws IOException {
+    Path tree = Files.createDirectories(directory.resolve("root/data"));
+    for (int index = 0; index < 1000; index++) {
+      createLargeFile(tree.resolve("sparse-" + index));
+    }
+    AtomicInteger pauseCount = new AtomicInteger();
+
+    TreeEraser.eraseTree(directory.resolve("root"), () -> 6 + pauseCount.incrementAndGet());
+
+    assertThat(directory).isEmptyDirectory();
+    assertThat(pauseCount).as("pauses of 10,000 possible steps").hasValue(4096);
+  }
+
+  @Test
+  void halvesPauseForEachWaitingTreeOrMissingGibibyte() {
+    assertThat(TreeEraser.computePauseNanos(1000, 0, 7L << 30)).isEqualTo(64_000);
+    assertThat(TreeEraser.computePauseNanos(1000, 1, 100L << 30)).isEqualTo(32_000);
+    assertThat(TreeEraser.computePauseNanos(1000, 1, 5L << 30)).isEqualTo(16_000);
+    assertThat(TreeEraser.computePauseNanos(1000, 0, 0)).isEqualTo(1000);
   }
 
   private static Path createLargeFile(Path path) throws IOException {
