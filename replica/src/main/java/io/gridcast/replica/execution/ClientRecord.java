@@ -1,38 +1,45 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One client's replicated record: its sessions, its floor and its revocation. */
+/** One client's replicated record: its sessions, its floors and its revocation. */
 final class ClientRecord implements Encodable {
   /** An open session. */
   static final class Session implements Encodable {
     final long id;
+    final long generation;
     long nextSequence;
     long lastUsedIndex;
 
     /** The replies that are not yet in the store, by sequence number modulo the window. */
     final byte[] @Nullable [] unflushedReplies = new byte[Limits.SESSION_WINDOW][];
 
-    Session(long id, long nextSequence, long lastUsedIndex) {
+    Session(long id, long generation, long nextSequence, long lastUsedIndex) {
       this.id = id;
+      this.generation = generation;
       this.nextSequence = nextSequence;
       this.lastUsedIndex = lastUsedIndex;
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putLong(id).putLong(nextSequence).putLong(lastUsedIndex);
+      encoder.putLong(id).putLong(generation).putLong(nextSequence).putLong(lastUsedIndex);
     }
   }
 
-  /** No session with an id up to this one can be opened. */
-  long floor;
+  /**
+   * For each generation of credentials, no session with an id up to this one can be opened. A
+   * stolen key therefore cannot use up the ids of its successor.
+   */
+  final TreeMap<Long, Long> floors = new TreeMap<>();
 
   /** The last log position that any evicted session used. */
   long evictedIndex;
@@ -45,10 +52,16 @@ final class ClientRecord implements Encodable {
   /** Whether it has changed since the last checkpoint. */
   boolean isDirty;
 
-  @Nullable Session findSession(long id) {
+  long getFloor(Request request) {
+    return floors.getOrDefault(request.credential().generation(), 0L);
+  }
+
+  @Nullable Session findSession(Request request) {
     for (int index = sessions.size() - 1; index >= 0; index--) {
-      if (sessions.get(index).id == id) {
-        return sessions.get(index);
+      Session session = sessions.get(index);
+      if (session.id == request.session()
+          && session.generation == request.credential().generation()) {
+        return session;
       }
     }
     return null;
@@ -56,18 +69,22 @@ final class ClientRecord implements Encodable {
 
   static ClientRecord readFrom(Decoder decoder) {
     ClientRecord record = new ClientRecord();
-    record.floor = decoder.getLong();
+    for (int count = decoder.getInt(); count > 0; count--) {
+      record.floors.put(decoder.getLong(), decoder.getLong());
+    }
     record.evictedIndex = decoder.getLong();
     record.minGeneration = decoder.getLong();
     record.sessions.addAll(
         decoder.getList(
             Limits.MAX_SESSIONS_PER_CLIENT,
-            in -> new Session(in.getLong(), in.getLong(), in.getLong())));
+            in -> new Session(in.getLong(), in.getLong(), in.getLong(), in.getLong())));
     return record;
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putLong(floor).putLong(evictedIndex).putLong(minGeneration).putList(sessions);
+    encoder.putInt(floors.size());
+    floors.forEach((generation, floor) -> encoder.putLong(generation).putLong(floor));
+    encoder.putLong(evictedIndex).putLong(minGeneration).putList(sessions);
   }
 }

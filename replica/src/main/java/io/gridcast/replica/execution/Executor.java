@@ -19,7 +19,7 @@ import java.util.List;
 
 /** Applies committed entries to the replicated state. Its results depend on the log alone. */
 public final class Executor {
-  private static final int STATE_VERSION = 1;
+  private static final int STATE_VERSION = 2;
 
   /** Bounds the writes that wait in memory for a checkpoint. */
   private static final int MAX_UNSAVED_BYTES = 12 << 20;
@@ -160,7 +160,7 @@ public final class Executor {
       status = ReplicaFrame.Status.REVOKED;
     } else if (standing == Sessions.Standing.EVICTED) {
       status = ReplicaFrame.Status.SESSION_EVICTED;
-      outcomes.add(new Outcome(false, sessions.describeEviction(request.getClient())));
+      outcomes.add(new Outcome(false, sessions.describeEviction(request)));
     } else if (entry.timestampMicros() > request.expiryMicros()) {
       status = ReplicaFrame.Status.EXPIRED;
     } else {

@@ -53,7 +53,7 @@ public final class Sessions {
 
   public Standing getStanding(Request request) {
     ClientRecord record = loadRecord(request.getClient());
-    ClientRecord.Session session = record.findSession(request.session());
+    ClientRecord.Session session = record.findSession(request);
     long nextSequence = session == null ? 1 : session.nextSequence;
     if (request.sequence() < nextSequence) {
       return Standing.CONSUMED;
@@ -61,7 +61,7 @@ public final class Sessions {
     if (request.credential().generation() < record.minGeneration) {
       return Standing.REVOKED;
     }
-    if (session == null && request.session() <= record.floor) {
+    if (session == null && request.session() <= record.getFloor(request)) {
       return Standing.EVICTED;
     }
     return request.sequence() == nextSequence ? Standing.NEXT : Standing.EARLY;
@@ -75,14 +75,14 @@ public final class Sessions {
   public byte @Nullable [] findReply(SignedRequest signed) {
     Request request = signed.request();
     ClientId client = request.getClient();
-    ClientRecord.Session session = loadRecord(client).findSession(request.session());
+    ClientRecord.Session session = loadRecord(client).findSession(request);
     if (session == null) {
       return null;
     }
     int replyIndex = getReplyIndex(request);
     byte[] reply = session.unflushedReplies[replyIndex];
     if (reply == null) {
-      reply = store.get(StateKeys.getReplyKey(client, session.id, replyIndex));
+      reply = store.get(StateKeys.getReplyKey(client, session, replyIndex));
     }
     return reply != null
             && Decoder.decode(reply, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply decoded
@@ -95,12 +95,14 @@ public final class Sessions {
   void consumeSequence(Request request, long logIndex, byte[] reply) {
     ClientId client = request.getClient();
     ClientRecord record = loadRecordForUpdate(client);
-    ClientRecord.Session session = record.findSession(request.session());
+    ClientRecord.Session session = record.findSession(request);
     if (session == null) {
       if (record.sessions.size() == Limits.MAX_SESSIONS_PER_CLIENT) {
         evictOldestSession(client, record);
       }
-      session = new ClientRecord.Session(request.session(), 1, logIndex);
+      session =
+          new ClientRecord.Session(
+              request.session(), request.credential().generation(), 1, logIndex);
       record.sessions.add(session);
     } else if (!session.equals(record.sessions.get(record.sessions.size() - 1))) {
       record.sessions.remove(session);
@@ -126,7 +128,7 @@ public final class Sessions {
         for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
           byte[] reply = session.unflushedReplies[replyIndex];
           if (reply != null) {
-            store.put(StateKeys.getReplyKey(client, session.id, replyIndex), reply);
+            store.put(StateKeys.getReplyKey(client, session, replyIndex), reply);
             session.unflushedReplies[replyIndex] = null;
           }
         }
@@ -139,22 +141,23 @@ public final class Sessions {
   }
 
   /** Returns the value that explains a {@code SESSION_EVICTED} reply. */
-  byte[] describeEviction(ClientId client) {
-    ClientRecord record = loadRecord(client);
-    return new Encoder(16).putLong(record.floor).putLong(record.evictedIndex).toBytes();
+  byte[] describeEviction(Request request) {
+    ClientRecord record = loadRecord(request.getClient());
+    return new Encoder(16).putLong(record.getFloor(request)).putLong(record.evictedIndex).toBytes();
   }
 
   void revokeBelow(ClientId client, long generation) {
     ClientRecord record = loadRecordForUpdate(client);
     record.minGeneration = Math.max(record.minGeneration, generation);
+    record.floors.headMap(generation).clear();
   }
 
   private void evictOldestSession(ClientId client, ClientRecord record) {
     ClientRecord.Session oldest = record.sessions.remove(0);
-    record.floor = Math.max(record.floor, oldest.id);
+    record.floors.merge(oldest.generation, oldest.id, Math::max);
     record.evictedIndex = Math.max(record.evictedIndex, oldest.lastUsedIndex);
     for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-      store.delete(StateKeys.getReplyKey(client, oldest.id, replyIndex));
+      store.delete(StateKeys.getReplyKey(client, oldest, replyIndex));
     }
   }
 

@@ -22,9 +22,10 @@ final class StateKeys {
     return ClientIds.write(new Encoder(6).putByte(CLIENT), client).toBytes();
   }
 
-  static byte[] getReplyKey(ClientId client, long session, int replyIndex) {
-    return ClientIds.write(new Encoder(15).putByte(REPLY), client)
-        .putLong(session)
+  static byte[] getReplyKey(ClientId client, ClientRecord.Session session, int replyIndex) {
+    return ClientIds.write(new Encoder(23).putByte(REPLY), client)
+        .putLong(session.generation)
+        .putLong(session.id)
         .putByte(replyIndex)
         .toBytes();
   }

@@ -62,6 +62,7 @@ class ExecutorTest {
         }
       };
   private Executor executor = new Executor(store, counter, 0, 10_000_000);
+  private long generation = 1;
   private long nowMicros = 1000;
 
   @Test
@@ -147,6 +148,27 @@ class ExecutorTest {
     assertThat(replayed.outcomes().get(0).value())
         .isEqualTo(new Encoder(16).putLong(2).putLong(2).toBytes());
     assertThat(commit(createUpdate(1, 3)).get(0).status()).isEqualTo(Status.APPLIED);
+  }
+
+  @Test
+  void keepsAFloorAndSessionsForEachGeneration() {
+    for (int offset = 0; offset <= Limits.MAX_SESSIONS_PER_CLIENT; offset++) {
+      commit(createUpdate((1L << 62) - offset, 1));
+    }
+    assertThat(commit(createUpdate(7, 1)).get(0).status()).isEqualTo(Status.SESSION_EVICTED);
+    generation = 2;
+    assertThat(commit(createUpdate(7, 1)).get(0).status()).isEqualTo(Status.APPLIED);
+    assertThat(commit(createUpdate((1L << 62) - Limits.MAX_SESSIONS_PER_CLIENT, 1)).get(0).status())
+        .isEqualTo(Status.APPLIED);
+    executor.sealCheckpoint();
+    Sessions restored = new Sessions(store);
+    assertThat(restored.getStanding(createUpdate(7, 1).request()))
+        .isEqualTo(Sessions.Standing.CONSUMED);
+    assertThat(restored.getStanding(createUpdate(8, 1).request()))
+        .isEqualTo(Sessions.Standing.NEXT);
+    generation = 1;
+    assertThat(restored.getStanding(createUpdate(7, 1).request()))
+        .isEqualTo(Sessions.Standing.EVICTED);
   }
 
   @Test
@@ -309,7 +331,7 @@ class ExecutorTest {
     byte[] signature = new byte[Signer.SIGNATURE_BYTES];
     Request request =
         new Request(
-            new Credential(0, client, 1, VerificationKey.NONE, signature),
+            new Credential(0, client, generation, VerificationKey.NONE, signature),
             session,
             sequence,
             nowMicros + 1_000_000,
