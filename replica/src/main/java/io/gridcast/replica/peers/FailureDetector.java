@@ -92,7 +92,7 @@ final class FailureDetector {
 
   /** Returns whether {@code peer} has done more than fail to answer. */
   static boolean isMisbehaving(Peer peer) {
-    return peer.conviction != null || peer.floodTickCount >= FLOOD_TICKS;
+    return peer.conviction != null || peer.wasThrottledInTick || peer.floodTickCount > 0;
   }
 
   void sendPing(Peer peer, long nowNanos) {

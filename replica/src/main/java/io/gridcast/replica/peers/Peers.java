@@ -195,8 +195,10 @@ public final class Peers implements LinkListener {
     peer.wasteBudget.take(getWasteMicros(byteCount), nowNanos);
     if (peer.wasteBudget.getWaitNanos(0, nowNanos) > 0 && !peer.isThrottled) {
       peer.isThrottled = true;
+      peer.wasThrottledInTick = true;
       peer.link.setReading(false);
       context.getCounters().increment(ReplicaCounter.REJECTED_OVER_BUDGET);
+      restrictHosts();
     }
   }
 
@@ -279,7 +281,7 @@ public final class Peers implements LinkListener {
     }
   }
 
-  /** A suspect can wait long for its rebuild, and each of its handshakes costs a millisecond. */
+  /** Each handshake costs a millisecond, so this does not wait for an accusation or a rebuild. */
   private void restrictHosts() {
     int slotMask = 0;
     for (Peer peer : peers) {
