@@ -103,6 +103,15 @@ class BrokenVariantTest {
   }
 
   @Test
+  void scenarioCatchesTruncationOfBatchesWithOpenDirectVotes() throws IOException {
+    assertScenarioDoesNotConverge(
+        "votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint",
+        "io.gridcast.replica.ordering.DirectVoter",
+        "return votedDigests.contains(digest);",
+        "return false;");
+  }
+
+  @Test
   void patchThatNoLongerAppliesFailsTheTest() {
     assertThatThrownBy(
             () ->
@@ -126,7 +135,8 @@ class BrokenVariantTest {
     BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
 
     assertThatThrownBy(() -> variant.runTest(RebuildScenarioTest.class, testName))
-        .hasMessageStartingWith("CONVERGENCE");
+        .hasMessageStartingWith("CONVERGENCE")
+        .hasMessageContaining("waiting for convergence");
   }
 
   private void assertSeedsCatch(

@@ -2,14 +2,17 @@ package io.gridcast.testkit.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.client.Operations;
 import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.testkit.simulator.attack.Impostors;
+import io.gridcast.testkit.simulator.check.LogChecker;
 import io.gridcast.testkit.simulator.check.MembershipChecker;
 import io.gridcast.testkit.simulator.cluster.CellSettings;
 import io.gridcast.testkit.simulator.cluster.Environment;
@@ -218,6 +221,58 @@ class RebuildScenarioTest {
     scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
     scenario.faults.killReplica(0, 4);
     block.end();
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint() {
+    Scenario scenario = new Scenario();
+    List<Integer> voters = List.of(1, 2, 3);
+    List<Integer> others = List.of(0, 4, 5, 6);
+    SimulatedReplica hostile = scenario.compromiseReplica(4);
+    RawClient client = scenario.createRawClient();
+    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 0, 10_000)); // Fills a segment.
+    scenario.cell.runFor(Nanos.SECOND);
+
+    // The voters learn of a checkpoint, but lack the batch before it, so they truncate later.
+    Fault block =
+        Faults.blockTraffic(scenario.environment.getLinks().getConditions(), others, voters);
+    long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
+    client.sendRequest(others, scenario.signUpdate(client, 2, 0, 10_000));
+    scenario.waitUntil(
+        "the checkpoint", () -> scenario.getCoverage("CHECKPOINT_COMMITTED") > checkpointCount);
+    scenario.cell.runFor(5 * Nanos.MILLISECOND);
+
+    // These direct votes fill a segment that holds no committed batch.
+    ClientId senderId = ClientId.ofSubstation(51);
+    scenario.group.getHistory().addHostileClient(senderId);
+    RawClient sender = RawClient.createWithNewKey(scenario.environment, scenario.group, senderId);
+    List<SignedRequest> requests = new ArrayList<>();
+    for (int session = 1; session <= Limits.SESSION_WINDOW; session++) {
+      requests.add(
+          sender.signRequest(session, 1, 0, new Operation(Operation.Kind.QUERY, new byte[3000])));
+    }
+    requests.forEach(request -> sender.sendRequest(voters, request));
+    Digest digest = Digest.compute(new Batch(List.of(requests.get(0))).encode());
+    scenario.cell.runFor(60 * Nanos.MILLISECOND);
+    block.end();
+    scenario.waitUntil(
+        "a lane's commit", () -> sender.getReplies().size() == voters.size() * requests.size());
+    assertThat(scenario.countCommits(digest)).isZero();
+
+    // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
+    voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    LogChecker log = scenario.group.getLog();
+    hostile.injectCall(
+        new WormholeCall.Vote(
+            log.getView().number(),
+            WormholeCall.Vote.DIRECT_LANE,
+            log.getCheckpoint().index(),
+            digest));
+    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
+    voters.forEach(slot -> scenario.faults.killReplica(0, slot));
+    scenario.faults.killReplica(0, 4);
 
     scenario.waitForConvergence();
   }
