@@ -244,7 +244,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class ExecutionRouter implements Executor.Listener {
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
-      directPolicy.countAnswered(executor.getAppliedMicros());
+      directPolicy.countAnswered(request.request(), executor.getAppliedMicros());
 
       context
           .getCounters()
@@ -255,6 +255,7 @@ public final class ReplicaCore implements ReplicaHandler {
           context.getCounters().recordLatency(latencyNanos);
         }
         clients.sendReply(request.request(), reply);
+        proposer.reofferRequests(request.request().getClient(), pollNanos);
       }
     }
 

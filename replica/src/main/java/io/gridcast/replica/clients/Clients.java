@@ -43,6 +43,9 @@ public final class Clients {
   /** A refusal takes a batch, but only each replica's own budget pays for it. */
   private static final int EVICTED_REQUEST_COST = 16;
 
+  /** It closes the link, and the client's next one costs a handshake. */
+  private static final int MALFORMED_FRAME_COST = 200;
+
   private static final long POOL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ReplicaContext context;
@@ -126,9 +129,10 @@ public final class Clients {
       dispatchFrame(sender, Decoder.decode(bytes, ClientFrame::readFrom), nowNanos);
     } catch (MalformedDataException e) {
       context.getCounters().increment(ReplicaCounter.REJECTED_MALFORMED);
+      account.frameBudget.take(MALFORMED_FRAME_COST, nowNanos);
       closeLink(sender);
     }
-    if ((account.getWaitNanos(nowNanos) > 0 || !pool.hasRoom(account.client, nowNanos))
+    if ((account.getWaitNanos(nowNanos) > 0 || !hasPoolRoom(account, nowNanos))
         && pausedAccounts.add(account)) {
       account.setReading(false);
     }
@@ -199,7 +203,7 @@ public final class Clients {
   }
 
   private boolean resumeAccount(ClientAccount account, long nowNanos) {
-    if (!pool.hasRoom(account.client, nowNanos)) {
+    if (!hasPoolRoom(account, nowNanos)) {
       context.pollBy(nowNanos + POOL_RETRY_NANOS);
       return false;
     }
@@ -208,6 +212,10 @@ public final class Clients {
       account.setReading(true);
     }
     return isDue;
+  }
+
+  private boolean hasPoolRoom(ClientAccount account, long nowNanos) {
+    return pool.hasRoom(account.client, account.links.size(), nowNanos);
   }
 
   private void dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {

@@ -1,7 +1,6 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Role;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaCounter;
@@ -108,7 +107,7 @@ final class BatchSelector {
   /** Returns what is due of one client's requests, within its budget and its share of a batch. */
   private @Nullable ArrayDeque<RequestPool.Entry> findDueEntries(
       RequestPool.ClientQueue queue, long hedgeHorizonNanos, long nowNanos) {
-    long readyNanos = budgets.getReadyNanos(queue.client);
+    long readyNanos = budgets.getResumeNanos(queue.client, context.getSettings().hedgeDelayNanos());
     if (readyNanos > nowNanos) {
       nextDueNanos = Math.min(nextDueNanos, readyNanos);
       return null;
@@ -195,6 +194,7 @@ final class BatchSelector {
     if (!entry.isVerified && !authenticator.isAuthentic(entry.signed)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_SIGNATURE);
       pool.removeIf(client, entry::equals);
+      budgets.suspendClient(client, nowNanos);
       return false;
     }
     entry.isVerified = true;
@@ -212,8 +212,7 @@ final class BatchSelector {
 
   private static boolean hasUrgentEntry(ArrayDeque<RequestPool.Entry> entries) {
     for (RequestPool.Entry entry : entries) {
-      Request request = entry.signed.request();
-      if (request.urgent() && request.getClient().role() != Role.SUBSTATION) {
+      if (RequestCosts.hasPriority(entry.signed)) {
         return true;
       }
     }

@@ -25,13 +25,18 @@ final class ClientBudgets {
   private static final double PEER_LANE_BURST = BURST + 0.3 * RATE;
 
   /** Under contention, a client that has just exceeded its allowance pays more. */
-  private static final long PENALTY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PENALTY_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The budgets of one client. */
   private static final class Budget {
     final TokenBucket total;
     final TokenBucket[] lanes = new TokenBucket[Thresholds.SLOT_COUNT];
     long readyNanos = Long.MIN_VALUE;
+
+    /** The lane that has carried its last new request. */
+    int lastLane;
 
     Budget(int ownSlot, long nowNanos) {
       total = new TokenBucket(RATE, BURST, nowNanos);
@@ -50,7 +55,8 @@ final class ClientBudgets {
     }
 
     boolean isIdle(long nowNanos) {
-      return total.getWaitNanos(BURST, nowNanos) == 0
+      return readyNanos <= nowNanos - PENALTY_WINDOW_NANOS
+          && total.getWaitNanos(BURST, nowNanos) == 0
           && Arrays.stream(lanes).allMatch(lane -> lane.getWaitNanos(BURST, nowNanos) == 0);
     }
   }
@@ -73,6 +79,7 @@ final class ClientBudgets {
     Budget budget = getOrCreateBudget(signed.request().getClient(), nowNanos);
     long costNanos = getCostNanos(signed, nowNanos);
     if (isNew) {
+      budget.lastLane = lane;
       chargeClient(signed, nowNanos);
     }
     if (lane == ownSlot) {
@@ -97,10 +104,29 @@ final class ClientBudgets {
         nowNanos);
   }
 
-  /** Returns from when this replica may propose for {@code client}: the end of its last debt. */
+  /** Returns the end of {@code client}'s last debt. */
   long getReadyNanos(ClientId client) {
     Budget budget = budgets.get(client);
     return budget == null ? Long.MIN_VALUE : budget.readyNanos;
+  }
+
+  /**
+   * Returns when this replica's lane may carry more of {@code client}'s requests. After a debt the
+   * lanes resume {@code stepNanos} apart, in round-robin order. Otherwise a client that gives each
+   * lane other requests would get 7 batches at the same instant, each time.
+   */
+  long getResumeNanos(ClientId client, long stepNanos) {
+    Budget budget = budgets.get(client);
+    return budget == null || budget.readyNanos == Long.MIN_VALUE
+        ? Long.MIN_VALUE
+        : budget.readyNanos
+            + stepNanos * Math.floorMod(ownSlot - budget.lastLane - 1, Thresholds.SLOT_COUNT);
+  }
+
+  /** Suspends a client that has sent a wrong signature on its own link. No correct client does. */
+  void suspendClient(ClientId client, long nowNanos) {
+    Budget budget = getOrCreateBudget(client, nowNanos);
+    budget.charge(budget.total, (long) BURST + SUSPENSION_NANOS, nowNanos);
   }
 
   /** Returns the time until a peer's {@code lane} may carry more of {@code client}'s requests. */

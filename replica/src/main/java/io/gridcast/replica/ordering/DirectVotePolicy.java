@@ -1,11 +1,15 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +27,11 @@ public final class DirectVotePolicy {
   private static final int STANDBY_COMMIT_TIMES = 3;
   private static final int TIMEOUT_QUEUEING_TIMES = 6;
 
+  /**
+   * The limit on {@code coalescedCounts}, so that a few bulk clients do not end the direct votes.
+   */
+  private static final int MAX_COALESCED_COUNT = 10;
+
   /** Nobody stands by for one request in this many, which keeps the mean commit time current. */
   private static final int PROBE_INTERVAL = 16;
 
@@ -36,9 +45,13 @@ public final class DirectVotePolicy {
   /** A commit takes two round trips of the control channel, and a hedge delay exceeds one. */
   private final long slowCommitNanos;
 
+  /** For each client, the messages of this window that shared a request with an earlier one. */
+  private final Map<ClientId, Integer> coalescedCounts = new HashMap<>();
+
   private long window;
   private long windowCount;
   private boolean isEnabled;
+  private long suspendedUntilNanos = Long.MIN_VALUE;
   private long meanCommitNanos;
   private int promptVoteCount;
 
@@ -51,19 +64,37 @@ public final class DirectVotePolicy {
     isEnabled = maxWindowCount > 0;
   }
 
-  boolean isEnabled() {
-    return isEnabled;
+  boolean isEnabled(long nowNanos) {
+    return isEnabled && nowNanos >= suspendedUntilNanos;
   }
 
-  /** Load is measured on the log, in agreed time, so that all members switch together. */
-  public void countAnswered(long timestampMicros) {
+  /** Ends this member's direct votes for as long as the log needs to show a burst. */
+  void suspendVoting(long nowNanos) {
+    suspendedUntilNanos = nowNanos + 2 * TimeUnit.MICROSECONDS.toNanos(WINDOW_MICROS);
+  }
+
+  /**
+   * Load is measured on the log, in agreed time, so that all members switch together. Messages
+   * count, since clients coalesce them under load: fewer requests are then no sign that the load
+   * has ended.
+   */
+  public void countAnswered(Request request, long timestampMicros) {
     long currentWindow = timestampMicros / WINDOW_MICROS;
     if (currentWindow != window) {
       isEnabled |= windowCount < maxWindowCount / 2 * (currentWindow - window);
       window = currentWindow;
       windowCount = 0;
+      coalescedCounts.clear();
     }
-    isEnabled &= ++windowCount <= maxWindowCount;
+    windowCount++;
+    if (request.operations().size() > 1) {
+      int previousCount = coalescedCounts.getOrDefault(request.getClient(), 0);
+      int addedCount =
+          Math.min(request.operations().size() - 1, MAX_COALESCED_COUNT - previousCount);
+      coalescedCounts.put(request.getClient(), previousCount + addedCount);
+      windowCount += addedCount;
+    }
+    isEnabled &= windowCount <= maxWindowCount;
   }
 
   /** Returns whether all correct members vote at once, so that no f members can delay a commit. */

@@ -38,10 +38,16 @@ public final class DirectVoter {
 
   private static final long CANDIDATE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** The part of {@code VOTE_BURST} that only commands may use. */
+  private static final int RESERVED_VOTES = 8;
+
+  private static final int MAX_PRIORITY_BYTES = 128 * 1024;
+
   /** A request that has not committed directly. */
   private static final class Candidate {
     final RequestPool.Entry entry;
     final ProposedBatch batch;
+    final long offeredNanos;
 
     /** When to vote, or {@code Long.MAX_VALUE} after the vote. */
     long dueNanos;
@@ -49,11 +55,16 @@ public final class DirectVoter {
     boolean isProbe;
     boolean isStandby;
 
-    Candidate(RequestPool.Entry entry) {
+    Candidate(RequestPool.Entry entry, long offeredNanos) {
       this.entry = entry;
+      this.offeredNanos = offeredNanos;
       batch =
           new ProposedBatch(
               new Batch(List.of(entry.signed)), Batch.HEADER_BYTES + entry.signed.getEncodedSize());
+    }
+
+    boolean isFrom(ClientId client) {
+      return entry.signed.request().getClient().equals(client);
     }
 
     boolean isObsolete(long nowNanos) {
@@ -98,7 +109,7 @@ public final class DirectVoter {
       return null;
     }
     if (candidate.isProbe) {
-      policy.recordProbe(nowNanos - candidate.entry.arrivalNanos);
+      policy.recordProbe(nowNanos - candidate.offeredNanos);
     } else if (candidate.isStandby && candidate.dueNanos == Long.MAX_VALUE) {
       policy.recordOverdueCommit();
     }
@@ -129,30 +140,87 @@ public final class DirectVoter {
     return votedDigests.contains(digest);
   }
 
-  /** Takes a new request if it qualifies, and then keeps the lanes from proposing it for a time. */
+  /**
+   * Takes a request if it qualifies, and then keeps the lanes from proposing it for a time. A
+   * command gets direct votes at any load, but then races with its lane.
+   */
   void offerRequest(RequestPool.Entry entry, long nowNanos) {
-    if (!policy.isEnabled() || !isEligible(entry, nowNanos) || !budget.tryTake(1, nowNanos)) {
+    boolean hasPriority = RequestCosts.hasPriority(entry.signed);
+    if (hasPriority) {
+      // It applies only after the earlier requests of its session.
+      for (RequestPool.Entry earlier : pool.getEntries(entry.signed.request().getClient())) {
+        if (!earlier.isCandidate && earlier.precedes(entry.signed.request())) {
+          addCandidate(earlier, true, nowNanos);
+        }
+      }
+    }
+    addCandidate(entry, hasPriority, nowNanos);
+  }
+
+  private void addCandidate(RequestPool.Entry entry, boolean hasPriority, long nowNanos) {
+    boolean replacesLanes = policy.isEnabled(nowNanos) && isEligible(entry, nowNanos);
+    if (!replacesLanes && !(hasPriority && mayRaceLane(entry, nowNanos))) {
       return;
     }
-    Candidate candidate = new Candidate(entry);
+    entry.isCandidate = true;
+    Candidate candidate = new Candidate(entry, nowNanos);
     if (!entry.sighting.isCharged) {
       entry.sighting.isCharged = true;
       pool.getBudgets().chargeClient(entry.signed, nowNanos);
     }
-    entry.sighting.isDirect = true;
     if (storeIfMissing.test(candidate.batch)) {
+      entry.sighting.isDirect = replacesLanes;
       markCommitted(entry, nowNanos);
-      return;
+    } else if (budget.getWaitNanos(hasPriority ? 1 : 1 + RESERVED_VOTES, nowNanos) > 0) {
+      suspendVoting(nowNanos);
+    } else {
+      budget.take(1, nowNanos);
+      if (replacesLanes) {
+        entry.sighting.isDirect = true;
+        entry.proposeFromNanos = entry.arrivalNanos + policy.getTimeoutNanos();
+      }
+      candidate.isProbe = hasPriority || policy.isProbe(entry.signed);
+      scheduleVote(candidate, nowNanos);
     }
-    entry.proposeFromNanos = nowNanos + policy.getTimeoutNanos();
-    candidate.isProbe = policy.isProbe(entry.signed);
+  }
+
+  private void scheduleVote(Candidate candidate, long nowNanos) {
+    Request request = candidate.entry.signed.request();
     candidate.dueNanos =
-        candidate.isProbe
-            ? nowNanos
-            : nowNanos + policy.takeStandbyNanos(entry.signed.request().proposerOrder(), nowNanos);
+        nowNanos
+            + (candidate.isProbe ? 0 : policy.takeStandbyNanos(request.proposerOrder(), nowNanos));
     candidate.isStandby = candidate.dueNanos > nowNanos;
     nextDueNanos = Math.min(nextDueNanos, candidate.dueNanos);
+    for (Candidate earlier : candidates.values()) {
+      // A request that overtakes its predecessor commits without effect.
+      if (earlier.dueNanos != Long.MAX_VALUE
+          && earlier.dueNanos > candidate.dueNanos
+          && earlier.isFrom(request.getClient())) {
+        earlier.dueNanos = candidate.dueNanos;
+        earlier.isStandby = false;
+      }
+    }
     candidates.put(candidate.batch.getDigest(), candidate);
+  }
+
+  /**
+   * A burst exhausts the budget before the log shows its load. Members would then vote for
+   * different subsets of the requests, and each of those would wait for the timeout.
+   */
+  private void suspendVoting(long nowNanos) {
+    policy.suspendVoting(nowNanos);
+    for (Candidate candidate : candidates.values()) {
+      candidate.entry.proposeFromNanos = Math.min(candidate.entry.proposeFromNanos, nowNanos);
+      candidate.entry.sighting.isDirect = false;
+    }
+  }
+
+  private boolean mayRaceLane(RequestPool.Entry entry, long nowNanos) {
+    Request request = entry.signed.request();
+    return context.getSettings().maxDirectRequestsPerSecond() > 0
+        && entry.signed.getEncodedSize() <= MAX_PRIORITY_BYTES
+        && isWithinLimits(request.getClient(), nowNanos)
+        && sessions.getStanding(request).canApply();
   }
 
   /** Appends the batches that are due, and adds their votes, which must follow a sync. */
@@ -193,8 +261,7 @@ public final class DirectVoter {
     List<RequestPool.Entry> pending = pool.getEntries(request.getClient());
     if (!RequestCosts.isLight(entry.signed)
         || pending.size() > Limits.SESSION_WINDOW
-        || countOpenCandidates(request.getClient(), nowNanos) >= Limits.SESSION_WINDOW
-        || pool.getBudgets().getReadyNanos(request.getClient()) > nowNanos) {
+        || !isWithinLimits(request.getClient(), nowNanos)) {
       return false;
     }
     Sessions.Standing standing = sessions.getStanding(request);
@@ -204,28 +271,22 @@ public final class DirectVoter {
   }
 
   /** Requests that never commit would otherwise let a few clients use up {@code budget}. */
-  private int countOpenCandidates(ClientId client, long nowNanos) {
+  private boolean isWithinLimits(ClientId client, long nowNanos) {
     int count = 0;
     for (Candidate candidate : candidates.values()) {
-      count +=
-          !candidate.isObsolete(nowNanos)
-                  && candidate.entry.signed.request().getClient().equals(client)
-              ? 1
-              : 0;
+      count += !candidate.isObsolete(nowNanos) && candidate.isFrom(client) ? 1 : 0;
     }
-    return count;
+    return count < Limits.SESSION_WINDOW && pool.getBudgets().getReadyNanos(client) <= nowNanos;
   }
 
   /** Behind a request that is bound for a lane, it would commit too early. */
   private boolean followsDirectRequest(
       Request request, List<RequestPool.Entry> pending, long nowNanos) {
     for (RequestPool.Entry earlier : pending) {
-      Request predecessor = earlier.signed.request();
-      if (predecessor.session() == request.session()
-          && predecessor.sequence() == request.sequence() - 1) {
+      if (earlier.hasPosition(request, request.sequence() - 1)) {
         boolean hasOvertaken =
             earlier.sighting.hasCommittedDirectly
-                && sessions.getStanding(predecessor) == Sessions.Standing.EARLY;
+                && sessions.getStanding(earlier.signed.request()) == Sessions.Standing.EARLY;
         return earlier.sighting.isDirect && !hasOvertaken && earlier.proposeFromNanos > nowNanos;
       }
     }

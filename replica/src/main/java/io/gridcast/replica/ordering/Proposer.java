@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
@@ -89,6 +90,20 @@ public final class Proposer {
     }
     nextSelectionNanos = Math.min(nextSelectionNanos, dueNanos);
     return true;
+  }
+
+  /**
+   * Offers the successors of an answered request to the direct votes again. Members that applied it
+   * earlier have voted for them, and they would otherwise wait for the timeout.
+   */
+  public void reofferRequests(ClientId client, long nowNanos) {
+    for (RequestPool.Entry entry : pool.getEntries(client)) {
+      if (!entry.isCandidate
+          && !entry.isProposed
+          && entry.sighting.getVotedLanes(context.getView()) == 0) {
+        voter.getDirectVoter().offerRequest(entry, nowNanos);
+      }
+    }
   }
 
   /** Notes that a session has advanced, which may let its next request be proposed. */

@@ -22,6 +22,7 @@ public final class RequestCosts {
   private static final long SUBSTATION_BYTES_PER_SECOND = 8 << 20;
   private static final long OTHER_BYTES_PER_SECOND = 64 << 20;
   private static final long CONTENDED_OPERATIONS_PER_SECOND = 5_000;
+  private static final long CONTENDED_COMMANDS_PER_SECOND = 15_000;
   private static final long PENALIZED_REQUESTS_PER_SECOND = 100;
   private static final long PENALIZED_BYTES_PER_SECOND = 2 << 20;
   private static final int MAX_LIGHT_OPERATIONS = 8;
@@ -35,12 +36,14 @@ public final class RequestCosts {
         signed.request().getClient().role() == Role.SUBSTATION
             ? SUBSTATION_BYTES_PER_SECOND
             : OTHER_BYTES_PER_SECOND;
+    long contendedOperationsPerSecond =
+        hasPriority(signed) ? CONTENDED_COMMANDS_PER_SECOND : CONTENDED_OPERATIONS_PER_SECOND;
     return Math.max(
         NANOS_PER_SECOND / REQUESTS_PER_SECOND,
         Math.max(
             NANOS_PER_SECOND
                 * signed.request().operations().size()
-                / (isContended ? CONTENDED_OPERATIONS_PER_SECOND : OPERATIONS_PER_SECOND),
+                / (isContended ? contendedOperationsPerSecond : OPERATIONS_PER_SECOND),
             NANOS_PER_SECOND * signed.getEncodedSize() / bytesPerSecond));
   }
 
@@ -51,6 +54,11 @@ public final class RequestCosts {
         Math.max(
             NANOS_PER_SECOND / PENALIZED_REQUESTS_PER_SECOND,
             NANOS_PER_SECOND * signed.getEncodedSize() / PENALIZED_BYTES_PER_SECOND));
+  }
+
+  /** Returns whether it is urgent, and from a role that may send commands. */
+  static boolean hasPriority(SignedRequest signed) {
+    return signed.request().urgent() && signed.request().getClient().role() != Role.SUBSTATION;
   }
 
   static boolean isLight(SignedRequest signed) {

@@ -20,6 +20,9 @@ public final class RequestPool {
   /** A client that has more pending than this is not read. */
   private static final int MAX_CLIENT_BYTES = Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
 
+  /** A correct client exceeds its window only at a replica that lags behind the others. */
+  private static final int MAX_REQUESTS_PER_LINK = 4 * Limits.SESSION_WINDOW;
+
   /** Above this total, a client is read only while it is within {@code RESERVED_CLIENT_BYTES}. */
   private static final int MAX_TOTAL_BYTES = 8 << 20;
 
@@ -59,11 +62,19 @@ public final class RequestPool {
     /** Whether it is in a batch of this replica's lane that is open or committed. */
     boolean isProposed;
 
+    /** Whether the direct votes have taken it. */
+    boolean isCandidate;
+
     Entry(SignedRequest signed, long arrivalNanos, Sighting sighting) {
       this.signed = signed;
       this.arrivalNanos = arrivalNanos;
       this.proposeFromNanos = arrivalNanos;
       this.sighting = sighting;
+    }
+
+    boolean precedes(Request other) {
+      long sequence = signed.request().sequence();
+      return sequence < other.sequence() && hasPosition(other, sequence);
     }
 
     /** Returns whether it has the number {@code sequence} in the session of {@code other}. */
@@ -97,15 +108,19 @@ public final class RequestPool {
     budgets = new ClientBudgets(ownSlot);
   }
 
-  /** Returns whether {@code client} is within its memory, and not far beyond its allowance. */
-  public boolean hasRoom(ClientId client, long nowNanos) {
+  /**
+   * Returns whether {@code client} is within its memory and the windows of its {@code linkCount}
+   * links, and not far beyond its allowance.
+   */
+  public boolean hasRoom(ClientId client, int linkCount, long nowNanos) {
     if (budgets.getReadyNanos(client) > nowNanos + MAX_DEBT_NANOS) {
       return false;
     }
     ClientQueue queue = queues.get(client);
     return queue == null
-        || queue.byteCount
-            < (totalBytes < MAX_TOTAL_BYTES ? MAX_CLIENT_BYTES : RESERVED_CLIENT_BYTES);
+        || (queue.entries.size() < MAX_REQUESTS_PER_LINK * Math.max(1, linkCount)
+            && queue.byteCount
+                < (totalBytes < MAX_TOTAL_BYTES ? MAX_CLIENT_BYTES : RESERVED_CLIENT_BYTES));
   }
 
   /**

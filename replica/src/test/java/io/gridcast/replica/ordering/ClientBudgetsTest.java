@@ -12,7 +12,9 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClientBudgetsTest {
@@ -86,6 +88,28 @@ class ClientBudgetsTest {
     assertThat(countAdmitted(ClientId.ofSubstation(3), 1))
         .as("60 MB/s offered")
         .isBetween(200, 260);
+  }
+
+  @Test
+  void resumesTheLanesInRoundRobinOrderAfterADebt() {
+    List<Long> delayMillis = new ArrayList<>();
+    for (int slot = 0; slot < 7; slot++) {
+      ClientBudgets replica = new ClientBudgets(slot);
+      assertThat(replica.getResumeNanos(HEAVY_CLIENT, 3 * MILLI)).isNegative();
+      for (int count = 0; count < 200; count++) {
+        replica.chargeRequest(createRequest(HEAVY_CLIENT, 1, 10), 4, true, 0);
+      }
+      delayMillis.add(
+          (replica.getResumeNanos(HEAVY_CLIENT, 3 * MILLI) - replica.getReadyNanos(HEAVY_CLIENT))
+              / MILLI);
+    }
+    assertThat(delayMillis).containsExactly(6L, 9L, 12L, 15L, 18L, 0L, 3L);
+  }
+
+  @Test
+  void suspendsAClientWhoseAllowanceIsUnused() {
+    budgets.suspendClient(HEAVY_CLIENT, 0);
+    assertThat(budgets.getReadyNanos(HEAVY_CLIENT)).isBetween(499 * MILLI, 501 * MILLI);
   }
 
   @Test

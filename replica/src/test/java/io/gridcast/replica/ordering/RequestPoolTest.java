@@ -28,6 +28,16 @@ class RequestPoolTest {
   }
 
   @Test
+  void boundsTheNumberOfPendingRequestsByTheClientsLinks() {
+    for (int index = 0; index < 16; index++) {
+      assertThat(pool.hasRoom(CONSOLE, 1, 0)).isTrue();
+      pool.add(createRequest(CONSOLE, 1, index), 0);
+    }
+    assertThat(pool.hasRoom(CONSOLE, 1, 0)).isFalse();
+    assertThat(pool.hasRoom(CONSOLE, 2, 0)).isTrue();
+  }
+
+  @Test
   void hedgeWaitFollowsTheNumberOfWaitingClients() {
     List<SignedRequest> requests = new ArrayList<>();
     for (int index = 0; index < 400; index++) {

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * A simulated group whose two preferred proposers can be ordered to attack, with honest clients'
@@ -51,13 +52,17 @@ final class AttackedGroup {
   }
 
   AttackedGroup(CellSettings settings) {
+    this(settings, CLIENT_COUNT);
+  }
+
+  AttackedGroup(CellSettings settings, int clientCount) {
     scenario = new Scenario(settings);
     scenario.group.setWrapperFactory(this::createImplant);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
     }
     // They start after those rebuilds, so that they still rank slot 0 first.
-    for (int index = 1; index < CLIENT_COUNT; index++) {
+    for (int index = 1; index < clientCount; index++) {
       clients.add(
           new SimulatedClient(
               scenario.environment, scenario.group, ClientId.ofSubstation(10 + index)));
@@ -161,6 +166,37 @@ final class AttackedGroup {
     }
     assertThat(clients).allMatch(client -> client.getFailureCount() == 0);
     return latencies.stream().mapToLong(Long::longValue).sorted().toArray();
+  }
+
+  /** Ascending simulated latencies. */
+  record BurstLatencies(long[] updateNanos, long[] commandNanos) {}
+
+  /** Sends at Poisson times without awaiting results. One message in 20 is an urgent command. */
+  BurstLatencies measureBurst(int messagesPerSecond, long durationNanos) {
+    SimulatedClient console = clients.get(clients.size() - 1);
+    LongStream.Builder updates = LongStream.builder();
+    LongStream.Builder commands = LongStream.builder();
+    clients.forEach(
+        client -> client.setLatencyListener(client.equals(console) ? commands : updates));
+    long endNanos = scenario.environment.getNowNanos() + durationNanos;
+    while (scenario.environment.getNowNanos() < endNanos) {
+      boolean isCommand = random.nextInt(20) == 0;
+      SimulatedClient client =
+          isCommand ? console : clients.get(random.nextInt(clients.size() - 1));
+      client.submitMessage(
+          Operation.Kind.UPDATE,
+          TestMessage.Action.PUT,
+          random.nextInt(TestMessage.KEY_COUNT),
+          new byte[100],
+          SendOptions.DEFAULT.withUrgent(isCommand));
+      scenario.cell.runFor((long) (random.nextExponential() * Nanos.SECOND / messagesPerSecond));
+    }
+    scenario.waitUntil(
+        "outcomes", () -> clients.stream().noneMatch(SimulatedClient::hasPendingMessages));
+    clients.forEach(client -> client.setLatencyListener(latencyNanos -> {}));
+    assertThat(clients).allMatch(client -> client.getFailureCount() == 0);
+    return new BurstLatencies(
+        updates.build().sorted().toArray(), commands.build().sorted().toArray());
   }
 
   private ReplicaWrapper createImplant(SimulatedReplica replica) {

@@ -32,9 +32,9 @@ class DirectVoteScenarioTest {
 
   @Test
   void heavyLoadUsesTheLanesUntilItEnds() {
-    scenario.runTraffic(1500, Nanos.SECOND / 2);
+    sendFromSubstations(1500, Nanos.SECOND / 2);
     long initialVoteCount = sumCounter(ReplicaCounter.DIRECT_VOTES);
-    scenario.runTraffic(1500, Nanos.SECOND);
+    sendFromSubstations(1500, Nanos.SECOND);
     assertThat(sumCounter(ReplicaCounter.DIRECT_VOTES)).isEqualTo(initialVoteCount);
 
     scenario.runTraffic(80, Nanos.SECOND);
@@ -106,6 +106,14 @@ class DirectVoteScenarioTest {
 
     scenario.assertTimely();
     assertThat(sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
+  }
+
+  /** A console's commands would get direct votes at any load. */
+  private void sendFromSubstations(int messagesPerSecond, long durationNanos) {
+    for (long count = 0; count < messagesPerSecond * durationNanos / Nanos.SECOND; count++) {
+      scenario.workload.submitMessage(scenario.workload.getClients().get((int) (count % 2)));
+      scenario.cell.runFor(Nanos.SECOND / messagesPerSecond);
+    }
   }
 
   private void slowAllDisks() {

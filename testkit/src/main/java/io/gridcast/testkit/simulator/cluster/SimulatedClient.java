@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 
 /** A correct client: the production core, with every result and event passed to the checkers. */
 public final class SimulatedClient {
@@ -55,6 +56,7 @@ public final class SimulatedClient {
   private int resultCount;
   private int failureCount;
   private long maxLatencyNanos;
+  private LongConsumer latencyListener = latencyNanos -> {};
 
   /** Starts the client. A substation follows its outbox, and a console the other two streams. */
   public SimulatedClient(Environment environment, SimulatedGroup group, ClientId id) {
@@ -77,6 +79,11 @@ public final class SimulatedClient {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Passes the latency of each later message to {@code listener}. */
+  public void setLatencyListener(LongConsumer listener) {
+    latencyListener = listener;
   }
 
   public ClientStatus getStatus() {
@@ -228,7 +235,9 @@ public final class SimulatedClient {
       }
       isAnswered = true;
       pendingCount--;
-      maxLatencyNanos = Math.max(maxLatencyNanos, environment.getNowNanos() - submittedNanos);
+      long latencyNanos = environment.getNowNanos() - submittedNanos;
+      maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
+      latencyListener.accept(latencyNanos);
       if (environment.getTrace().isEnabled(Trace.Level.MESSAGES)) {
         environment
             .getTrace()
