@@ -40,7 +40,7 @@ public final class Host implements AutoCloseable {
   private final WormholeConfig config;
   private final AdminClient adminClient;
   private final @Nullable CpuGroups cpuGroups;
-  private final @Nullable SuspectThrottle suspectThrottle;
+  private final @Nullable CpuShares cpuShares;
 
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
@@ -62,9 +62,9 @@ public final class Host implements AutoCloseable {
     this.cpuGroups = isolation.createCpuGroups(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, cpuGroups);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
-    this.suspectThrottle = cpuGroups == null ? null : new SuspectThrottle(cpuGroups::setShare);
-    if (suspectThrottle != null) {
-      suspectThrottle.startPolling(adminClient);
+    this.cpuShares = cpuGroups == null ? null : new CpuShares(cpuGroups::setShare);
+    if (cpuShares != null) {
+      cpuShares.startPolling(adminClient);
     }
   }
 
@@ -195,8 +195,8 @@ public final class Host implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    if (suspectThrottle != null) {
-      suspectThrottle.close();
+    if (cpuShares != null) {
+      cpuShares.close();
     }
     stop();
     if (cpuGroups != null) {

@@ -1,0 +1,135 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Divides a host's CPU time among its replicas by the rate of their groups' commits, which no
+ * replica can raise past its lane's budget. With equal shares, a busy host would starve the groups
+ * that carry the most messages. See journal/background-cpu.md.
+ *
+ * <p>A suspect gets an eighth of the mean share, since its rebuild can wait long for the cell's
+ * budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
+ */
+final class CpuShares implements AutoCloseable {
+  private static final long POLL_INTERVAL_MILLIS = 1000;
+  private static final double SUSPECT_SHARE = 0.125;
+  private static final Set<String> THROTTLED_REASONS =
+      Set.of(
+          AccusationReason.FLOODING.name(),
+          AccusationReason.EQUIVOCATING.name(),
+          AccusationReason.BAD_DATA.name());
+
+  /** What a replica needs without any traffic, in entries per poll. */
+  private static final double BASE_LOAD = 40;
+
+  /** Limits a share to 8 times that of an idle group. */
+  private static final double MAX_LOAD = 8 * BASE_LOAD;
+
+  /** A load falls slowly, since a group that is short of CPU commits fewer and larger batches. */
+  private static final double LOAD_DECAY = 0.9;
+
+  /** A smaller relative change is not worth a write, which takes every run queue's lock. */
+  private static final double MIN_CHANGE = 0.2;
+
+  /** Gives the replica of {@code group} a multiple of one share. */
+  interface ShareSetter {
+    void setShare(int group, double share) throws IOException;
+  }
+
+  /** What the host's wormhole reports about one group and its local replica. */
+  record Observation(int group, long lastIndex, Member.State state, String suspicion) {}
+
+  private static final class Account {
+    long lastIndex;
+    double load = BASE_LOAD;
+    double share = 1;
+
+    Account(long lastIndex) {
+      this.lastIndex = lastIndex;
+    }
+  }
+
+  private final ShareSetter setter;
+  private final Map<Integer, Account> accounts = new HashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          task -> {
+            Thread thread = new Thread(task, "cpu-shares");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  CpuShares(ShareSetter setter) {
+    this.setter = setter;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
+  void startPolling(AdminClient adminClient) {
+    timer.scheduleWithFixedDelay(
+        () -> pollStatus(adminClient),
+        POLL_INTERVAL_MILLIS,
+        POLL_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  void updateShares(List<Observation> observations) throws IOException {
+    double totalLoad = 0;
+    for (Observation observation : observations) {
+      Account account = getAccount(observation);
+      long entryCount = observation.lastIndex - account.lastIndex;
+      account.lastIndex = observation.lastIndex;
+      account.load =
+          Math.max(LOAD_DECAY * account.load, Math.min(MAX_LOAD, BASE_LOAD + entryCount));
+      totalLoad += account.load;
+    }
+    for (Observation observation : observations) {
+      Account account = getAccount(observation);
+      boolean isSuspect =
+          observation.state == Member.State.MEMBER
+              && THROTTLED_REASONS.contains(observation.suspicion);
+      double share = isSuspect ? SUSPECT_SHARE : account.load * observations.size() / totalLoad;
+      if (Math.abs(share - account.share) > MIN_CHANGE * account.share) {
+        setter.setShare(observation.group, share);
+        account.share = share;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.shutdown();
+  }
+
+  private Account getAccount(Observation observation) {
+    return accounts.computeIfAbsent(observation.group, group -> new Account(observation.lastIndex));
+  }
+
+  private void pollStatus(AdminClient adminClient) {
+    try {
+      WormholeStatus status = adminClient.getStatus();
+      updateShares(
+          status.cell().groups().stream()
+              .map(group -> createObservation(group, group.slots().get(status.host())))
+              .toList());
+    } catch (IOException | RefusedException ignored) {
+      // The wormhole is down or busy, and the next call tries again.
+    }
+  }
+
+  private static Observation createObservation(GroupStatus group, GroupStatus.Slot slot) {
+    return new Observation(group.group(), group.lastIndex(), slot.state(), slot.suspicion());
+  }
+}

@@ -1,0 +1,61 @@
+package io.gridcast.deployment.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.gridcast.deployment.host.CpuShares.Observation;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CpuSharesTest {
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLOODING", "EQUIVOCATING", "BAD_DATA"})
+  void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView(String evidence)
+      throws IOException {
+    List<String> shares = new ArrayList<>();
+    try (CpuShares cpuShares = new CpuShares((group, share) -> shares.add(group + "=" + share))) {
+      for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
+        cpuShares.updateShares(List.of(new Observation(3, 0, Member.State.MEMBER, suspicion)));
+        assertThat(shares).as(suspicion).isEmpty();
+      }
+
+      cpuShares.updateShares(List.of(new Observation(3, 0, Member.State.MEMBER, evidence)));
+      assertThat(shares).containsExactly("3=0.125");
+
+      cpuShares.updateShares(List.of(new Observation(3, 0, Member.State.JOINING, evidence)));
+      assertThat(shares).containsExactly("3=0.125", "3=1.0");
+    }
+  }
+
+  @Test
+  void givesABusyGroupABoundedLargerShareUntilItsLoadEnds() throws IOException {
+    Map<Integer, Double> shares = new HashMap<>();
+    try (CpuShares cpuShares = new CpuShares(shares::put)) {
+      cpuShares.updateShares(createObservations(5000, 7));
+      assertThat(shares).isEmpty();
+
+      cpuShares.updateShares(createObservations(1_000_000, 7));
+      assertThat(shares.get(0) / shares.get(1)).isCloseTo(8, within(1e-9));
+      assertThat(shares.get(0) + shares.get(1)).isCloseTo(2, within(1e-9));
+
+      for (int poll = 0; poll < 30; poll++) {
+        cpuShares.updateShares(createObservations(1_000_000, 7));
+      }
+      assertThat(shares.values()).allSatisfy(share -> assertThat(share).isBetween(0.8, 1.25));
+    }
+  }
+
+  private static List<Observation> createObservations(long firstIndex, long secondIndex) {
+    return List.of(
+        new Observation(0, firstIndex, Member.State.MEMBER, ""),
+        new Observation(1, secondIndex, Member.State.MEMBER, ""));
+  }
+}
