@@ -3,55 +3,52 @@ package io.gridcast.testkit.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Gives threads the lowest real-time priority. Beside hundreds of replicas, a thread of the
- * benchmark would get a single replica's share of the CPU, and report its own wait as theirs. Each
- * method returns whether the system allowed the change.
+ * benchmark would get a single replica's share of the CPU, and report its own wait as theirs. Later
+ * threads and child processes do not inherit it. Each method returns whether the system allowed it.
  */
 public final class ThreadPriorities {
-  /** As the kernel names them, cut to 15 characters. */
-  private static final Set<String> CLIENT_THREAD_NAMES = Set.of("gridcast-client", "bench-sender");
+  private static final long REPEAT_MILLIS = 1000;
 
   private ThreadPriorities() {}
 
-  public static boolean raiseClientThreads() throws InterruptedException {
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      for (Path thread : threads.toList()) {
-        if (isClientThread(thread) && !raiseThread(thread)) {
-          return false;
-        }
-      }
-      return true;
-    } catch (IOException e) {
-      return false;
+  /** Raises all threads, since any of them can hold a lock or delay a safepoint. */
+  public static boolean raiseAllThreads() throws InterruptedException {
+    String pid = Long.toString(ProcessHandle.current().pid());
+    // The command also fails if a thread ends while it runs.
+    return raisePriority(pid, "--all-tasks") || raisePriority(pid, "--all-tasks");
+  }
+
+  /** Repeats {@link #raiseAllThreads} for threads that start later, until it is interrupted. */
+  public static void raiseNewThreads() throws InterruptedException {
+    while (true) {
+      Thread.sleep(REPEAT_MILLIS);
+      raiseAllThreads();
     }
   }
 
   public static boolean raiseCurrentThread() throws InterruptedException {
     try {
-      return raiseThread(Files.readSymbolicLink(Path.of("/proc/thread-self")));
+      return raisePriority(
+          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
     } catch (IOException e) {
       return false;
     }
   }
 
-  private static boolean raiseThread(Path thread) throws IOException, InterruptedException {
-    String threadId = thread.getFileName().toString();
-    return new ProcessBuilder("chrt", "--reset-on-fork", "--rr", "--pid", "1", threadId)
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start()
-            .waitFor()
-        == 0;
-  }
-
-  private static boolean isClientThread(Path thread) {
+  private static boolean raisePriority(String id, String... options) throws InterruptedException {
+    List<String> command = new ArrayList<>(List.of("chrt", "--reset-on-fork", "--rr"));
+    command.addAll(List.of(options));
+    command.addAll(List.of("--pid", "1", id));
     try {
-      return CLIENT_THREAD_NAMES.contains(Files.readString(thread.resolve("comm")).strip());
+      ProcessBuilder builder = new ProcessBuilder(command);
+      return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor() == 0;
     } catch (IOException e) {
-      return false; // The thread has ended.
+      return false;
     }
   }
 }

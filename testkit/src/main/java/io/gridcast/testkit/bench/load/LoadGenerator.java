@@ -142,7 +142,7 @@ public final class LoadGenerator implements AutoCloseable {
               "bench-sender", () -> TrafficSender.sendTraffic(workload, share, clock)));
     }
     tasks.add(Tasks.startThread("bench-meter", () -> measureCost(clock)));
-    if (!ThreadPriorities.raiseClientThreads()) {
+    if (!ThreadPriorities.raiseAllThreads()) {
       log.accept("the clients run at normal priority, so a busy machine delays them too");
     }
     for (Fault fault : workload.faults()) {
@@ -156,7 +156,13 @@ public final class LoadGenerator implements AutoCloseable {
                 () -> strikes.addAll(injector.runFault(getGroups(), clock))));
       }
     }
-    Tasks.joinAll(tasks);
+    CompletableFuture<Void> priorityTask =
+        Tasks.startThread("bench-priorities", ThreadPriorities::raiseNewThreads);
+    try {
+      Tasks.joinAll(tasks);
+    } finally {
+      priorityTask.cancel(true);
+    }
     log.accept("draining");
     drainGroups(clock);
     new StateAccess(workload, all.stream().filter(driver -> !driver.hasPendingCalls()).toList())
