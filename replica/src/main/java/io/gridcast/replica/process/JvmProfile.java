@@ -23,6 +23,18 @@ public final class JvmProfile {
           "-XX:ReservedCodeCacheSize=32m",
           "-Xss512k");
 
+  /**
+   * The compiler and the threads with {@code Thread.MIN_PRIORITY} run at nice 10, which leaves a
+   * replica's CPU share to its ordering thread. They get all of it while that thread waits for
+   * them.
+   */
+  private static final List<String> PRIORITY_FLAGS =
+      List.of(
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:CompilerThreadPriority=10",
+          "-XX:JavaPriority1_To_OSPriority=10",
+          "-XX:-PrintWarnings"); // The policy warns that only root can raise a priority.
+
   /** The native provider has P-256 but not X25519. Each algorithm on offer is checked anew. */
   private static final List<String> HANDSHAKE_FLAGS =
       List.of(
@@ -103,6 +115,7 @@ public final class JvmProfile {
     arguments.addAll(
         List.of("-Xms24m", "-Xmx768m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
+    arguments.addAll(PRIORITY_FLAGS);
 
     // Otherwise the provider runs its self-tests twice at once, in the common pool as well.
     arguments.add("-Djava.util.concurrent.ForkJoinPool.common.parallelism=0");

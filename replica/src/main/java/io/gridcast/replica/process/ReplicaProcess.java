@@ -108,8 +108,7 @@ public final class ReplicaProcess {
           long deadlineNanos = core.poll(nowNanos);
           runPeriodicTasks(network, wormhole, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
-          return deadlineNanos; // The core ticks every second, which also serves the periodic
-          // tasks.
+          return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
     orderingLoop.run();
   }

@@ -32,6 +32,8 @@ final class WorkerPool implements Executor {
       threadCount++;
       Thread thread = new Thread(this::runTasks, "state-worker");
       thread.setDaemon(true);
+      thread.setPriority(Thread.MIN_PRIORITY);
+
       thread.start();
     }
   }
