@@ -70,12 +70,20 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Runs rounds until {@link #close}, and rethrows the exception that ends the loop, if any. */
   public void run() {
+    run(failure -> {});
+  }
+
+  /** The same, but passes that exception to {@code onFailure} before the channels are closed. */
+  public void run(Consumer<Throwable> onFailure) {
     thread = Thread.currentThread();
     try {
       try {
         while (!closed) {
           runRound();
         }
+      } catch (RuntimeException | Error e) {
+        onFailure.accept(e);
+        throw e;
       } finally {
         closed = true;
         releaseResources();

@@ -4,9 +4,12 @@ import static io.gridcast.protocol.transport.RecordingListener.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.channels.Pipe;
+import java.nio.channels.SelectionKey;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -80,5 +83,25 @@ class EventLoopTest {
 
     assertThatThrownBy(ownLoop::run).isSameAs(failure);
     assertThat(ownLoop.getTermination()).isCompletedExceptionally();
+  }
+
+  @Test
+  void reportsFailureBeforeItClosesChannels() throws Exception {
+    EventLoop ownLoop = new EventLoop();
+    Pipe pipe = Pipe.open();
+    pipe.sink().close();
+    ownLoop.register(
+        pipe.source().configureBlocking(false),
+        SelectionKey.OP_READ,
+        key -> {
+          throw new IllegalStateException("handler failed");
+        });
+    AtomicBoolean wasOpen = new AtomicBoolean();
+
+    assertThatThrownBy(() -> ownLoop.run(failure -> wasOpen.set(pipe.source().isOpen())))
+        .hasMessage("handler failed");
+
+    assertThat(wasOpen).isTrue();
+    assertThat(pipe.source().isOpen()).isFalse();
   }
 }

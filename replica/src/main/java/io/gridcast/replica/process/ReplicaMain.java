@@ -64,7 +64,7 @@ public final class ReplicaMain {
     return line.toString().replaceAll("\\p{Cntrl}+", " ");
   }
 
-  private static synchronized void halt(Throwable failure) {
+  static synchronized void halt(Throwable failure) {
     try {
       System.err.println("replica: " + describeFailure(failure));
     } finally {

@@ -110,7 +110,8 @@ public final class ReplicaProcess {
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
-    orderingLoop.run();
+    // The wormhole kills a replica whose socket closes, so the failure is printed first.
+    orderingLoop.run(ReplicaMain::halt);
   }
 
   private void deliverNotice(WormholeNotice notice) {
