@@ -14,6 +14,14 @@ import java.util.Map;
 final class OpenVotes {
   private static final int MAX_BACKOFF_SHIFT = 3;
 
+  /**
+   * A lane has taken the request of an older direct vote. Most of those followed their own commit,
+   * and together they would flood a new coordinator.
+   */
+  private static final int MAX_DIRECT_VOTE_AGE_RETRANSMITS = 8;
+
+  private record DirectVote(Command.Batch command, long sentAtNanos) {}
+
   private static final class OpenVote {
     final Vote vote;
     long dueAtNanos = Long.MIN_VALUE;
@@ -30,7 +38,7 @@ final class OpenVotes {
   /** At most one for each position of each lane's window. */
   private final List<OpenVote> votes = new ArrayList<>();
 
-  private final Map<Digest, Command.Batch> directVotes = new LinkedHashMap<>();
+  private final Map<Digest, DirectVote> directVotes = new LinkedHashMap<>();
 
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
@@ -57,7 +65,7 @@ final class OpenVotes {
     if (laneBudgets[vote.lane()].tryTake(1, nowNanos)) {
       Command.Batch command = new Command.Batch(group, vote);
       outbox.trySend(command);
-      directVotes.put(vote.digest(), command);
+      directVotes.put(vote.digest(), new DirectVote(command, nowNanos));
       if (directVotes.size() > Budgets.VOTE_BURST) {
         directVotes.remove(directVotes.keySet().iterator().next());
       }
@@ -68,8 +76,10 @@ final class OpenVotes {
     directVotes.remove(digest);
   }
 
-  void resendAll() {
-    directVotes.values().forEach(outbox::trySend);
+  void resendAll(long nowNanos) {
+    long oldestNanos = nowNanos - MAX_DIRECT_VOTE_AGE_RETRANSMITS * outbox.retransmitNanos;
+    directVotes.values().removeIf(vote -> vote.sentAtNanos < oldestNanos);
+    directVotes.values().forEach(vote -> outbox.trySend(vote.command));
     for (OpenVote open : votes) {
       open.dueAtNanos = Long.MIN_VALUE;
       open.sendCount = 0;

@@ -85,8 +85,8 @@ final class ReplicaSession {
     return true;
   }
 
-  void onCoordinatorChanged() {
-    votes.resendAll();
+  void onCoordinatorChanged(long nowNanos) {
+    votes.resendAll(nowNanos);
     reporter.resendReport();
   }
 

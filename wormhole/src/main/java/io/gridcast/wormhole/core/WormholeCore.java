@@ -249,7 +249,7 @@ public final class WormholeCore {
               : null;
       for (LocalReplica replica : replicas.values()) {
         if (replica.session != null) {
-          replica.session.onCoordinatorChanged();
+          replica.session.onCoordinatorChanged(ports.getNanos());
         }
         requestPoll(replica);
       }

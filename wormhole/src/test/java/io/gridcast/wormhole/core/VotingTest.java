@@ -13,6 +13,8 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VotingTest {
   private static final Digest DIGEST_A = new Digest(1, 0, 0, 0);
@@ -142,6 +144,23 @@ class VotingTest {
     }
 
     assertThat(getCommittedDigests()).containsExactly(DIGEST_A, DIGEST_B);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "1000, 0"})
+  void sendsOnlyRecentDirectVotesToNewCoordinator(int ageMillis, long expectedBatchCount) {
+    int coordinator = cell.getCoordinator().index;
+    Vote vote = createDirectVote(0, DIGEST_A);
+    for (int offset = 1; offset <= 3; offset++) {
+      cell.getReplica(0, (coordinator + offset) % 7).sendCall(vote);
+    }
+    cell.runFor(ageMillis);
+    cell.getCoordinator().crash();
+    cell.runFor(200);
+
+    sendDirectVotes(0, DIGEST_A, (coordinator + 4) % 7);
+
+    assertThat(cell.countBatches(0)).isEqualTo(expectedBatchCount);
   }
 
   @Test
