@@ -37,6 +37,7 @@ public final class DeliveryQueue {
   private static final int MAX_ADMISSION_BACKLOG = 16;
 
   private static final int MAX_STALLED_RESTORE_TICKS = 15;
+  private static final int MAX_STALLED_FETCH_TICKS = 2;
 
   private record Queued(LogEntry entry, @Nullable ProposedBatch batch, long arrivalNanos) {}
 
@@ -62,6 +63,8 @@ public final class DeliveryQueue {
   private int cachedBytes;
   private StateStore.@Nullable Statistics restoreStatistics;
   private int stalledRestoreTickCount;
+  private long fetchIndex;
+  private int stalledFetchTickCount;
   private boolean isRestored;
   private boolean hasRequestedAdmission;
 
@@ -173,13 +176,21 @@ public final class DeliveryQueue {
             && oldest.entry instanceof LogEntry.BatchCommitted commit
             && fetcher.isUnobtainable(commit.digest(), nowNanos);
     context.getCounters().set(ReplicaCounter.MISSING_BATCH, isStalled ? 1 : 0);
-    if (oldest != null
-        && isStalled
-        && oldest.entry.index() <= checkpoints.getOlderCommittedIndex()) {
-      throw new StrandedReplicaException("batch", oldest.entry.index());
-    }
-    if (!isRestored) {
+    if (isRestored) {
+      checkFetchProgress(isStalled && hearsQuorum);
+    } else {
       checkRestoreProgress(hearsQuorum);
+    }
+  }
+
+  /** On congested links the batch may only be queued, and a restart would add a state transfer. */
+  private void checkFetchProgress(boolean isStalled) {
+    long index = executor.getAppliedIndex() + 1;
+    stalledFetchTickCount = isStalled && index == fetchIndex ? stalledFetchTickCount + 1 : 0;
+    fetchIndex = index;
+    if (stalledFetchTickCount > MAX_STALLED_FETCH_TICKS
+        && index <= checkpoints.getOlderCommittedIndex()) {
+      throw new StrandedReplicaException("batch", index);
     }
   }
 

@@ -291,6 +291,22 @@ class KnownFailureScenarioTest {
   }
 
   @Test
+  void replicaThatHearsNoPeerKeepsWaitingForItsBatches() {
+    Scenario scenario = new Scenario();
+    scenario.runTraffic(50, 2 * Nanos.SECOND);
+    scenario.cell.runFor(3 * Nanos.SECOND);
+    Fault outage = scenario.faults.partitionLinks(List.of(4));
+    scenario.faults.killReplica(0, 4);
+    scenario.runTraffic(50, Nanos.SECOND);
+    SimulatedReplica joiner = scenario.getReplica(4);
+    scenario.runTraffic(50, 10 * Nanos.SECOND);
+
+    outage.end();
+
+    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+  }
+
+  @Test
   void checkpointThatTakesSecondsDelaysNoClient() {
     Scenario scenario = new Scenario();
     scenario.sendMessages(200);
