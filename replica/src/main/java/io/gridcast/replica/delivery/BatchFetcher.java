@@ -8,6 +8,7 @@ import io.gridcast.replica.ordering.RequestPool;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -27,6 +28,13 @@ public final class BatchFetcher {
 
   /** After this long without a supplier, the replaced directory is read and the alarm is raised. */
   private static final long LAST_RESORT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** Hostile proposers can withhold this many batches from a member at once. */
+  private static final int MAX_SEARCHES_WITHOUT_BACKLOG =
+      Thresholds.MAX_HOSTILE * Budgets.LANE_WINDOW;
+
+  /** Delays each retry, so that a long backlog does not multiply its own traffic. */
+  private static final long BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final int WAIT_NANOS_PER_LOAD_BYTE = 20;
   private static final long MAX_LOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
@@ -175,9 +183,12 @@ public final class BatchFetcher {
       }
     }
     boolean isFirstAttempt = search.attemptCount == 0;
-    boolean isInHurry = context.isMember() && searches.size() <= 4;
+    boolean hasBacklog = searches.size() > MAX_SEARCHES_WITHOUT_BACKLOG;
+    boolean isLatencyCritical = context.isMember() && !hasBacklog;
     int sourceCount =
-        !isFirstAttempt ? Thresholds.SLOT_COUNT : isInHurry ? Thresholds.MATCHING_COPIES : 1;
+        !isFirstAttempt
+            ? Thresholds.SLOT_COUNT
+            : isLatencyCritical ? Thresholds.MATCHING_COPIES : 1;
     // Links lose nothing, so the second attempt asks only those that the first did not.
     search.askedSlots = search.attemptCount == 1 ? search.askedSlots : 0;
     byte[] frame = new PeerFrame.Fetch(digest).encode();
@@ -194,12 +205,12 @@ public final class BatchFetcher {
         sourceCount--;
       }
     }
-    if (!isInHurry) {
+    if (!isLatencyCritical) {
       firstSourceSlot = (firstSourceSlot + 1) % Thresholds.SLOT_COUNT;
     }
-    // A member with one gap is in a hurry. A long backlog must not multiply its own traffic.
     long timeoutNanos =
-        context.getSettings().hedgeDelayNanos() * (searches.size() > 4 ? 8 : 1)
+        context.getSettings().hedgeDelayNanos()
+            + (hasBacklog ? BACKLOG_WAIT_NANOS : 0)
             + getLoadWaitNanos();
     int doublingCount = isFirstAttempt ? 0 : Math.min(search.attemptCount + 2, 10);
     search.attemptCount++;
