@@ -31,7 +31,8 @@ parts of the design are also model-checked.
 - **Cause.** The state service names a lying source by its slot, and the core collected those once a
   second. If the slot had been rebuilt meanwhile, its new incarnation was convicted.
 - **Fix.** The core also collects them before it installs a view.
-- **Test.** `SimulationTest.passesSeedThatFoundABug`. It covers this only while the seed replays alike.
+- **Test.** `RebuildScenarioTest.joinerDoesNotAccuseTheSuccessorOfALyingSource`. A pinned seed came first, but
+  any change to a core makes a seed replay differently.
 
 ### A joiner waits for a checkpoint that nobody keeps
 
@@ -40,7 +41,7 @@ parts of the design are also model-checked.
   its join timeout could end that, and earlier timeouts had doubled it to 16 minutes.
 - **Fix.** A restore that has made no progress for 15 s, behind two newer checkpoints, restarts the replica.
   The first version also restarted a joiner that was only cut off, which a scenario caught. It must now hear 4 peers.
-- **Test.** The same.
+- **Test.** `RebuildScenarioTest.joinerRestartsWhenNoMemberKeepsItsCheckpoint`.
 
 ### Hostile voters get correct members excluded by starving their lanes
 

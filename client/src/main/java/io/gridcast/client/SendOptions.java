@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param timeout how long to wait for the result. Unless it exceeds {@code expiry}, a message that
  *     timed out may still be applied afterwards.
  * @param urgent whether the message is sent without waiting for coalescing, and, for a console,
- *     proposed before other clients' requests. It never overtakes its own client's messages.
+ *     voted on directly and proposed before other clients' requests. It never overtakes its own
+ *     client's messages.
  */
 public record SendOptions(Duration expiry, Duration timeout, boolean urgent) {
   private static final Duration MAX_DURATION = Duration.ofDays(365);

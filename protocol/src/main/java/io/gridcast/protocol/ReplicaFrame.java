@@ -22,7 +22,7 @@ public sealed interface ReplicaFrame extends Encodable {
     /** Its credential is revoked. */
     REVOKED,
     /**
-     * Its session is unknown and not above the client's floor, so it will never apply. The one
+     * Its session is unknown and not above its generation's floor, so it will never apply. The one
      * outcome holds two longs: the floor, and the last log position that any evicted session used.
      * If the request was first sent after that position, it has never applied.
      */

@@ -10,7 +10,8 @@ import java.util.List;
 /**
  * The content of a request.
  *
- * @param session chosen by the client; a new one must exceed the client's floor
+ * @param session chosen by the client; a new one must exceed the floor of the credential's
+ *     generation
  * @param sequence the request's number in its session, from 1
  * @param expiryMicros a request committed after this agreed time is answered as expired
  * @param urgent whether proposers take it before others; it is honoured for consoles only

@@ -10,8 +10,8 @@ import java.util.concurrent.TimeUnit;
  *     one-way delay and its jitter
  * @param checkpointIntervalMicros the agreed time between checkpoints; all replicas of a group must
  *     use the same value
- * @param maxDirectRequestsPerSecond above this load the group uses only its lanes, until the load
- *     has halved
+ * @param maxDirectRequestsPerSecond above this load the group uses its lanes for all but commands,
+ *     until the load has halved
  */
 public record ReplicaSettings(
     int group,

@@ -57,7 +57,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     return start(threadName, Thread.MIN_PRIORITY);
   }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   private static EventLoop start(String threadName, int priority) {
     EventLoop loop = new EventLoop();
     Thread loopThread = new Thread(loop::run, threadName);

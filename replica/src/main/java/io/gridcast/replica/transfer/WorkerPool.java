@@ -23,7 +23,7 @@ final class WorkerPool implements Executor {
   }
 
   /** Queues {@code task}, which must not throw. */
-    @Override
+  @Override
   @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   public synchronized void execute(Runnable task) {
     tasks.add(task);

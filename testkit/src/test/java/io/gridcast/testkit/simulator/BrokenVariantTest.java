@@ -112,6 +112,33 @@ class BrokenVariantTest {
   }
 
   @Test
+  void scenarioCatchesConvictionOfALyingSourcesSuccessor() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory, "io.gridcast.replica.ReplicaCore", "convictFaultySources(); //", "//");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RebuildScenarioTest.class, "joinerDoesNotAccuseTheSuccessorOfALyingSource"))
+        .hasMessageContaining("accusations");
+  }
+
+  @Test
+  void scenarioCatchesJoinerThatWaitsForALostCheckpoint() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.delivery.DeliveryQueue",
+            "throw new StrandedReplicaException(\"checkpoint\", index);",
+            "");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RebuildScenarioTest.class, "joinerRestartsWhenNoMemberKeepsItsCheckpoint"))
+        .hasMessageContaining("admission before the join timeout");
+  }
+
+  @Test
   void patchThatNoLongerAppliesFailsTheTest() {
     assertThatThrownBy(
             () ->

@@ -8,9 +8,12 @@ import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testkit.hostile.Attack;
+import io.gridcast.testkit.hostile.AttackKind;
 import io.gridcast.testkit.simulator.attack.Impostors;
 import io.gridcast.testkit.simulator.check.LogChecker;
 import io.gridcast.testkit.simulator.check.MembershipChecker;
@@ -29,6 +32,7 @@ import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
@@ -275,6 +279,65 @@ class RebuildScenarioTest {
     scenario.faults.killReplica(0, 4);
 
     scenario.waitForConvergence();
+  }
+
+  @Test
+  void joinerDoesNotAccuseTheSuccessorOfALyingSource() {
+    AttackedGroup group = new AttackedGroup(true);
+    Scenario scenario = group.scenario;
+    scenario.sendMessages(400);
+    group.startAttack(List.of(0), Attack.createDefault(AttackKind.CORRUPT_STATE));
+    SimulatedReplica predecessor = scenario.getReplica(3);
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    scenario.waitForSuccessor(predecessor);
+    assertThat(group.countActions(AttackKind.CORRUPT_STATE)).isPositive();
+
+    SimulatedReplica liar = scenario.getReplica(0);
+    scenario.faults.killReplica(0, 0);
+    scenario.waitForSuccessor(liar);
+    long accusationCount = scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS);
+    scenario.cell.runFor(3 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.REJECTED_STATE)).isPositive();
+    assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS))
+        .as("accusations")
+        .isEqualTo(accusationCount);
+  }
+
+  @Test
+  void joinerRestartsWhenNoMemberKeepsItsCheckpoint() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(400);
+    Fault stall = scenario.faults.stallJoiners(0, 3);
+    long incarnation = scenario.getReplica(3).getIncarnation();
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    // Each of the two join timeouts doubles the next.
+    for (int count = 1; count <= 3; count++) {
+      long expectedIncarnation = incarnation + count;
+      scenario.waitUntil(
+          "the joiner",
+          () -> {
+            Member member = scenario.group.getLog().getView().slots().get(3);
+            return member.state() == Member.State.JOINING
+                && member.incarnation() >= expectedIncarnation;
+          });
+    }
+    SimulatedReplica joiner = scenario.getReplica(3);
+    scenario.runTraffic(50, 3 * Nanos.SECOND);
+    for (int slot : List.of(0, 1, 2, 4, 5, 6)) {
+      SimulatedReplica member = scenario.getReplica(slot);
+      scenario.faults.loseReplicaDisk(0, slot, false);
+      scenario.waitForSuccessor(member);
+    }
+    stall.end();
+
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(joiner.getProcess().isAlive()).isTrue();
+    assertThat(scenario.group.isMember(joiner)).isFalse();
+    scenario.cell.runFor(15 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getView().isMember(3))
+        .as("admission before the join timeout")
+        .isTrue();
   }
 
   @Test

@@ -6,20 +6,9 @@ import io.gridcast.testkit.simulator.runtime.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("gridcast.seeds", 120);
-
-  /** Seed 40938 once convicted a lying source's successor, and 45139 stranded a joiner. */
-  @ParameterizedTest
-  @ValueSource(longs = {40_938, 45_139})
-  void passesSeedThatFoundABug(long seed) {
-    SimulationResult result = Simulation.runSeed(seed);
-
-    assertThat(result.failure()).as(result.formatSummary()).isNull();
-  }
 
   @Test
   void quickSuitePassesAndReachesEveryFaultAndPath() {
