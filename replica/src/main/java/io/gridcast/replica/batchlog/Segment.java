@@ -39,25 +39,30 @@ final class Segment {
     this.allocatedBytes = file.getSize();
   }
 
-  /** Adds to {@code index} every record that verifies and that it lacks. Damage hides no other. */
-  void indexRecords(Map<Digest, Location> index) {
+  /**
+   * Adds to {@code index} every record that verifies and that it lacks. Damage hides no other. It
+   * stops after it has read {@code maxBytes}, and returns how many it has read.
+   */
+  long indexRecords(Map<Digest, Location> index, long maxBytes) {
     byte[] header = new byte[HEADER_BYTES];
     long position = 0;
-    while (file.read(position, header, 0, HEADER_BYTES) == HEADER_BYTES) {
+    long readBytes = 0;
+    while (readBytes < maxBytes && file.read(position, header, 0, HEADER_BYTES) == HEADER_BYTES) {
       Decoder decoder = new Decoder(header);
       boolean hasMagic = decoder.getInt() == MAGIC;
       Location location = new Location(this, position, decoder.getInt());
       Digest digest = Digest.readFrom(decoder);
-      boolean isValid =
-          hasMagic
-              && location.length >= 0
-              && location.length <= Limits.MAX_BATCH_BYTES
-              && readBatch(location, digest) != null;
+      boolean hasHeader =
+          hasMagic && location.length >= 0 && location.length <= Limits.MAX_BATCH_BYTES;
+      boolean isValid = hasHeader && readBatch(location, digest) != null;
+      readBytes += hasHeader ? getRecordBytes(location.length) : SECTOR_BYTES;
+
       if (isValid && index.putIfAbsent(digest, location) == null) {
         digests.add(digest);
       }
       position += isValid ? getRecordBytes(location.length) : SECTOR_BYTES;
     }
+    return readBytes;
   }
 
   byte @Nullable [] readBatch(Location location, Digest digest) {

@@ -22,6 +22,9 @@ public final class SegmentedBatchLog implements BatchLog {
   private static final String PREFIX = "batches-";
   private static final int MAX_SPARE_SEGMENTS = 8;
 
+  /** A predecessor may have been hostile. A correct one retains a small part of this many. */
+  private static final int MAX_PREDECESSOR_SEGMENTS = 512;
+
   private final Disk disk;
   private final @Nullable Disk predecessorDisk;
   private final int segmentBytes;
@@ -41,7 +44,7 @@ public final class SegmentedBatchLog implements BatchLog {
     this.predecessorDisk = predecessorDisk;
     this.segmentBytes = segmentBytes;
     this.preallocationBytes = segmentBytes / 16;
-    fullSegments = loadSegments(disk, index);
+    fullSegments = loadSegments(disk, index, Long.MAX_VALUE);
     // What a killed process wrote may still be in the page cache alone.
     unsyncedSegments.addAll(fullSegments);
     activeSegment = createSegment(disk);
@@ -71,7 +74,8 @@ public final class SegmentedBatchLog implements BatchLog {
     try {
       if (predecessorIndex == null) {
         predecessorIndex = new HashMap<>();
-        loadSegments(predecessorDisk, predecessorIndex);
+        loadSegments(
+            predecessorDisk, predecessorIndex, (long) MAX_PREDECESSOR_SEGMENTS * segmentBytes);
       }
       return readBatch(predecessorIndex, digest);
     } catch (UncheckedIOException e) {
@@ -133,12 +137,15 @@ public final class SegmentedBatchLog implements BatchLog {
     return location == null ? null : location.segment().readBatch(location, digest);
   }
 
-  private static List<Segment> loadSegments(Disk source, Map<Digest, Segment.Location> locations) {
+  /** Reads at most about {@code maxBytes}, toward which each file counts as a whole segment. */
+  private List<Segment> loadSegments(
+      Disk source, Map<Digest, Segment.Location> locations, long maxBytes) {
+    long remainingBytes = maxBytes;
     List<Segment> segments = new ArrayList<>();
     for (String name : source.listFiles()) {
-      if (name.startsWith(PREFIX)) {
+      if (name.startsWith(PREFIX) && remainingBytes > 0) {
         Segment segment = new Segment(source, name);
-        segment.indexRecords(locations);
+        remainingBytes -= Math.max(segmentBytes, segment.indexRecords(locations, remainingBytes));
         segments.add(segment);
       }
     }

@@ -6,8 +6,11 @@ import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -76,6 +79,24 @@ class SegmentedBatchLogTest {
             SEGMENT_BYTES);
     assertThat(successor.read(Digest.compute(batch))).isNull();
     assertThat(successor.readFromPredecessor(Digest.compute(batch))).isEqualTo(batch);
+  }
+
+  @Test
+  void boundsTheScanOfAPredecessor() throws IOException {
+    byte[] batch = appendBatches(openLog(), 1).get(0);
+    Path segment = directory.resolve("batches-0");
+    byte[] records = Files.readAllBytes(segment);
+    try (FileChannel channel =
+        FileChannel.open(segment, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
+      channel.write(ByteBuffer.wrap(records), 1024L * SEGMENT_BYTES);
+    }
+    BatchLog successor =
+        new SegmentedBatchLog(
+            FileSystemDisk.openWritable(successorDirectory),
+            FileSystemDisk.openReadOnly(directory),
+            SEGMENT_BYTES);
+    assertThat(successor.readFromPredecessor(Digest.compute(batch))).isNull();
+    assertThat(openLog().read(Digest.compute(batch))).isEqualTo(batch);
   }
 
   private BatchLog openLog() {
