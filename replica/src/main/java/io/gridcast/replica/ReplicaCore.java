@@ -12,6 +12,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
+import io.gridcast.replica.ordering.DelayEstimate;
 import io.gridcast.replica.ordering.DirectVotePolicy;
 import io.gridcast.replica.ordering.DirectVoter;
 import io.gridcast.replica.ordering.ProposedBatch;
@@ -75,13 +76,18 @@ public final class ReplicaCore implements ReplicaHandler {
     readPredictor = new ReadPredictor(application);
     Authenticator authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
-    directPolicy = new DirectVotePolicy(context, peers);
+    DelayEstimate syncTime = new DelayEstimate();
+    directPolicy = new DirectVotePolicy(context, peers, syncTime);
     fetcher = new BatchFetcher(context, peers, pool, directPolicy::getMeanCommitNanos);
     directVoter =
         new DirectVoter(
             context, directPolicy, pool, executor.getSessions(), fetcher::offerDirectBatch);
-    voter = new Voter(context, peers, pool, executor.getSessions(), authenticator, directVoter);
-    proposer = new Proposer(context, peers, pool, voter, executor.getSessions(), authenticator);
+    voter =
+        new Voter(
+            context, peers, pool, executor.getSessions(), authenticator, directVoter, syncTime);
+    proposer =
+        new Proposer(
+            context, peers, pool, voter, directVoter, executor.getSessions(), authenticator);
     clients = new Clients(context, executor, pool, proposer, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
   }
@@ -217,7 +223,8 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
-      delivery.checkProgress(peers.countResponsive(nowNanos) >= Thresholds.QUORUM, nowNanos);
+      int responsiveCount = Integer.bitCount(peers.getResponsiveSlots(nowNanos));
+      delivery.checkProgress(responsiveCount >= Thresholds.QUORUM, nowNanos);
       reportCounters(nowNanos);
     }
   }

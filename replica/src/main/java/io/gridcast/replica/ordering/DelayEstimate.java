@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** The smallest of the last few samples of a delay, so that one outlier changes nothing. */
-final class DelayEstimate {
+public final class DelayEstimate {
   private static final long VALID_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Without new samples the estimate halves this often, so that an overload's end is noticed. */

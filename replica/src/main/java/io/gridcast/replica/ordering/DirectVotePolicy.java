@@ -15,8 +15,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides whether the group votes directly, and how long this member and the lanes wait.
  *
- * <p>A commit needs only a quorum's syncs. So while commits are slow, the members that rank after
- * the quorum stand by: they vote only if the commit is overdue, which spares their hosts' disks.
+ * <p>A commit needs only a quorum's syncs. So while commits and its own syncs are slow, a member
+ * that ranks after the quorum stands by: it votes only if the commit is overdue, which spares its
+ * host's disk.
  */
 public final class DirectVotePolicy {
   private static final long WINDOWS_PER_SECOND = 4;
@@ -24,6 +25,7 @@ public final class DirectVotePolicy {
   private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final long MAX_STANDBY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long SLOW_SYNC_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final int STANDBY_COMMIT_TIMES = 3;
   private static final int TIMEOUT_QUEUEING_TIMES = 6;
 
@@ -40,6 +42,8 @@ public final class DirectVotePolicy {
 
   private final ReplicaContext context;
   private final Peers peers;
+  private final DelayEstimate syncTime;
+
   private final long maxWindowCount;
 
   /** A commit takes two round trips of the control channel, and a hedge delay exceeds one. */
@@ -55,7 +59,8 @@ public final class DirectVotePolicy {
   private long meanCommitNanos;
   private int promptVoteCount;
 
-  public DirectVotePolicy(ReplicaContext context, Peers peers) {
+  public DirectVotePolicy(ReplicaContext context, Peers peers, DelayEstimate syncTime) {
+    this.syncTime = syncTime;
     this.context = context;
     this.peers = peers;
     ReplicaSettings settings = context.getSettings();
@@ -132,7 +137,11 @@ public final class DirectVotePolicy {
       promptVoteCount--;
       return 0;
     }
+    if (syncTime.getNanos(nowNanos) < SLOW_SYNC_NANOS) {
+      return 0;
+    }
     int earlierCount = 0;
+
     for (int rank = 0; order.getSlot(rank) != context.getSlot(); rank++) {
       int slot = order.getSlot(rank);
       earlierCount +=

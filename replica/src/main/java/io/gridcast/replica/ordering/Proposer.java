@@ -44,6 +44,7 @@ public final class Proposer {
   private final Peers peers;
   private final RequestPool pool;
   private final Voter voter;
+  private final DirectVoter directVoter;
   private final Lane lane;
   private final HedgePolicy hedgePolicy;
   private final BatchSelector selector;
@@ -61,12 +62,14 @@ public final class Proposer {
       Peers peers,
       RequestPool pool,
       Voter voter,
+      DirectVoter directVoter,
       Sessions sessions,
       Authenticator authenticator) {
     this.context = context;
     this.peers = peers;
     this.pool = pool;
     this.voter = voter;
+    this.directVoter = directVoter;
     this.retransmitBudget = Peers.createRepairBudget(context.getPorts().clock().getAsLong());
     this.lane = voter.getLane(context.getSlot());
     this.hedgePolicy = new HedgePolicy(context, peers, voter);
@@ -81,7 +84,7 @@ public final class Proposer {
     if (entry == null) {
       return false;
     }
-    voter.getDirectVoter().offerRequest(entry, nowNanos);
+    directVoter.offerRequest(entry, nowNanos);
     long dueNanos = entry.proposeFromNanos;
     if (dueNanos <= nowNanos) {
       selector.prepareEntry(entry);
@@ -101,7 +104,7 @@ public final class Proposer {
       if (!entry.isCandidate
           && !entry.isProposed
           && entry.sighting.getVotedLanes(context.getView()) == 0) {
-        voter.getDirectVoter().offerRequest(entry, nowNanos);
+        directVoter.offerRequest(entry, nowNanos);
       }
     }
   }

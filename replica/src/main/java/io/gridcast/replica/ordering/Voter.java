@@ -35,7 +35,7 @@ public final class Voter {
   private final DirectVoter directVoter;
   private final Lane[] lanes = new Lane[Thresholds.SLOT_COUNT];
   private final List<WormholeCall.Vote> unsentVotes = new ArrayList<>();
-  private final DelayEstimate syncTime = new DelayEstimate();
+  private final DelayEstimate syncTime;
 
   /** When this replica voted for the batch that committed last. */
   private long committedVoteNanos = Long.MIN_VALUE;
@@ -46,7 +46,9 @@ public final class Voter {
       RequestPool pool,
       Sessions sessions,
       Authenticator authenticator,
-      DirectVoter directVoter) {
+      DirectVoter directVoter,
+      DelayEstimate syncTime) {
+    this.syncTime = syncTime;
     this.context = context;
     this.directVoter = directVoter;
     this.peers = peers;
@@ -169,12 +171,11 @@ public final class Voter {
    * evidence only if a quorum of correct members votes: otherwise hostile ones choose what commits.
    */
   public void accuseStuckLanes(long nowNanos) {
+    int presentSlots = peers.getResponsiveSlots(nowNanos) | 1 << context.getSlot();
     int presentCount = 0;
+
     for (int slot = 0; slot < lanes.length; slot++) {
-      boolean isPresent =
-          slot == context.getSlot()
-              || peers.isResponsive(slot, nowNanos)
-              || peers.isConvicted(slot);
+      boolean isPresent = (presentSlots & 1 << slot) != 0 || peers.isConvicted(slot);
       presentCount += isPresent && context.getView().isMember(slot) ? 1 : 0;
     }
     if (presentCount < Thresholds.QUORUM + Thresholds.MAX_HOSTILE || isStuck(context.getSlot())) {
@@ -190,10 +191,6 @@ public final class Voter {
   private boolean isStuck(int slot) {
     long votedNanos = lanes[slot].getOldestVoteNanos();
     return votedNanos != Long.MAX_VALUE && committedVoteNanos > votedNanos + STUCK_LANE_NANOS;
-  }
-
-  DirectVoter getDirectVoter() {
-    return directVoter;
   }
 
   Lane getLane(int slot) {

@@ -150,12 +150,13 @@ public final class Peers implements LinkListener {
     return peer != null && detector.isResponsive(peer, nowNanos);
   }
 
-  public int countResponsive(long nowNanos) {
-    int count = 0;
+  /** Returns a bit for each peer that {@link #isResponsive}. */
+  public int getResponsiveSlots(long nowNanos) {
+    int slots = 0;
     for (Peer peer : peers) {
-      count += detector.isResponsive(peer, nowNanos) ? 1 : 0;
+      slots |= detector.isResponsive(peer, nowNanos) ? 1 << peer.slot : 0;
     }
-    return count;
+    return slots;
   }
 
   public boolean areAllConnected() {

@@ -19,8 +19,9 @@ public final class ThreadPriorities {
   /** Raises all threads, since any of them can hold a lock or delay a safepoint. */
   public static boolean raiseAllThreads() throws InterruptedException {
     String pid = Long.toString(ProcessHandle.current().pid());
+    boolean isRaised = raisePriority(pid, "--all-tasks");
     // The command also fails if a thread ends while it runs.
-    return raisePriority(pid, "--all-tasks") || raisePriority(pid, "--all-tasks");
+    return isRaised || raisePriority(pid, "--all-tasks");
   }
 
   /** Repeats {@link #raiseAllThreads} for threads that start later, until it is interrupted. */
