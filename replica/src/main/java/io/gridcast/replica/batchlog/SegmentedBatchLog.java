@@ -121,13 +121,15 @@ public final class SegmentedBatchLog implements BatchLog {
         unsyncedSegments.remove(segment);
         segment.digests.forEach(index::remove);
         segment.rewind();
-        if (spareSegments.size() < MAX_SPARE_SEGMENTS) {
-          spareSegments.add(segment);
-        } else {
-          segment.file.close();
-          disk.deleteFile(segment.name);
-        }
+        spareSegments.add(segment);
       }
+    }
+    // One for each call: after a burst, deleting all at once would pause ordering for 50 ms or
+    // more.
+    if (spareSegments.size() > MAX_SPARE_SEGMENTS) {
+      Segment surplus = spareSegments.removeLast();
+      surplus.file.close();
+      disk.deleteFile(surplus.name);
     }
   }
 

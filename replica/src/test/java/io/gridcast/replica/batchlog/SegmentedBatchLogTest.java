@@ -70,6 +70,23 @@ class SegmentedBatchLogTest {
   }
 
   @Test
+  void deletesOneSurplusSegmentForEachTruncation() {
+    BatchLog log = openLog();
+    appendBatches(log, 300);
+    int fileCount = FileSystemDisk.openReadOnly(directory).listFiles().size();
+
+    log.truncate(digest -> false);
+    assertThat(FileSystemDisk.openReadOnly(directory).listFiles()).hasSize(fileCount - 1);
+
+    for (int round = 0; round < fileCount; round++) {
+      log.truncate(digest -> false);
+    }
+    assertThat(FileSystemDisk.openReadOnly(directory).listFiles())
+        .as("8 spare, 1 active")
+        .hasSize(9);
+  }
+
+  @Test
   void readsThePredecessorOnlyOnRequest() {
     byte[] batch = appendBatches(openLog(), 1).get(0);
     BatchLog successor =
