@@ -112,7 +112,6 @@ public final class BatchFetcher {
   }
 
   public void serveFetch(int slot, Digest digest, long nowNanos) {
-
     if (!peers.mayServeFetch(slot, nowNanos)) {
       peers.chargeWaste(slot, 0, nowNanos);
       return;

@@ -128,9 +128,7 @@ public final class CheckpointWriter {
 
     @Override
     public Digest writeNode(byte[] bytes) {
-      if (index > expeditedIndex) {
-        nodeFile.paceWrites();
-      }
+      nodeFile.paceWrites(index <= expeditedIndex);
       return nodeFile.writeNode(bytes);
     }
   }

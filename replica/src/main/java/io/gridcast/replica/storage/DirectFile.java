@@ -22,10 +22,13 @@ final class DirectFile implements AutoCloseable {
   private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
   /** These keep the device busy. More would only be ahead of every sync in its queue. */
-  private static final int MAX_CONCURRENT_WRITES = 3;
+  private static final int MAX_CONCURRENT_TRANSFERS = 3;
+
+  /** A shorter read takes no permit, since ordering may be waiting for that node. */
+  private static final int MIN_LIMITED_READ_BYTES = 256 * 1024;
 
   private final FileChannel channel;
-  private final Semaphore writePermits = new Semaphore(MAX_CONCURRENT_WRITES);
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TRANSFERS);
 
   /** It holds as many buffers as there have been concurrent calls. */
   private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
@@ -57,19 +60,32 @@ final class DirectFile implements AutoCloseable {
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     ByteBuffer buffer = takeBuffer(length);
     pieces.forEach(buffer::put);
-    writePermits.acquireUninterruptibly();
+    permits.acquireUninterruptibly();
     try {
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }
     } finally {
-      writePermits.release();
+      permits.release();
     }
     idleBuffers.add(buffer);
   }
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
   boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
+    if (length < MIN_LIMITED_READ_BYTES) {
+      return readThroughBuffer(position, pieces, length);
+    }
+    permits.acquireUninterruptibly();
+    try {
+      return readThroughBuffer(position, pieces, length);
+    } finally {
+      permits.release();
+    }
+  }
+
+  private boolean readThroughBuffer(long position, List<ByteBuffer> pieces, int length)
+      throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
     ByteBuffer buffer = takeBuffer(alignedLength).limit(alignedLength);

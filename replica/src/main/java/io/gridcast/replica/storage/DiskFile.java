@@ -44,9 +44,13 @@ public interface DiskFile extends AutoCloseable {
   /** Blocks until the content and size are durable. */
   void sync();
 
-  /** Syncs, and then leaves the device to other processes for a multiple of the time it took. */
-  default void syncAndYield() {
+  /**
+   * Syncs, and then leaves the device to other processes for a multiple of the time it took, at
+   * most {@code maxPauseNanos}. Returns that time in nanoseconds, or 0 without a clock.
+   */
+  default long syncAndYield(long maxPauseNanos) {
     sync();
+    return 0;
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,6 @@ final class FileSystemFile implements DiskFile {
   private static final long MIN_DIRECT_POSITION = 16 << 20;
 
   private static final int YIELD_FACTOR = 15;
-  private static final long MAX_YIELD_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   private final Path path;
   private final FileChannel channel;
@@ -125,11 +123,12 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public void syncAndYield() {
+  public long syncAndYield(long maxPauseNanos) {
     long startNanos = System.nanoTime();
     sync();
-    LockSupport.parkNanos(
-        Math.min(MAX_YIELD_NANOS, YIELD_FACTOR * (System.nanoTime() - startNanos)));
+    long latencyNanos = System.nanoTime() - startNanos;
+    LockSupport.parkNanos(Math.min(maxPauseNanos, YIELD_FACTOR * latencyNanos));
+    return latencyNanos;
   }
 
   @Override

@@ -116,9 +116,10 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void syncAndYield() {
+    public long syncAndYield(long maxPauseNanos) {
       sync();
-      yieldCount++;
+      yieldCount += maxPauseNanos > 0 ? 1 : 0;
+      return 0;
     }
 
     @Override

@@ -40,6 +40,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
   private final StoreOptions options;
   private final NodeRecords records;
   private final NodeDirectory directory;
+  private final WritePacer pacer;
   private final AtomicLong unsyncedBytes = new AtomicLong();
 
   /** Opens the file. No node is known before {@link #startScan}. */
@@ -49,6 +50,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     file = disk.openFile(FILE_NAME);
     records = new NodeRecords(file, options.blockBytes(), seed);
     directory = new NodeDirectory(records, seed);
+    pacer = new WritePacer(options);
   }
 
   /** Finds the intact records, then runs {@code onComplete}. Nothing may be written until then. */
@@ -135,6 +137,9 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     nodes.stream()
         .collect(Collectors.partitioningBy(node -> !Node.isBranch(node.array(), node.offset())))
         .forEach((areLeaves, part) -> storeNodes(part, /* isBulk= */ areLeaves));
+    if (unsyncedBytes.get() >= options.syncIntervalBytes()) {
+      syncWrites();
+    }
   }
 
   /** Makes the nodes that this thread wrote durable. It costs nothing if there are none. */
@@ -144,11 +149,11 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     }
   }
 
-  /** Syncs, and leaves the device to others, once a small amount has been written. */
-  public void paceWrites() {
-    if (unsyncedBytes.get() >= options.pacedSyncIntervalBytes()) {
+  /** Syncs once a burst has been written. Unless expedited, it then leaves the device to others. */
+  public void paceWrites(boolean isExpedited) {
+    if (unsyncedBytes.get() >= pacer.getBurstBytes(isExpedited)) {
       unsyncedBytes.set(0);
-      file.syncAndYield();
+      pacer.recordSync(file.syncAndYield(pacer.getMaxPauseNanos(isExpedited)), isExpedited);
     }
   }
 
@@ -236,17 +241,16 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     }
     records.writeRecords(placedNodes, isBulk);
     placedNodes.forEach(placed -> directory.addNode(placed.node().digest(), placed.extent()));
-    if (unsyncedBytes.addAndGet(byteCount) >= options.syncIntervalBytes()) {
-      syncWrites();
-    }
+    unsyncedBytes.addAndGet(byteCount);
   }
 
   private void scanSectors(int firstSector, int endSector) {
+    SequentialReader reader = new SequentialReader(file);
     for (int sector = firstSector; sector < endSector; ) {
-      NodeSlice node = records.scanRecord(sector);
+      NodeSlice node = records.scanRecord(reader, sector);
       if (node == null) {
         // A stale header's length may span live records, so it is not skipped.
-        sector = records.findHeader(sector + 1, endSector);
+        sector = records.findHeader(reader, sector + 1, endSector);
       } else {
         directory.addScannedNode(
             node.digest(), new Extent(sector, node.length(), node.computeChecksum()));

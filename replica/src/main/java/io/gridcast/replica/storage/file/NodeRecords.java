@@ -112,28 +112,25 @@ final class NodeRecords {
         && node.matchesDigest();
   }
 
-  /**
-   * Returns the node of the intact record that starts at {@code sector}, if there is one. It reads
-   * through the page cache, whose read-ahead suits a scan.
-   */
-  @Nullable NodeSlice scanRecord(int sector) {
+  /** Returns the node of the intact record that starts at {@code sector}, if there is one. */
+  @Nullable NodeSlice scanRecord(SequentialReader reader, int sector) {
     byte[] headerBytes = new byte[HEADER_BYTES];
-    file.read(getPosition(sector), headerBytes, 0, HEADER_BYTES);
+    reader.readBytes(getPosition(sector), headerBytes);
     Header header = decodeHeader(headerBytes);
     int sectorsLeft = BlockAllocator.REGION_SECTORS - sector % BlockAllocator.REGION_SECTORS;
     if (header == null || countSectors(header.nodeBytes) > sectorsLeft) {
       return null;
     }
     NodeSlice node = new NodeSlice(header.digest, new byte[header.nodeBytes], 0, header.nodeBytes);
-    int readBytes = file.read(getPosition(sector) + HEADER_BYTES, node.array(), 0, node.length());
+    int readBytes = reader.readBytes(getPosition(sector) + HEADER_BYTES, node.array());
     return readBytes == node.length() && node.matchesDigest() ? node : null;
   }
 
   /** Returns the first sector in the range that starts like a record, or {@code endSector}. */
-  int findHeader(int firstSector, int endSector) {
+  int findHeader(SequentialReader reader, int firstSector, int endSector) {
     ByteBuffer chunk = ByteBuffer.allocate(SEARCH_SECTORS * sectorBytes);
     for (int sector = firstSector; sector < endSector; sector += SEARCH_SECTORS) {
-      int readBytes = file.read(getPosition(sector), chunk.array(), 0, chunk.capacity());
+      int readBytes = reader.readBytes(getPosition(sector), chunk.array());
       for (int offset = 0; offset + Integer.BYTES <= readBytes; offset += sectorBytes) {
         if (chunk.getInt(offset) == MAGIC_AND_VERSION) {
           return Math.min(endSector, sector + offset / sectorBytes);
