@@ -16,9 +16,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Divides a host's CPU time among its replicas by the rate of their groups' commits, which no
- * replica can raise past its lane's budget. With equal shares, a busy host would starve the groups
- * that carry the most messages. See journal/background-cpu.md.
+ * Gives a replica one CPU share, or more if its group commits more often than the mean of the
+ * host's groups. With equal shares, a busy host would starve the groups that carry the most
+ * messages. See journal/background-cpu.md.
  *
  * <p>A suspect gets an eighth of the mean share, since its rebuild can wait long for the cell's
  * budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
@@ -35,7 +35,7 @@ final class CpuShares implements AutoCloseable {
   /** What a replica needs without any traffic, in entries per poll. */
   private static final double BASE_LOAD = 40;
 
-  /** Limits a share to 8 times that of an idle group. */
+  /** Bounds the share that a group gets through hostile traffic. */
   private static final double MAX_LOAD = 8 * BASE_LOAD;
 
   /** A load falls slowly, since a group that is short of CPU commits fewer and larger batches. */
@@ -100,7 +100,8 @@ final class CpuShares implements AutoCloseable {
       boolean isSuspect =
           observation.state == Member.State.MEMBER
               && THROTTLED_REASONS.contains(observation.suspicion);
-      double share = isSuspect ? SUSPECT_SHARE : account.load * observations.size() / totalLoad;
+      double share =
+          isSuspect ? SUSPECT_SHARE : Math.max(1, account.load * observations.size() / totalLoad);
       if (Math.abs(share - account.share) > MIN_CHANGE * account.share) {
         setter.setShare(observation.group, share);
         account.share = share;

@@ -43,13 +43,13 @@ class CpuSharesTest {
       assertThat(shares).isEmpty();
 
       cpuShares.updateShares(createObservations(1_000_000, 7));
-      assertThat(shares.get(0) / shares.get(1)).isCloseTo(8, within(1e-9));
-      assertThat(shares.get(0) + shares.get(1)).isCloseTo(2, within(1e-9));
+      assertThat(shares).containsOnlyKeys(0);
+      assertThat(shares.get(0)).isCloseTo(8 / 4.5, within(1e-9));
 
       for (int poll = 0; poll < 30; poll++) {
         cpuShares.updateShares(createObservations(1_000_000, 7));
       }
-      assertThat(shares.values()).allSatisfy(share -> assertThat(share).isBetween(0.8, 1.25));
+      assertThat(shares.get(0)).isBetween(1.0, 1.25);
     }
   }
 
