@@ -3,53 +3,67 @@ package io.gridcast.testkit.bench;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Gives threads the lowest real-time priority. Beside hundreds of replicas, a thread of the
- * benchmark would get a single replica's share of the CPU, and report its own wait as theirs. Later
- * threads and child processes do not inherit it. Each method returns whether the system allowed it.
+ * Gives threads a low real-time priority. Beside hundreds of replicas, a thread of the benchmark
+ * would get a single replica's share of the CPU, and report its own wait as theirs. Later threads
+ * and child processes do not inherit it.
  */
 public final class ThreadPriorities {
-  private static final long REPEAT_MILLIS = 1000;
+  private static final long SCAN_INTERVAL_MILLIS = 1000;
+
+  /** They preempt the others. The names are the kernel's, cut to 15 characters. */
+  private static final Set<String> CLIENT_THREAD_NAMES = Set.of("gridcast-client", "bench-sender");
 
   private ThreadPriorities() {}
 
-  /** Raises all threads, since any of them can hold a lock or delay a safepoint. */
-  public static boolean raiseAllThreads() throws InterruptedException {
-    String pid = Long.toString(ProcessHandle.current().pid());
-    boolean isRaised = raisePriority(pid, "--all-tasks");
-    // The command also fails if a thread ends while it runs.
-    return isRaised || raisePriority(pid, "--all-tasks");
-  }
-
-  /** Repeats {@link #raiseAllThreads} for threads that start later, until it is interrupted. */
-  public static void raiseNewThreads() throws InterruptedException {
+  /**
+   * Raises this process's threads as they appear, until it is interrupted. Any of them can hold a
+   * lock or delay a safepoint. The compilers are left out, since they would occupy whole cores.
+   */
+  public static void raiseAllThreads() throws IOException, InterruptedException {
+    Set<Path> knownThreads = new HashSet<>();
     while (true) {
-      Thread.sleep(REPEAT_MILLIS);
-      raiseAllThreads();
+      try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+        for (Path thread : threads.toList()) {
+          String name = knownThreads.add(thread) ? readName(thread) : "";
+          if (!name.isEmpty() && !name.contains("Compiler")) {
+            raiseThread(thread, CLIENT_THREAD_NAMES.contains(name) ? 2 : 1);
+          }
+        }
+      }
+      Thread.sleep(SCAN_INTERVAL_MILLIS);
     }
   }
 
+  /** Returns whether the system allowed it. */
   public static boolean raiseCurrentThread() throws InterruptedException {
     try {
-      return raisePriority(
-          Files.readSymbolicLink(Path.of("/proc/thread-self")).getFileName().toString());
+      return raiseThread(Files.readSymbolicLink(Path.of("/proc/thread-self")), 1);
     } catch (IOException e) {
       return false;
     }
   }
 
-  private static boolean raisePriority(String id, String... options) throws InterruptedException {
-    List<String> command = new ArrayList<>(List.of("chrt", "--reset-on-fork", "--rr"));
-    command.addAll(List.of(options));
-    command.addAll(List.of("--pid", "1", id));
+  private static boolean raiseThread(Path thread, int priority)
+      throws IOException, InterruptedException {
+    String threadId = thread.getFileName().toString();
+    return new ProcessBuilder(
+                "chrt", "--reset-on-fork", "--rr", "--pid", Integer.toString(priority), threadId)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+
+  private static String readName(Path thread) {
     try {
-      ProcessBuilder builder = new ProcessBuilder(command);
-      return builder.redirectError(ProcessBuilder.Redirect.DISCARD).start().waitFor() == 0;
+      return Files.readString(thread.resolve("comm")).strip();
     } catch (IOException e) {
-      return false;
+      return ""; // The thread has ended.
     }
   }
 }

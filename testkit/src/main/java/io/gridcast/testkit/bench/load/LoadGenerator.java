@@ -142,9 +142,6 @@ public final class LoadGenerator implements AutoCloseable {
               "bench-sender", () -> TrafficSender.sendTraffic(workload, share, clock)));
     }
     tasks.add(Tasks.startThread("bench-meter", () -> measureCost(clock)));
-    if (!ThreadPriorities.raiseAllThreads()) {
-      log.accept("the clients run at normal priority, so a busy machine delays them too");
-    }
     for (Fault fault : workload.faults()) {
       if (fault.kind() == FaultKind.REBUILD) {
         tasks.add(Tasks.startThread("bench-orders", () -> watchOrderedRebuilds(fault, clock)));
@@ -157,7 +154,7 @@ public final class LoadGenerator implements AutoCloseable {
       }
     }
     CompletableFuture<Void> priorityTask =
-        Tasks.startThread("bench-priorities", ThreadPriorities::raiseNewThreads);
+        Tasks.startThread("bench-priorities", this::raisePriorities);
     try {
       Tasks.joinAll(tasks);
     } finally {
@@ -168,6 +165,14 @@ public final class LoadGenerator implements AutoCloseable {
     new StateAccess(workload, all.stream().filter(driver -> !driver.hasPendingCalls()).toList())
         .readBack();
     runtime.close();
+  }
+
+  private void raisePriorities() throws IOException, InterruptedException {
+    if (ThreadPriorities.raiseCurrentThread()) {
+      ThreadPriorities.raiseAllThreads();
+    } else {
+      log.accept("the clients run at normal priority, so a busy machine delays them too");
+    }
   }
 
   /** Checks the history one group at a time, and writes it to {@code historyFile}. */
