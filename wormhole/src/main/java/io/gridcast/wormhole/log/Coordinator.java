@@ -15,6 +15,9 @@ final class Coordinator {
   /** A round costs 7 syncs and 18 frames whatever it holds, so a busy log collects commands. */
   private static final int ROUNDS_PER_SECOND = 500;
 
+  /** About 4 commands. Such a round counts twice: the hosts are busy, and many groups share it. */
+  private static final int SHARED_ROUND_BYTES = 200;
+
   private static final int ROUND_BURST = 4;
   private static final int MAX_UNCOMMITTED_RECORDS = 64;
 
@@ -122,9 +125,16 @@ final class Coordinator {
     if (!roundBudget.tryTake(1, nowNanos)) {
       return nowNanos + roundBudget.getWaitNanos(1, nowNanos);
     }
+    int byteCount = 0;
     while (hasAppendablePayload()) {
-      appendRecord(List.of(), node.application.takePayload());
+      byte[] payload = node.application.takePayload();
+      byteCount += payload.length;
+      appendRecord(List.of(), payload);
     }
+    if (byteCount >= SHARED_ROUND_BYTES) {
+      roundBudget.take(1, nowNanos);
+    }
+
     return Long.MAX_VALUE;
   }
 
