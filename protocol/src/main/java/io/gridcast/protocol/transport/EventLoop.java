@@ -49,20 +49,9 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Creates a loop and runs it on a new daemon thread. */
   public static EventLoop start(String threadName) {
-    return start(threadName, Thread.NORM_PRIORITY);
-  }
-
-  /** Starts a loop whose work can wait. Only a replica's JVM passes the priority to the kernel. */
-  public static EventLoop startInBackground(String threadName) {
-    return start(threadName, Thread.MIN_PRIORITY);
-  }
-
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
-  private static EventLoop start(String threadName, int priority) {
     EventLoop loop = new EventLoop();
     Thread loopThread = new Thread(loop::run, threadName);
     loopThread.setDaemon(true);
-    loopThread.setPriority(priority);
     loop.thread = loopThread;
     loopThread.start();
     return loop;

@@ -37,7 +37,7 @@ final class Handshaker {
       Runnable onFailure) {}
 
   private final EventLoop linkLoop;
-  private final EventLoop loop = EventLoop.startInBackground("gridcast-handshake");
+  private final EventLoop loop = EventLoop.start("gridcast-handshake");
   private final ScratchBuffers scratch = new ScratchBuffers();
   private final NameResolver resolver = new NameResolver(loop);
   private final Queue<Dial> queuedDials = new ArrayDeque<>();

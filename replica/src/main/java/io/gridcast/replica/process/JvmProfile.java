@@ -23,16 +23,11 @@ public final class JvmProfile {
           "-XX:ReservedCodeCacheSize=32m",
           "-Xss512k");
 
-  /**
-   * The compiler and the threads with {@code Thread.MIN_PRIORITY} run at nice 10, which leaves a
-   * replica's CPU share to its ordering thread. They get all of it while that thread waits for
-   * them.
-   */
+  /** The compiler runs at nice 10, which leaves a replica's CPU share to its ordering thread. */
   private static final List<String> PRIORITY_FLAGS =
       List.of(
           "-XX:ThreadPriorityPolicy=1",
           "-XX:CompilerThreadPriority=10",
-          "-XX:JavaPriority1_To_OSPriority=10",
           "-XX:-PrintWarnings"); // The policy warns that only root can raise a priority.
 
   /** The native provider has P-256 but not X25519. Each algorithm on offer is checked anew. */

@@ -79,7 +79,7 @@ public final class StateRuntime implements AutoCloseable {
    */
   public static StateRuntime start(Settings settings, TransferDecorator decorator)
       throws IOException {
-    EventLoop loop = EventLoop.startInBackground("state-transfer");
+    EventLoop loop = EventLoop.start("state-transfer");
     try {
       return new StateRuntime(loop, settings, decorator);
     } catch (IOException | RuntimeException e) {

@@ -57,7 +57,7 @@ final class ThreadPerLinkNetwork implements Network, AutoCloseable {
 
   /** The owner's end of a link. */
   private final class ProxyLink implements Link {
-    final EventLoop loop = EventLoop.startInBackground("state-link");
+    final EventLoop loop = EventLoop.start("state-link");
     final Forwarder forwarder = new Forwarder(this);
     final LinkListener listener;
     final AtomicInteger queuedBytes = new AtomicInteger();

@@ -24,7 +24,6 @@ final class WorkerPool implements Executor {
 
   /** Queues {@code task}, which must not throw. */
   @Override
-  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
   public synchronized void execute(Runnable task) {
     tasks.add(task);
     if (tasks.size() <= idleCount) {
@@ -33,7 +32,6 @@ final class WorkerPool implements Executor {
       threadCount++;
       Thread thread = new Thread(this::runTasks, "state-worker");
       thread.setDaemon(true);
-      thread.setPriority(Thread.MIN_PRIORITY);
 
       thread.start();
     }
