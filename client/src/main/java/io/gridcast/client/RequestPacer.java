@@ -12,8 +12,7 @@ final class RequestPacer {
 
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private static final long MIN_SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
@@ -26,9 +25,6 @@ final class RequestPacer {
 
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
-
-  /** The baseline is that of direct votes. A lane adds up to two round trips without any load. */
-  private final long slackNanos;
 
   private final LatencyEstimate latency = new LatencyEstimate();
   private long periodEndNanos = Long.MIN_VALUE;
@@ -43,10 +39,6 @@ final class RequestPacer {
   private long sentAtNanos = Long.MIN_VALUE;
   private boolean wasCoalesced;
 
-  RequestPacer(long hedgeDelayNanos) {
-    slackNanos = Math.max(MIN_SLACK_NANOS, 2 * (hedgeDelayNanos - MIN_SLACK_NANOS));
-  }
-
   void addSample(long latencyNanos, long nowNanos) {
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + BASELINE_PERIOD_NANOS;
@@ -59,7 +51,7 @@ final class RequestPacer {
     // An outage says nothing about load.
     latency.addSample(Math.min(latencyNanos, MAX_SAMPLE_NANOS));
     long queueingNanos =
-        Math.max(0, latency.getMeanNanos() - baselineNanos - baselineNanos / 4 - slackNanos);
+        Math.max(0, latency.getMeanNanos() - baselineNanos - baselineNanos / 4 - SLACK_NANOS);
     intervalNanos =
         Math.min(
             GAIN * queueingNanos,
