@@ -16,6 +16,7 @@ final class ProposerRanking {
   private final LatencyEstimate directLatency = new LatencyEstimate();
   private final LatencyDrift drift;
   private final SharedOrder sharedOrder;
+  private final SlowLaneDetector slowLaneDetector;
   private ProposerOrder order;
 
   /** The order without the demotions of the current trial. */
@@ -36,6 +37,7 @@ final class ProposerRanking {
 
   ProposerRanking(int group, long hedgeDelayNanos, long nowNanos) {
     this.sharedOrder = new SharedOrder(group, hedgeDelayNanos, nowNanos);
+    this.slowLaneDetector = new SlowLaneDetector(hedgeDelayNanos);
     this.hedgeDelayNanos = hedgeDelayNanos;
     this.order = ProposerOrder.startAt(group % Thresholds.SLOT_COUNT);
     this.settledOrder = order;
@@ -53,7 +55,7 @@ final class ProposerRanking {
     sharedOrder.countMessage(nowNanos);
   }
 
-  /** Demotes a slot on evidence that every client gets: it left, failed or answered wrongly. */
+  /** Demotes a slot on evidence that every client gets: it left, failed, lied or is slow. */
   void demoteFaultySlot(int slot) {
     sharedOrder.demoteSlot(slot);
     demoteSlot(slot);
@@ -87,15 +89,20 @@ final class ProposerRanking {
       ProposerOrder sentOrder, int lane, int memberMask, long sentAtNanos, long nowNanos) {
     if (lane == WormholeCall.Vote.DIRECT_LANE) {
       directLatency.addSample(nowNanos - sentAtNanos);
+      slowLaneDetector.recordDirectCommit();
       return;
     }
     int proposer = sentOrder.getSlot(0);
-    sharedOrder.recordCommit(proposer, lane, nowNanos - sentAtNanos);
+    long latencyNanos = nowNanos - sentAtNanos;
+    sharedOrder.recordCommit(proposer, lane, latencyNanos);
+    if (proposer == getOrder(memberMask, nowNanos).getSlot(0)
+        && slowLaneDetector.recordLaneCommit(latencyNanos, directLatency.getMeanNanos())) {
+      demoteFaultySlot(proposer);
+    }
     if (sentAtNanos < evidenceFromNanos
         || proposer != demoteNonMembers(order, memberMask).getSlot(0)) {
       return;
     }
-    long latencyNanos = nowNanos - sentAtNanos;
     if (lane == proposer) {
       otherLaneMask = 0;
     } else {
