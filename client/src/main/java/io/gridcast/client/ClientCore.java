@@ -60,7 +60,15 @@ public final class ClientCore {
     renewer = new LeaseRenewer(lease, links, random);
     pipeline =
         new RequestPipeline(
-            credential, signer, lease, links, ranking, completions, random, nowNanos);
+            credential,
+            signer,
+            lease,
+            links,
+            ranking,
+            new RequestPacer(settings.hedgeDelayNanos()),
+            completions,
+            random,
+            nowNanos);
     subscriptions =
         new Subscriptions(links, lease.getClock(), completions, this::addInternalMessage);
     statusSupplier = () -> getStatus(polledAtNanos);

@@ -12,7 +12,7 @@ final class RequestPacer {
 
   private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /**
@@ -25,6 +25,9 @@ final class RequestPacer {
 
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
+
+  /** The baseline is that of direct votes. A lane's further hop is not queueing. */
+  private final long slackNanos;
 
   private final LatencyEstimate latency = new LatencyEstimate();
   private long periodEndNanos = Long.MIN_VALUE;
@@ -39,6 +42,10 @@ final class RequestPacer {
   private long sentAtNanos = Long.MIN_VALUE;
   private boolean wasCoalesced;
 
+  RequestPacer(long hedgeDelayNanos) {
+    slackNanos = hedgeDelayNanos - TimeUnit.MILLISECONDS.toNanos(1);
+  }
+
   void addSample(long latencyNanos, long nowNanos) {
     if (nowNanos >= periodEndNanos) {
       periodEndNanos = nowNanos + BASELINE_PERIOD_NANOS;
@@ -51,7 +58,7 @@ final class RequestPacer {
     // An outage says nothing about load.
     latency.addSample(Math.min(latencyNanos, MAX_SAMPLE_NANOS));
     long queueingNanos =
-        Math.max(0, latency.getMeanNanos() - baselineNanos - baselineNanos / 4 - SLACK_NANOS);
+        Math.max(0, latency.getMeanNanos() - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(
             GAIN * queueingNanos,

@@ -33,7 +33,7 @@ final class RequestPipeline {
   private final ReplyAudit audit;
   private final MessageQueue queue;
   private final Session session;
-  private final RequestPacer pacer = new RequestPacer();
+  private final RequestPacer pacer;
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
   private boolean isPacing;
@@ -44,6 +44,7 @@ final class RequestPipeline {
       Lease lease,
       ReplicaLinks links,
       ProposerRanking ranking,
+      RequestPacer pacer,
       Completions completions,
       RandomGenerator random,
       long nowNanos) {
@@ -52,6 +53,7 @@ final class RequestPipeline {
     this.lease = lease;
     this.links = links;
     this.ranking = ranking;
+    this.pacer = pacer;
     this.completions = completions;
     this.audit = new ReplyAudit(ranking);
     this.queue = new MessageQueue(completions);
