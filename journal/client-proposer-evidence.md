@@ -34,3 +34,26 @@ the client's first request is not detected. Nor is one that delays only a minori
 rise was a gap too; see `attacks.md`.) Hedging caps what they gain. A member of rank 1 or 2 whose first out-of-turn proposal falls
 in a latency spike is taken for a correct hedge. Replicas skip an unresponsive rank 0, so a correct
 rank 1 can look like a front-runner and be demoted; that costs drift, but no slow request.
+
+## A proposer that is slow from the start
+
+Direct votes made the first gap above the usual case: a client's first requests in a lane come with a burst, so a slow
+proposer defines their baseline. Over 4 sites, a trace of an alarm storm showed 56 to 104 ms in the slow lane,
+39 to 56 ms in a correct one, and 35 to 46 ms for direct votes. On top of that the pacer held messages for up to 90 ms,
+since it took all latency above the direct votes' minimum for queueing.
+
+Two changes, each measured in the simulator: 14 clients, round trips of 10 to 20 ms, seed 1, and p50 / p99 / max of a burst in ms.
+
+| variant | 630 messages/s | the same under `slow` and `censor` | 1,200/s under that attack |
+| --- | --- | --- | --- |
+| before | 70 / 110 / 124 | 117 / 221 / 247 | 109 / 205 / 227 |
+| demote up to 2 proposers that are slower than direct votes | 70 / 110 / 124 | 88 / 166 / 191 | 93 / 168 / 194 |
+| the pacer's slack grows with the hedge delay | 61 / 97 / 116 | 91 / 203 / 234 | 81 / 136 / 169 |
+| both (kept) | 61 / 97 / 116 | 72 / 131 / 180 | 78 / 138 / 178 |
+
+The limit of 2 demotions makes clients stop at the same slot when load is the cause. The rule is off below a hedge delay of 10 ms,
+where ordinary queueing would trigger it; that was not measured. Neither change affects the default hedge delay.
+
+**Real machines could not resolve this.** The pacer's change alone showed no gain there, even with twice the slack, and we
+reverted it once. In three alternating pairs, the demotion alone gave 11, 1,665 and 668 late messages against 3,712, 2,319 and 46,
+while the median before any attack moved between 33 and 71 ms. Three later runs with both changes had 178, 169 and 699.

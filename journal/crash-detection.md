@@ -37,3 +37,20 @@ Milliseconds from the kills to the last view, in alternating runs of the build w
 The typical view takes 10 to 30 ms, against 100 to 170. **The last one still missed 100 ms in 5 of these 8 runs.**
 In later traces, single first threads waited 60 and 174 ms for a CPU before they could begin to exit, and the
 benchmark's own kills came up to a second late. Only a host with idle CPU can meet the target.
+
+## The pending signal
+
+On 35 hosts the last view still took 79 to 308 ms. Listed by host, that had three parts:
+
+- **Clocks.** Some hosts' views preceded their kills by up to 76 ms. The machines' clocks are now stepped before a run.
+- **The benchmark.** Its kills came up to 86 ms late, since each victim's threads preempt the killing thread. That
+  thread now has real-time priority.
+- **Stragglers.** On 9 hosts, one to four views came 60 to 240 ms after the others. We attribute that to the first thread's wait for a CPU,
+  as traced above.
+
+The kernel marks SIGKILL as pending for every thread before any of them runs, and `/proc/PID/status` shows it. So
+the victim no longer needs a CPU to be noticed. A read takes 18 µs, against 4 for `statm`, so the period doubled
+to 40 ms. `/proc/PID/stat` takes 7 µs, but waits for a lock that a hostile replica can hold by calling `exec`.
+
+On 7 hosts of 4 cores with round trips of 10 to 20 ms, the last of 28 views came after 67 and 50 ms, in two runs with about 1 idle core
+per host. The old build was not run there. `docs/fleet-performance.md` has the full fleet.

@@ -1,8 +1,7 @@
 # The fleet on separate machines
 
-The question was whether 300 groups meet the deadline on 35 hosts of 8 cores. They do not. The figures
-are in `docs/fleet-performance.md`; this is what they taught us. Nothing in the product was tuned on
-these machines.
+The question was whether 300 groups meet the deadline on 35 hosts of 8 cores. They do not. The current
+figures are in `docs/fleet-performance.md`; this is what the earlier runs taught us.
 
 ## CPU limits the fleet
 
@@ -67,3 +66,42 @@ loading. So an overloaded cell added rebuilds to its own load; `attacks.md` has 
 Power loss on all hosts lost nothing, twice, and 210 replicas served again in 8 to 9 s. The loss of
 the coordinator's host made no message late. A 4 GB rebuild fills the link with 100 to 170 MiB of
 memory per replica. The control channel never passed 19% of its budget.
+
+## Restarts without a fault
+
+Each full-size run restarted 8 to 12 replicas while the state was loaded, and 11 of 12 left no message.
+We first suspected a malformed call, or a false alarm of the exit watcher. Their last counters showed a missing batch instead.
+
+- **The message was lost** because the event loop closed the wormhole's socket before the exception reached the
+  handler that prints it. On a busy host the wormhole's SIGKILL came first. The loop now reports before it closes.
+- **The restart** was the rule for a batch that no peer supplies within 4 s. Those hosts received 150 MB/s, and
+  the answers were only queued. The rule now counts only the time in which the replica hears a quorum promptly.
+
+With one host capped at 100 Mbit/s while 28 groups loaded 8 MiB each, one run of each build:
+
+| build | restarts | with a message | correct members excluded |
+| --- | --- | --- | --- |
+| before | 27 | 2 | 7 |
+| after | 0 | | 0 |
+
+Left: such a member asks all 6 peers for up to 64 batches twice a second, which adds to the congestion.
+
+## A message that took 3.5 s
+
+Its group had two silent members and a joiner, so it needed the other four. It stalled from 345.0 s until the joiner's
+admission at 348.5 s. One of the four was on a host that had lost 2 cores to the hypervisor, and whose traffic fell to a
+third for those seconds. We infer that its wormhole lagged, so that its replica voted in an old view.
+
+In the stall's first second, every host of the cell sent 1.2 MB more on the control channel. That fits 6 elections: at each, a host
+sent its last 64 direct votes for each of 60 groups again, mostly votes that had followed their own commit. Only those of the last 6 election timeouts are now
+resent. The stall was not reproduced, so the gain is not measured. A group that has used up its fault budget still waits for its slowest host.
+
+## Four sites
+
+We traced each request of 5 groups on hosts of 4 cores, with the attacks of `wan-attack-10.toml`.
+
+**Stalls of 230 ms under `equivocate`.** After a view, two hostile lanes commit up to 8 batches that their victims lack. With over 4
+gaps, a member asked one peer for each, and waited 8 hedge delays (176 ms there) before it asked another. It now asks three
+peers for up to 8 gaps, and the longer wait no longer grows with the round trip. The group's slowest request fell from 251 ms in one run to 108 in another.
+
+**The alarm storm** is in [client-proposer-evidence.md](client-proposer-evidence.md#a-proposer-that-is-slow-from-the-start).
