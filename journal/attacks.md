@@ -115,7 +115,39 @@ a simulated p99 of 30 ms. A client may now have 4 uncommitted direct requests fr
 
 - On disk, `slow` and `equivocate` raise p99 from 11 to 25 and 32 ms, and on tmpfs hardly at all. The
   likely cause is the standby wait, which they can impose on one request in 4. Not confirmed.
-- In `overload.toml`, 87% of a command's median latency is before its commit, presumably behind the
-  lane's open batches. Another member's empty lane could carry it.
 - Floods and garbage are excluded after 9 to 20 s, where the earlier table had 3 to 17 s. The cause was
   not established; the reactive budgets changed in between.
+
+## The hostile client's late messages were the generator's
+
+A run with 5 late messages had a schedule lateness of 206 ms, just after the hostile clients' largest requests. They
+share the generator's JVM, and ZGC was committing new heap pages; one safepoint took 115 ms to reach. `overload.toml`
+once showed 1.35 s. With a pre-touched heap of 1 GiB the worst lateness in the next 35 runs was 21 ms.
+
+The p99 comes from the first 0.1 s of each rebuild and from the largest requests. Four changes reduce the work:
+
+- All 7 lanes saw a client's debt end at the same instant, and each proposed a batch. They now resume in turn.
+- A client could keep 500 requests in the pool, and every selection scanned them. The limit is 16 for each link.
+- A wrong signature or a malformed frame cost its sender nothing. Each now suspends it.
+- The penalty ended after 1 s, so each tactic began with a fresh burst. It lasts 5 s.
+
+They were not measured apart. On tmpfs, with the first three, p99 was 8.6, 6.3 and 9.2 ms against 8.4, 9.4 and 18.5
+on one machine, and 13.7, 15.8 and 9.9 against 11.2, 10.7 and 17.3 on another. So a gain is not shown.
+
+## The first second of a full-speed flood
+
+Its p99 is set by the second in which it starts. Two things happen in it:
+
+- Correct members spent 0.8 to 1.2 cores on the attackers' handshakes until the third tick of throttling. Connections are now
+  restricted at the first throttling. CPU fell from 52 to 46 ms a message, and p99 did not change.
+- Each member works through both attackers' bursts of useless frames, about 8,000, in cold code. A tenth of the burst
+  took that second's median from 21 to about 6 ms, and p99 from 49, 42 and 20 to 22, 31 and 18 ms on a noisy machine. It is not kept:
+  a view change can make a correct proposer's 4 full batches stale, which would then throttle it.
+
+The attackers themselves use 1.5 of the machine's 8 cores throughout.
+
+## A stolen client key locked out its successor
+
+Found by reading. The key opened 65 sessions with ids near the largest, which raised the client's floor beyond any
+id that a new credential could choose. Sessions and floors now belong to a generation. Resetting the floor at a revocation
+would have allowed replays of the new generation's evicted sessions.

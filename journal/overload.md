@@ -85,4 +85,5 @@ change without faults. It also halves a lane that has one batch open, so it is n
 
 - The 7 wormholes make about a quarter of the shared disk's syncs.
 - A joiner fetches each batch since its checkpoint in a frame of its own, about 700 for a rebuild.
-- The lanes' code is cold when a burst ends the direct votes, and clients have not ranked the proposers.
+
+The onset of a burst is in [burst-onset.md](burst-onset.md).

@@ -1,0 +1,53 @@
+# Bursts, and priority for commands
+
+**Problem.** In `alarm-storm.toml` commands had twice the p99 of other messages, all of it in the first 0.3 s of
+the burst. In `attack.toml` the bursts held many of the late messages.
+
+**Wrong guess: cold code and unranked proposers.** The simulator charges nothing for code. With 14 clients, syncs
+of 12 ms and no attacker, it still had late messages in a burst. The cause was the change between direct votes and
+lanes.
+
+| cause | fix |
+| --- | --- |
+| A burst exhausts the members' vote budgets before the log shows its load. Each then drops other requests, which get too few votes and wait up to 120 ms for the lanes. | A member whose budget runs out suspends its direct votes, and releases its open ones to the lanes. |
+| A probe overtook its predecessor, for which members stood by, and committed without effect. | A vote brings the earlier votes for its client forward. |
+| Clients coalesce under load. The request rate then fell, and direct votes resumed in the middle of the burst. | Load counts messages. One client adds at most 40 coalesced ones a second, or a bulk loader would end the direct votes. |
+| A request was next in its session on the fast members and early on the others, so only the fast ones voted. | A member offers it again once it has applied the predecessor. |
+| Commands went to the censoring proposers until the console had demoted both. | Commands get direct votes at any load, and race with their lane. |
+| A command waited behind its console's acknowledgement, which is not urgent and took the censored lane. | A command's predecessors get its priority. |
+
+Simulated p99 / max in ms, for a burst of 1.5 s with syncs of 12 ms. Each row includes those above it. One seed, so
+differences of a tenth are chance.
+
+| change | no attack, 700/s | `slow` and `censor`, 700/s | its commands | no attack, 1,840/s |
+| --- | --- | --- | --- | --- |
+| before | 120 / 141 | 233 / 315 | 178 / 220 | 195 / 216 |
+| suspension, votes in order, direct commands | 180 / 210 | 256 / 284 | 77 / 86 | 210 / 245 |
+| load in messages, and 8 votes reserved for commands | 134 / 160 | 172 / 232 | 65 / 66 | 210 / 235 |
+| offering again | 107 / 135 | 136 / 150 | 67 / 69 | 165 / 187 |
+
+The second row alone was worse for telemetry: the suspension lowered the request rate enough for the group to keep
+its direct votes. `BurstScenarioTest` is the second column.
+
+## Commands on real machines
+
+8 cores, alternating on one machine. Commands' p99 in ms:
+
+| workload | before | direct commands | and their predecessors |
+| --- | --- | --- | --- |
+| `alarm-storm` | 25, 20, 43 | 25, 44, 27 | 54, 10, 11 (run afterwards) |
+
+In `overload.toml` one console sends 4,150 commands a second, and its limit under contention was 5,000, so a
+backlog of 0.4 s never drained. The limit is now 15,000 for commands. Requests over 64 KiB fell back to the lane,
+where they grew further, so the limit for direct ones is 128 KiB. A command's median time to its commit fell from
+about 400 to 80 ms.
+
+Two thirds of those commands are still refused, because the substation's outbox is full: its acknowledgement
+queues behind 1.6 s of its own telemetry. Letting it overtake was rejected. A listener that submits a result and
+returns could then lose that result in a crash, with the command acknowledged.
+
+## Not solved
+
+- A slow rank 0 keeps a busy client. Every rule that we considered also scatters clients under load.
+- `RequestPacer` doubles the latency of a small group on a slow disk. A cap of 50 ms on its interval took the
+  simulated steady maximum from 125 to 100 ms, but the simulator does not charge for the added requests.
