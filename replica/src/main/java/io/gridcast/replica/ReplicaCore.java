@@ -223,7 +223,8 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
-      int responsiveCount = Integer.bitCount(peers.getResponsiveSlots(nowNanos));
+            int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
+
       delivery.checkProgress(responsiveCount >= Thresholds.QUORUM, nowNanos);
       reportCounters(nowNanos);
     }

@@ -56,7 +56,6 @@ final class Segment {
           hasMagic && location.length >= 0 && location.length <= Limits.MAX_BATCH_BYTES;
       boolean isValid = hasHeader && readBatch(location, digest) != null;
       readBytes += hasHeader ? getRecordBytes(location.length) : SECTOR_BYTES;
-
       if (isValid && index.putIfAbsent(digest, location) == null) {
         digests.add(digest);
       }

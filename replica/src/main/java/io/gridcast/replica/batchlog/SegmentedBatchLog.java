@@ -124,8 +124,7 @@ public final class SegmentedBatchLog implements BatchLog {
         spareSegments.add(segment);
       }
     }
-    // One for each call: after a burst, deleting all at once would pause ordering for 50 ms or
-    // more.
+    // One for each call: after a burst, deleting all at once would pause ordering for over 50 ms.
     if (spareSegments.size() > MAX_SPARE_SEGMENTS) {
       Segment surplus = spareSegments.removeLast();
       surplus.file.close();
