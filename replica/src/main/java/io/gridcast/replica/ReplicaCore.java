@@ -223,7 +223,7 @@ public final class ReplicaCore implements ReplicaHandler {
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
-            int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
+      int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
 
       delivery.checkProgress(responsiveCount >= Thresholds.QUORUM, nowNanos);
       reportCounters(nowNanos);

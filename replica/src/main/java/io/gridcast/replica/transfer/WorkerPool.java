@@ -33,7 +33,6 @@ final class WorkerPool implements Executor {
       Thread thread = new Thread(this::runTasks, "state-worker");
       thread.setDaemon(true);
 
-
       thread.start();
     }
   }
