@@ -146,3 +146,42 @@ replica's first 30 s, on a slow machine:
 | no customized method handles | 3,390 | 1,106 | 4,496 |
 
 What the compiler saves, the interpreter spends, and on the thread that matters. The flags stay.
+
+## Shares by load, and the generator's own waits
+
+`attack.toml` cut to 50 s after a 15 s warm-up, on 32 cores with the state in memory, since the disk was too
+unsteady to compare anything. Each row adds to the one above. They are single runs beside other work, so only
+large steps mean something; `docs/performance.md` has the alternating comparison.
+
+| change | late of 153,027 | p50 | p99 | p99 of the generator's lateness |
+| --- | --- | --- | --- | --- |
+| `ed7db11` | 10,382 | 33 | 479 | 175 |
+| all of the generator's threads have real-time priority | 5,970 | 26 | 287 | 1 |
+| a group's share follows its load (set by a script) | 2,138 | 20 | 224 | 1 |
+| the same in the host; compiler, handshakes and transfers at nice 10; priority for commands | 841 | 13 | 167 | 1 |
+| only the compiler at nice 10 | 276 | 15 | 129 | 2 |
+| half as many log rounds while many groups share them | 286 | 13 | 126 | 0.3 |
+| no share below 1 (two runs, with a safepoint log) | 770; 319 | 13; 12 | 158; 152 | 0.3 |
+
+- **A third of the tail was the benchmark's.** Its client threads had real-time priority, but a safepoint waits for
+  every thread, and a starved sampler held one for up to 170 ms. Raising the threads once was not enough, since
+  more start later. Raising the compilers too made bursts worse on 8 cores, so they are left out.
+- **Equal shares starve the busiest groups.** With 170 runnable threads a replica gets a fifth of a core. The
+  four busiest groups had 89% of the late messages. The weight now follows the group's commits, which the wormhole
+  counts. A replica's own CPU use would be a better measure, but a hostile one would spin to earn it. A quiet
+  group keeps a whole share, so that a hostile client of another group cannot take most of it.
+- **Nice values act across control groups too.** The kernel divides a group's weight among its threads by their
+  load, so a niced compiler yields to other replicas while its own ordering thread is busy. Java threads at nice
+  10 seemed to be worse, presumably because they delay safepoints.
+- **Halving the rounds** lowered the control channel's bytes by 11%, and so the log's syncs. Latency showed no change.
+
+Tried and not kept:
+
+- **A replica that sleeps until 10 or 20 ms after its last wake-up,** alternating every 7 s on the disk. It raised the idle time
+  from 9% to 14 and 18%, and cut the disk's writes from 25,900 to 18,500 and 16,700 a second. The windows' p99 was 208
+  to 239 ms without it, 243 to 362 and 179 to 344 with it.
+- **Other young generations,** one for each host in one run. Pauses over 100 ms in 50 s: 22 as it is, 12 with promotion
+  after one copy, 19 with none, 19 with 16 MiB, 16 with 4 MiB. That is too weak to risk more full collections.
+
+What remains: most late messages fall in a rebuild, when the quorum needs all 4 correct members. A young
+collection takes 3 ms of CPU, but 13 ms at the median and over 100 ms in 6% of cases, since its thread waits for a core.

@@ -106,8 +106,10 @@ Found by the tests:
 **The standby wait has a price.** Under `attacks/slow.toml` on a noisy 8-core machine, where commits take
 over 4 ms, p99 was 61, 19 and 49 ms against 34, 14 and 19 with lanes alone (alternating). Standing by only while
 a member's own syncs also take over 1.2 ms gave 20, 18 and 21 against 28, 22 and 22 there, but 82, 34 and 24
-against 21, 32 and 27 under `equivocate`. That is not kept, but it deserves a run of `crash.toml`, whose p99 rose from
-17.6 to 20.5 ms. The patch is `standby-on-slow-syncs` in `experiments/ordering`, against `6b79faf`.
+against 21, 32 and 27 under `equivocate`. It was left out at first. Then `crash.toml` went from a p99 of 17.6 to 20.5 ms, and
+standby has no purpose on a fast disk, so a member now stands by only while its last 3 syncs each took over 1 ms. On a disk that was slow
+throughout, `crash.toml` had a p99 of 39 and 34 ms with that and other changes, and 43 without. The first of those runs also had
+one stall of 350 ms, whose cause was not recorded.
 
 ### Tried against overload, and not kept
 
