@@ -132,7 +132,7 @@ that erased a new 2 GiB file at that rate, cached or not, never delayed a sync b
 The pause is now 64 times the last step. When free space is short it is not: after a rebuild of 8 GiB on
 an almost full disk, erasing at 1.2 GB/s made 152 messages late.
 
-## Still open: the virtual disk slows down under repeated rebuilds
+## The virtual disk slows down under repeated rebuilds
 
 `rebuild-4gb.toml` on a 32-core virtual machine that ran nothing else, one run each:
 
@@ -166,4 +166,57 @@ of 11.2 and 13.0 s (p99 41 ms, failed) and of 9.1 and 8.5 s (p99 19.1 ms, passed
 reached a third rebuild, and their virtual CPUs waited 327 and 98 s for the host, against 1 to 5 s in the
 runs without it. The backoff also does nothing about slow reads.
 
-Untried: fewer concurrent prefetches while reads are slow, and a disk for each host, as in a real cell.
+## What the slow disk was doing
+
+The explanation above was partly wrong. A build that logged every sync, collection and poll over 12 ms, beside
+the device's counters at 1 ms, found two causes in Gridcast. Prefetches were not among them: the ordering
+thread waited in its own sync in nearly every slow poll.
+
+- **A restart's scan.** To infect a rebuilt slot again, the benchmark restarts its replica, which hashes its
+  uncached file. 16 workers, each with 8 MiB of read-ahead, read 1.5 GB/s for 3 s. A read waited 31 to 43 ms on average,
+  and a vote's sync up to 293 ms. The scan now makes at most 3 direct reads of 512 KiB at a time. It no longer
+  fills the page cache, so a restarted member is uncached like a rebuilt one.
+- **Checkpoints on a slow device.** At times the disk completes scattered small writes at only 45 MB/s, which is
+  about what 7 members' checkpoints need. Each queued 512 KiB, or 8 MiB once it had fallen behind, and syncs took
+  50 to 156 ms for 6 s on end. `WritePacer` now sizes the burst by the latency of its own sync. The backoff
+  above paused after a burst, but left the burst as long.
+
+`rebuild-4gb.toml --overwrite-state` with that logging, one run each. The two changes were measured together, but
+they act in different seconds: the last column is the scan's own gain, and the one before it the pacer's.
+
+| build | duration, s | rebuilds, s | p99 / max, ms | late | worst sync beside a checkpoint | beside a scan |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 60 | 6.5, 9.5, 6.7 | 17.9 / 56 | 0 | 51 ms | no such stall |
+| before | 60 | 6.4, 8.5, 7.0 | 26.2 / 96 | 0 | 91 ms | no such stall |
+| before | 100 | 5.5, 11.1, 9.2, 10.5 | 340 / 594 | 194 | 242 ms | 293 ms |
+| after | 100 | 7.2, 7.4, 7.0, 9.6 | 26.5 / 105 | 0 | 89 ms | no such stall |
+
+`peak.toml` with and without both, alternately, had a p99 of 105 and 102, 217 and 387, and 2,814 and 1,945 ms.
+The virtual CPUs waited 6 s for the host in the first pair and 48 to 133 s in the others, so only the first
+pair is informative.
+
+Rejected on paper: appending checkpoints instead of filling gaps. It would hide the scattered writes for the
+length of a benchmark, but not in the steady state.
+
+**The transfer itself** runs at 930 to 1,030 MB/s from cached sources, with the device 50 to 65% busy. Sampled
+stacks show 2.2 to 2.4 of the 3 permitted writers inside `pwrite`, probably waiting for the inode lock that ext4
+takes for an extending direct write. Young collections stop the joiner for 0.5 to 0.8 s. Another 1.5 s pass outside the
+transfer: 0.45 s until it begins, 0.2 s to adopt the tree, 0.4 s to replay 1,000 to 1,700 entries, and the admission.
+Fetching several batches in one frame was not built: up to 64 fetches already share a round trip.
+
+**Erasure on a nearly full disk** went straight from 64 MiB/s to its highest rate. The rate now doubles for each
+missing GiB. With 8 GB and 4 GiB left free, one run had no late message and a maximum of 15 ms, against 152 late.
+
+## The checkpoint pause with 4 GB
+
+Four runs logged each pause over 3 ms, with the thread's run-queue wait and whether the heap had shrunk. Of 20 such
+pauses, 19 came before the measured period. In 13 a collection ran inside the pause (up to 49 ms), and in 6 the thread
+waited for a core (3 to 7 ms). The one in a measured period was a collection too, of 3.6 ms. Loading makes about
+3,500 checkpoints on the 7 members, and keeps up to 3 memtables alive for each young collection to copy. The
+checkpoint's own work is about 0.1 ms. Allocating less in it would move the collection by microseconds and help no
+client, so nothing was changed; large values off the heap would shorten those collections.
+
+The same logs showed a real pause that the counter misses: after a committed checkpoint, deleting the batch log's
+surplus segments took 50 to 79 ms. One is now deleted for each checkpoint.
+
+Untried: a disk for each host, as in a real cell.
