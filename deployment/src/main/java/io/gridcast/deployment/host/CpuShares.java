@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
  * host's groups. With equal shares, a busy host would starve the groups that carry the most
  * messages. See journal/background-cpu.md.
  *
- * <p>A suspect gets an eighth of the mean share, since its rebuild can wait long for the cell's
- * budget. A replica that merely timed out is spared: it may be correct, and short of CPU.
+ * <p>A suspect gets an eighth of a share, since its rebuild can wait long for the cell's budget. A
+ * replica that merely timed out is spared: it may be correct, and short of CPU.
  */
 final class CpuShares implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 1000;

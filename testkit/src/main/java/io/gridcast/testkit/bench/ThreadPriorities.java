@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,14 +29,14 @@ public final class ThreadPriorities {
   public static void raiseAllThreads() throws IOException, InterruptedException {
     Set<Path> knownThreads = new HashSet<>();
     while (true) {
+      List<Path> newThreads;
       try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-        for (Path thread : threads.toList()) {
-          String name = knownThreads.add(thread) ? readName(thread) : "";
-          if (!name.isEmpty() && !name.contains("Compiler")) {
-            raiseThread(thread, CLIENT_THREAD_NAMES.contains(name) ? 2 : 1);
-          }
-        }
+        newThreads = threads.filter(knownThreads::add).toList();
       }
+      // The clients go first, since each change starts a process, which is slow on a busy machine.
+      raiseThreads(newThreads, CLIENT_THREAD_NAMES::contains, 2);
+      raiseThreads(
+          newThreads, name -> !CLIENT_THREAD_NAMES.contains(name) && !name.contains("Compiler"), 1);
       Thread.sleep(SCAN_INTERVAL_MILLIS);
     }
   }
@@ -59,11 +61,16 @@ public final class ThreadPriorities {
         == 0;
   }
 
-  private static String readName(Path thread) {
-    try {
-      return Files.readString(thread.resolve("comm")).strip();
-    } catch (IOException e) {
-      return ""; // The thread has ended.
+  private static void raiseThreads(List<Path> threads, Predicate<String> isSelected, int priority)
+      throws InterruptedException {
+    for (Path thread : threads) {
+      try {
+        if (isSelected.test(Files.readString(thread.resolve("comm")).strip())) {
+          raiseThread(thread, priority);
+        }
+      } catch (IOException ignored) {
+        // The thread has ended.
+      }
     }
   }
 }
