@@ -157,7 +157,7 @@ large steps mean something; `docs/performance.md` has the alternating comparison
 | --- | --- | --- | --- | --- |
 | `ed7db11` | 10,382 | 33 | 479 | 175 |
 | all of the generator's threads have real-time priority | 5,970 | 26 | 287 | 1 |
-| a group's share follows its load (set by a script) | 2,138 | 20 | 224 | 1 |
+| a group's share follows its load (set by a script, which missed the burst) | 2,138 | 20 | 224 | 1 |
 | the same in the host; compiler, handshakes and transfers at nice 10; priority for commands | 841 | 13 | 167 | 1 |
 | only the compiler at nice 10 | 276 | 15 | 129 | 2 |
 | half as many log rounds while many groups share them | 286 | 13 | 126 | 0.3 |
@@ -178,9 +178,9 @@ large steps mean something; `docs/performance.md` has the alternating comparison
 Tried and not kept:
 
 - **A replica that sleeps until 10 or 20 ms after its last wake-up,** alternating every 7 s on the disk. It raised the idle time
-  from 9% to 14 and 18%, and cut the disk's writes from 25,900 to 18,500 and 16,700 a second. The windows' p99 was 208
-  to 239 ms without it, 243 to 362 and 179 to 344 with it.
-- **Other young generations,** one for each host in one run. Pauses over 100 ms in 50 s: 22 as it is, 12 with promotion
+  from 9% to 14 and 18%, and cut the disk's writes from 25,900 to 18,500 and 16,700 a second. The windows' p99 was 179
+  to 344 ms without it, and 208 to 239 and 243 to 362 with it.
+- **Other young generations,** one for each host in one run. Pauses over 100 ms in 35 s: 22 as it is, 12 with promotion
   after one copy, 19 with none, 19 with 16 MiB, 16 with 4 MiB. That is too weak to risk more full collections.
 
 What remains: most late messages fall in a rebuild, when the quorum needs all 4 correct members. A young

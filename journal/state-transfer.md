@@ -195,6 +195,11 @@ they act in different seconds: the last column is the scan's own gain, and the o
 The virtual CPUs waited 6 s for the host in the first pair and 48 to 133 s in the others, so only the first
 pair is informative.
 
+**The pacer's first lower bound, 16 KiB, was a regression** with 210 replicas on one disk. Their syncs were slow
+because of each other, so smaller bursts only added syncs. After loading 8 MiB into each of 30 groups, the median latency
+stayed at 150 to 230 ms for 15 s (4 runs), against 25 to 100 ms for 8 s without the pacer. A bound of 128 KiB gave about 135 ms
+for 8 s, and 256 KiB, which is kept, 20 to 130 ms for 6 s (one run each).
+
 Rejected on paper: appending checkpoints instead of filling gaps. It would hide the scattered writes for the
 length of a benchmark, but not in the steady state.
 

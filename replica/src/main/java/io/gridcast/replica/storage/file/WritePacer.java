@@ -12,8 +12,8 @@ final class WritePacer {
   private static final long PACED_TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long EXPEDITED_TARGET_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
 
-  /** The lower bound keeps checkpoints going on a device whose every sync exceeds the target. */
-  private static final int MAX_SHRINK_FACTOR = 32;
+  /** Where other replicas' writes make each sync slow, smaller bursts would only add syncs. */
+  private static final int MAX_SHRINK_FACTOR = 2;
 
   private static final long FULL_BURST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -27,7 +27,8 @@ final class WritePacer {
 
   long getBurstBytes(boolean isExpedited) {
     long maxBytes = isExpedited ? options.syncIntervalBytes() : options.pacedSyncIntervalBytes();
-    return Math.max(maxBytes / MAX_SHRINK_FACTOR, Math.min(maxBytes, burstBytes));
+    long minBytes = options.pacedSyncIntervalBytes() / MAX_SHRINK_FACTOR;
+    return Math.max(minBytes, Math.min(maxBytes, burstBytes));
   }
 
   /** Returns the longest pause after a burst. A smaller burst does not lower the rate by itself. */

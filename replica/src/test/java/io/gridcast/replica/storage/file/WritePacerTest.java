@@ -13,17 +13,17 @@ class WritePacerTest {
 
   @Test
   void shrinksBurstAndPauseInProportionToSlowSync() {
-    pacer.recordSync(16 * MILLISECOND, false);
+    pacer.recordSync(8 * MILLISECOND, false);
 
-    assertThat(pacer.getBurstBytes(false)).isEqualTo(128 * KIB);
-    assertThat(pacer.getMaxPauseNanos(false)).isEqualTo(10 * MILLISECOND);
+    assertThat(pacer.getBurstBytes(false)).isEqualTo(256 * KIB);
+    assertThat(pacer.getMaxPauseNanos(false)).isEqualTo(20 * MILLISECOND);
   }
 
   @Test
   void keepsMinimumBurstAfterStall() {
     pacer.recordSync(60_000 * MILLISECOND, false);
 
-    assertThat(pacer.getBurstBytes(false)).isEqualTo(16 * KIB);
+    assertThat(pacer.getBurstBytes(false)).isEqualTo(256 * KIB);
     assertThat(pacer.getBurstBytes(true)).isEqualTo(256 * KIB);
   }
 
