@@ -146,6 +146,16 @@ Its p99 is set by the second in which it starts. Two things happen in it:
 
 The attackers themselves use 1.5 of the machine's 8 cores throughout.
 
+## One run for each attack was too few
+
+At `1cd7faa`, single runs put `equivocate` and `forge` at 2.2 times the reference, and `hostile-client` at 3.5 with 10 late
+messages. With 3 pairs each, `4439cb5` has 1.1, 0.9 and 2.0. Nothing was changed for the first two, and references
+differ by more than that ratio, so their misses were probably noise. The 10 late messages were not traced; the generator's
+stall is the likely cause.
+
+Equivocators were excluded after 8 s at `1cd7faa`, and now mostly stay until the attack ends. The likely cause: a stuck lane is
+evidence only while other lanes commit, and fewer requests now fall back to a lane. Counting direct commits as well was not tried.
+
 ## A stolen client key locked out its successor
 
 Found by reading. The key opened 65 sessions with ids near the largest, which raised the client's floor beyond any

@@ -29,6 +29,25 @@ differences of a tenth are chance.
 The second row alone was worse for telemetry: the suspension lowered the request rate enough for the group to keep
 its direct votes. `BurstScenarioTest` is the second column.
 
+## Bursts on real machines
+
+5 groups with 480 messages/s saturate 8 cores. Three of them each had a tenfold burst of 4 s, under `flood` and `silent`,
+`slow` and `censor`, and `false_ack`. One pair of runs on each of 4 machines, as `ed7db11` -> `41ea4f9`:
+
+| machine | p99, ms | late | commands' p99, ms |
+| --- | --- | --- | --- |
+| 1 | 184 -> 147 | 106 -> 7 | 200 -> 60 |
+| 2 | 86 -> 93 | 0 -> 0 | 59 -> 43 |
+| 3 | 265 -> 168 | 1,311 -> 67 | 290 -> 93 |
+| 4, whose speed changed between the runs | 43 -> 200, and 40 directly afterwards | 0 -> 224, 0 | 33 -> 100, 18 |
+
+Three earlier pairs at 420 messages/s, without priority for predecessors, had 90, 129 and 133 against 121, 112 and 159. So the
+gain for commands is clear, and that for telemetry is not shown on real machines. Each command costs 7 more syncs.
+
+The same workload exposed a fault in the benchmark. With the generator's compiler threads at real-time priority, p99 on
+three machines was 266, 314 and 188 ms; without, 137, 183 and 75. We first suspected the replicas' nice values, then the CPU
+shares. Removing either made it worse.
+
 ## Commands on real machines
 
 8 cores, alternating on one machine. Commands' p99 in ms:
