@@ -93,7 +93,7 @@ not show it.
 **4. Too few cores.** A burst during the flood leaves 8 cores 8% idle, with 20 to 44 runnable threads. One such run
 had 25 late calls, the slowest taking 245 ms. This remains.
 
-On the final commit, 5 of 11 runs held the deadline. Causes 1 and 4 fit the other 6.
+At `fa94dbe`, 5 of 11 runs held the deadline. Causes 1 and 4 fit the other 6.
 
 ## A halt with 4 faults
 
@@ -125,3 +125,38 @@ that guard a batch's last copy run without direct votes, so no broken variant co
 
 The correction of the full-outbox rule (`d9f66f3`) had a second, independent reading: it accepts a
 rejection only with 256 retained commands at its position.
+
+The 10 ms wait in `votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint` is stricter: no assertion changed, and the broken
+variant no longer depends on which batch enters a segment first. The test of the suspects' CPU share had lost its only check
+that a weight reaches the kernel; `CpuGroupsTest` restores it. From `ed7db11` to `65cf3f9` no checker or attack became less
+strict. One commit halved the load of the scaling workloads, and was undone.
+
+## A reading of the whole core
+
+A second reader, a model, went through the wormhole, the replica, the client and the transport. It found no way to a
+wrong answer, and these faults, all fixed:
+
+| fault | effect |
+| --- | --- |
+| one session floor for all generations of a credential | a stolen key could raise it to 2^62, and lock out its successor for ever |
+| the eraser paced each file, not each tree | 10,000 sparse files blocked a host's only eraser for hours |
+| the scan of a predecessor's batch log had no bound | one sparse file stopped the successor's ordering thread |
+| a stranded member did not count itself toward a quorum | it never restarted while 3 other slots were silent or down |
+| `format` took `lost+found` for a cell log | the manual's advice of a separate file system failed on ext4 |
+
+## Runs of earlier commits
+
+No run below failed a safety check, apart from the halt above and the negative controls.
+
+| commit | runs | `DEADLINE` |
+| --- | --- | --- |
+| `6b79faf` | 3 seeds on 8 cores, up to 54% stolen | missed by thousands of calls, by up to 2.4 s |
+| `6b79faf` | coordinator and blackouts, 7 hosts of 2 cores | 1 call took 209 ms |
+| `fa94dbe` | 11 seeds on 8 cores | missed in 6: 893 of 273,506 calls, the slowest 382 ms |
+| `1cd7faa` | 1 seed on 32 cores; 3 on 8 | held, 78 ms; missed in 2 |
+| `a882b9f` | one blackout, 7 hosts of 2 cores | not checked |
+| `a07f637` | 4 seeds on 8 cores, 8 to 23% stolen | missed in 3, the slowest 500 ms |
+| `4439cb5` | seeds 1 to 7 on 32 cores, and the negative control | held in all 7, the slowest 127 ms |
+| `4439cb5` | coordinator, blackouts and the steps by hand, 7 hosts of 4 cores | held, 103 ms |
+
+`65cf3f9` differs from `4439cb5` in the product only by the smallest burst of a checkpoint's writes.
