@@ -13,10 +13,10 @@ class WritePacerTest {
 
   @Test
   void shrinksBurstAndPauseInProportionToSlowSync() {
-    pacer.recordSync(8 * MILLISECOND, false);
+    pacer.recordSync(32 * MILLISECOND / 5, false);
 
-    assertThat(pacer.getBurstBytes(false)).isEqualTo(256 * KIB);
-    assertThat(pacer.getMaxPauseNanos(false)).isEqualTo(20 * MILLISECOND);
+    assertThat(pacer.getBurstBytes(false)).isEqualTo(320 * KIB);
+    assertThat(pacer.getMaxPauseNanos(false)).isEqualTo(25 * MILLISECOND);
   }
 
   @Test
