@@ -105,3 +105,46 @@ gaps, a member asked one peer for each, and waited 8 hedge delays (176 ms there)
 peers for up to 8 gaps, and the longer wait no longer grows with the round trip. The group's slowest request fell from 251 ms in one run to 108 in another.
 
 **The alarm storm** is in [client-proposer-evidence.md](client-proposer-evidence.md#a-proposer-that-is-slow-from-the-start).
+
+## Figures of earlier commits
+
+The workloads that were used only here are in `workloads/fleet/` of `4439cb5`. Latencies are in ms, and CPU is in ms per message.
+
+`muravia.toml` on 35 hosts, of 9,216,852 messages. The first five differ mainly in the CPU share of joiners and suspects
+([background-cpu.md](background-cpu.md)). The runs of `5e6258a` and `121be95` served state to 5 stolen keys, each within its lease.
+
+| commit | expired | late | p50 | p99 | max | CPU | correct members excluded |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `1cd7faa` | 0 | 1,045,916 | 87 | 377 | 3,455 | 7.7 | 0 |
+| `fa94dbe` | 0 | 698,970 | 72 | 364 | 1,766 | 7.4 | 0 |
+| `5e6258a` | 7,447 | 1,498,883 | 85 | 2,079 | 19,218 | 7.7 | 19 |
+| `5e6258a` | 57,801 | 1,390,560 | 79 | 5,665 | 61,571 | 7.7 | 16 |
+| `121be95` | 0 | 516,278 | 66 | 321 | 3,031 | 7.4 | 0 |
+| `fa08da6`, 6 generators | 0 | 2,963,180 | 152 | 1,137 | 8,372 | 7.7 | 90 |
+
+One cell with fewer groups, the same faults and one generator, at `0e1920b`, before direct votes:
+
+| groups | sent | late | p50 | p99 | max | CPU | idle cores per host | hosts for 300 groups |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 10, state in memory | 305,486 | 0 | 11 | 32 | 79 | 12.3 | 5.3 | |
+| 10 | 305,486 | 0 | 13 | 37 | 147 | 14.5 | 4.6 | 210 |
+| 15 | 455,944 | 1 | 28 | 89 | 235 | 13.7 | 3.7 | 140 |
+| 20 | 612,205 | 35 | 25 | 82 | 310 | 12.7 | 2.9 | 105 |
+| 30 | 918,434 | 35 | 32 | 97 | 267 | 12.0 | 1.8 | 70 |
+
+| workload | commit | result |
+| --- | --- | --- |
+| `wan-attack-10.toml` | `0e1920b`, twice; `5e6258a` | 90, 469 and 4,270 late; p99.99 of 323, 337 and 743 |
+| `wan-site-cut-10.toml` | `0e1920b`, `5e6258a` | 57 and 8 late |
+| the coordinator's power loss, 10 groups | `0e1920b`, twice | none late; max 158 and 183 |
+| `rebuild-4gb.toml` | four commits before direct votes | 223 to 300 MB/s in 6 rebuilds; 76 and 88 into a host that lost 2 to 3 cores |
+| one hour | `2361202` | 6,505 of 9,023,616 late; p99 112, max 624; resident memory level, from 23.1 to 23.5 GiB |
+
+**The link rate was a wrong guess too.** Those rebuilds were called "at the link rate", against 191 to 243 MB/s measured on other machines at another time.
+Measured on the same machines just before the run, it is 427 to 687 MB/s, and the rebuild reaches half of it.
+
+## Open leads
+
+- **Memory rose for the whole hour at `4439cb5`,** and had been level at `2361202`. Between them the wormhole moved from the serial collector to G1. Log its heap for an hour first.
+- **On 21 hosts, 7 correct members were excluded as `EQUIVOCATING`.** We suspect the rule for a lane that stays open for 2 s while others commit, which an overloaded proposer also meets.
+- **A 4 GB transfer from 4 sources** runs at half the rate of one from 6.
