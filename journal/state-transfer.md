@@ -200,6 +200,10 @@ because of each other, so smaller bursts only added syncs. After loading 8 MiB i
 stayed at 150 to 230 ms for 15 s (4 runs), against 25 to 100 ms for 8 s without the pacer. A bound of 128 KiB gave about 135 ms
 for 8 s, and 256 KiB, which is kept, 20 to 130 ms for 6 s (one run each).
 
+Two runs of 4439cb5, without the logging, had no late message but still failed: rebuilds of 5.6 and 11.4 s with a
+p99 of 31.9 ms, and of 5.9, 7.1 and 12.7 s with a p99 of 18.8 ms. Their slow rebuilds were not traced. In the
+traced ones, the joiner's writes fell to 170 to 500 MB/s beside a checkpoint, with the device over 90% busy.
+
 Rejected on paper: appending checkpoints instead of filling gaps. It would hide the scattered writes for the
 length of a benchmark, but not in the steady state.
 
