@@ -183,5 +183,9 @@ Tried and not kept:
 - **Other young generations,** one for each host in one run. Pauses over 100 ms in 35 s: 22 as it is, 12 with promotion
   after one copy, 19 with none, 19 with 16 MiB, 16 with 4 MiB. That is too weak to risk more full collections.
 
+Alternating on the disk, these changes together won only 4 of 6 pairs: there the disk decides. With the state in memory the full
+`attack.toml` has 19 late messages, so the next step is one sync for all replicas of a host. That needs a host process that holds
+their batches, since they cannot share a file.
+
 What remains: most late messages fall in a rebuild, when the quorum needs all 4 correct members. A young
 collection takes 3 ms of CPU, but 13 ms at the median and over 100 ms in 6% of cases, since its thread waits for a core.

@@ -145,6 +145,6 @@ Measured on the same machines just before the run, it is 427 to 687 MB/s, and th
 
 ## Open leads
 
-- **Memory rose for the whole hour at `4439cb5`,** and had been level at `2361202`. Between them the wormhole moved from the serial collector to G1. Log its heap for an hour first.
+- **Memory rose for the whole hour at `4439cb5`,** and had been level at `2361202`. Between them the wormhole moved from the serial collector to G1. The replicas' PSS stayed level. In a 200 s run on one machine, a wormhole's live heap was 18 and 21 MB at the start and the end, with the same object counts, and the resident size of one of the 7 rose by 61 MiB in one step. So G1 probably expands the heap, up to its limit of 1 GiB, without a leak. That run had 27 late messages of 527,082, with the state in memory.
 - **On 21 hosts, 7 correct members were excluded as `EQUIVOCATING`.** We suspect the rule for a lane that stays open for 2 s while others commit, which an overloaded proposer also meets.
 - **A 4 GB transfer from 4 sources** runs at half the rate of one from 6.
