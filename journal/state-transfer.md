@@ -198,7 +198,8 @@ pair is informative.
 **The pacer's first lower bound, 16 KiB, was a regression** with 210 replicas on one disk. Their syncs were slow
 because of each other, so smaller bursts only added syncs. After loading 8 MiB into each of 30 groups, the median latency
 stayed at 150 to 230 ms for 15 s (4 runs), against 25 to 100 ms for 8 s without the pacer. A bound of 128 KiB gave about 135 ms
-for 8 s, and 256 KiB, which is kept, 20 to 130 ms for 6 s (one run each).
+for 8 s, and 256 KiB, which is kept, 20 to 130 ms for 6 s (one run each). It may cost
+something with overwrites at 4 GB: one run had a p99 of 68 ms and 1 late message, against 32 and 19 ms and none with 16 KiB.
 
 Two runs of 4439cb5, without the logging, had no late message but still failed: rebuilds of 5.6 and 11.4 s with a
 p99 of 31.9 ms, and of 5.9, 7.1 and 12.7 s with a p99 of 18.8 ms. Their slow rebuilds were not traced. In the
