@@ -89,11 +89,7 @@ class SegmentedBatchLogTest {
   @Test
   void readsThePredecessorOnlyOnRequest() {
     byte[] batch = appendBatches(openLog(), 1).get(0);
-    BatchLog successor =
-        new SegmentedBatchLog(
-            FileSystemDisk.openWritable(successorDirectory),
-            FileSystemDisk.openReadOnly(directory),
-            SEGMENT_BYTES);
+    BatchLog successor = openSuccessorLog();
     assertThat(successor.read(Digest.compute(batch))).isNull();
     assertThat(successor.readFromPredecessor(Digest.compute(batch))).isEqualTo(batch);
   }
@@ -107,13 +103,16 @@ class SegmentedBatchLogTest {
         FileChannel.open(segment, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
       channel.write(ByteBuffer.wrap(records), 1024L * SEGMENT_BYTES);
     }
-    BatchLog successor =
-        new SegmentedBatchLog(
-            FileSystemDisk.openWritable(successorDirectory),
-            FileSystemDisk.openReadOnly(directory),
-            SEGMENT_BYTES);
+    BatchLog successor = openSuccessorLog();
     assertThat(successor.readFromPredecessor(Digest.compute(batch))).isNull();
     assertThat(openLog().read(Digest.compute(batch))).isEqualTo(batch);
+  }
+
+  private BatchLog openSuccessorLog() {
+    return new SegmentedBatchLog(
+        FileSystemDisk.openWritable(successorDirectory),
+        FileSystemDisk.openReadOnly(directory),
+        SEGMENT_BYTES);
   }
 
   private BatchLog openLog() {
