@@ -11,6 +11,7 @@
 
   <modules>
     <module>api</module>
+    <module>wormhole-api</module>
     <module>wormhole</module>
     <module>protocol</module>
     <module>replica</module>
@@ -18,7 +19,9 @@
     <module>grid</module>
     <module>deployment</module>
     <module>monitoring</module>
-    <module>testkit</module>
+    <module>hostile</module>
+    <module>simulator</module>
+    <module>bench</module>
     <module>cli</module>
     <module>examples</module>
     <module>audit</module>
@@ -40,6 +43,11 @@
       <dependency>
         <groupId>io.gridcast</groupId>
         <artifactId>gridcast-api</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-wormhole-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -79,7 +87,17 @@
       </dependency>
       <dependency>
         <groupId>io.gridcast</groupId>
-        <artifactId>gridcast-testkit</artifactId>
+        <artifactId>gridcast-hostile</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-bench</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -9,7 +9,7 @@
   </parent>
   <artifactId>gridcast-audit</artifactId>
   <name>Gridcast audit</name>
-  <description>A black-box recorder and checker, independent of those in testkit.</description>
+  <description>A black-box recorder and checker, independent of the benchmark's.</description>
 
   <dependencies>
     <dependency>
@@ -23,7 +23,7 @@
     <!-- Only the package "scenario" uses it, for the hostile replica. -->
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-testkit</artifactId>
+      <artifactId>gridcast-hostile</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -22,7 +22,13 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-testkit</artifactId>
+      <artifactId>gridcast-bench</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-simulator</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

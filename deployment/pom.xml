@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-wormhole</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
       <artifactId>gridcast-replica</artifactId>
     </dependency>
     <dependency>

@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-wormhole</artifactId>
+      <artifactId>gridcast-wormhole-api</artifactId>
     </dependency>
   </dependencies>
 

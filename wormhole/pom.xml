@@ -9,7 +9,15 @@
   </parent>
   <artifactId>gridcast-wormhole</artifactId>
   <name>Gridcast wormhole</name>
-  <description>The trusted component and its interface. Depends on the JDK alone.</description>
+  <description>The trusted component. Depends on its interface and the JDK alone.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-wormhole-api</artifactId>
+    </dependency>
+  </dependencies>
+
   <build>
     <plugins>
       <!-- The fuzz targets use this module's test fixtures. -->

@@ -42,6 +42,20 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <fileMode>0644</fileMode>
+      <excludes>
+        <exclude>io.gridcast:gridcast-bench</exclude>
+        <exclude>io.gridcast:gridcast-hostile</exclude>
+        <exclude>io.gridcast:gridcast-simulator</exclude>
+      </excludes>
+    </dependencySet>
+    <dependencySet>
+      <outputDirectory>lib/tools</outputDirectory>
+      <fileMode>0644</fileMode>
+      <includes>
+        <include>io.gridcast:gridcast-bench</include>
+        <include>io.gridcast:gridcast-hostile</include>
+        <include>io.gridcast:gridcast-simulator</include>
+      </includes>
     </dependencySet>
   </dependencySets>
 </assembly>

@@ -1,7 +1,5 @@
 package io.gridcast.cli;
 
-import io.gridcast.cli.bench.BenchCommand;
-import io.gridcast.cli.bench.DemoCommand;
 import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.PublishCommand;
@@ -19,6 +17,7 @@ import io.gridcast.cli.operations.PlanCommand;
 import io.gridcast.cli.operations.RebuildCommand;
 import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
+import io.gridcast.deployment.ToolCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -26,6 +25,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
@@ -93,9 +93,7 @@ public final class GridcastCommand {
     subcommands.add(ColdStartCommand.class);
 
     // Measurement.
-    subcommands.add(DemoCommand.class);
-    subcommands.add(BenchCommand.class);
-    subcommands.add(SimulateCommand.class);
+    ServiceLoader.load(ToolCommand.class).stream().forEach(tool -> subcommands.add(tool.type()));
 
     return subcommands;
   }

@@ -55,6 +55,16 @@ class ArchitectureTest {
     checkDependencies("client", "api", "wormhole.api", "protocol");
     checkDependencies("grid", "api", "wormhole.api", "protocol", "client");
     checkDependencies("deployment", "api", "wormhole", "protocol", "client", "replica", "grid");
+    checkDependencies(
+        "cli",
+        "api",
+        "wormhole",
+        "protocol",
+        "client",
+        "replica",
+        "grid",
+        "deployment",
+        "monitoring");
   }
 
   @Test

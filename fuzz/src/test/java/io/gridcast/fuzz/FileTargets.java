@@ -2,6 +2,7 @@ package io.gridcast.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.config.ConfigurationException;
@@ -9,7 +10,6 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.replica.process.ReplicaConfig;
-import io.gridcast.testkit.bench.workload.WorkloadReader;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Digest;

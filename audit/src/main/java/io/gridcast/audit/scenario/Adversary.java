@@ -2,10 +2,10 @@ package io.gridcast.audit.scenario;
 
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.testkit.hostile.Attack;
-import io.gridcast.testkit.hostile.AttackKind;
-import io.gridcast.testkit.hostile.AttackOrder;
-import io.gridcast.testkit.hostile.OrderChannel;
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.hostile.AttackOrder;
+import io.gridcast.hostile.OrderChannel;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Member;
 import java.io.IOException;

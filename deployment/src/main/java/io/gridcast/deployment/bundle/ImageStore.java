@@ -28,7 +28,7 @@ public record ImageStore(Path directory) {
   private static final Map<String, String> REPLICA_CLASSES =
       Map.of(
           "gridcast-api.jar", "io.gridcast.api.StateMachine",
-          "gridcast-wormhole.jar", "io.gridcast.wormhole.api.WormholeCall",
+          "gridcast-wormhole-api.jar", "io.gridcast.wormhole.api.WormholeCall",
           "gridcast-protocol.jar", "io.gridcast.protocol.Request",
           "gridcast-replica.jar", "io.gridcast.replica.ReplicaSettings",
           "histogram.jar", "org.HdrHistogram.Histogram",

@@ -124,7 +124,10 @@ class DeploymentTest {
     }
     assertThat(entries)
         .contains("io/gridcast/replica/process/ReplicaMain.class")
-        .noneMatch(name -> name.matches("io/gridcast/(testkit|cli|deployment|client)/.*"));
+        .noneMatch(
+            name ->
+                name.matches(
+                    "io/gridcast/(bench|hostile|simulator|wormhole/core|cli|deployment|client)/.*"));
     assertThat(store.buildImage(null)).isEqualTo(image);
   }
 

@@ -1,0 +1,103 @@
+package io.gridcast.bench;
+
+import io.gridcast.bench.workload.Topology;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.deployment.config.HostSpec;
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.config.RecoverySpec;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Derives a deployment's inventory from a workload. */
+final class Inventories {
+  private Inventories() {}
+
+  static Inventory createForMachines(Workload workload, DistributedBench.Machines machines) {
+    int groupCount = workload.topology().groupCount();
+    List<String> addresses = machines.hosts();
+    int cellCount = addresses.size() / Thresholds.SLOT_COUNT;
+    if (cellCount == 0 || cellCount > groupCount || addresses.size() % Thresholds.SLOT_COUNT != 0) {
+      throw new BenchException(
+          addresses.size()
+              + " hosts: expected 7 for each cell, and 1 to groups="
+              + groupCount
+              + " cells");
+    }
+    int generatorCount = machines.generators().size();
+    if (generatorCount == 0 || generatorCount > groupCount) {
+      throw new BenchException(generatorCount + " generators: expected 1 to groups=" + groupCount);
+    }
+    int portCount = HostSpec.getPortCount((groupCount + cellCount - 1) / cellCount);
+    // Hosts on one machine need distinct ports, since each replica's user ID derives from its port.
+    List<String> machineNames =
+        addresses.stream()
+            .map(address -> address.startsWith("127.") ? "localhost" : address)
+            .toList();
+    List<HostSpec> hosts = new ArrayList<>();
+    for (int index = 0; index < addresses.size(); index++) {
+      String address = addresses.get(index);
+      int port =
+          machines.basePort()
+              + portCount
+                  * Collections.frequency(machineNames.subList(0, index), machineNames.get(index));
+      hosts.add(
+          new HostSpec("host-" + index, index / Thresholds.SLOT_COUNT, address, address, port));
+    }
+    return applyWorkload(
+        new Inventory(
+            groupCount,
+            0,
+            0,
+            1,
+            machines.roundTripMillis(),
+            RecoverySpec.DEFAULT,
+            IsolationSpec.DEFAULT,
+            hosts),
+        workload);
+  }
+
+  /** Each host has its own address, as in a deployment, and clients connect from another. */
+  static Inventory createForLoopback(Workload workload, int basePort) {
+    Inventory local = Inventory.createLocal(workload.topology().groupCount(), basePort);
+    List<HostSpec> hosts =
+        local.hosts().stream()
+            .map(
+                host ->
+                    new HostSpec(
+                        host.name(),
+                        host.cell(),
+                        "127.0.0." + (10 + local.getSlot(host)),
+                        host.controlAddress(),
+                        host.basePort()))
+            .toList();
+    return applyWorkload(
+        new Inventory(
+            local.groupCount(),
+            0,
+            0,
+            1,
+            local.roundTripMillis(),
+            local.recovery(),
+            local.isolation(),
+            hosts),
+        workload);
+  }
+
+  /** Returns the hosts and timers of {@code base} with the workload's clients and schedule. */
+  private static Inventory applyWorkload(Inventory base, Workload workload) {
+    Topology topology = workload.topology();
+    int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
+    long stateMib = (workload.getMaxStateBytes() + (1 << 20) - 1) >> 20;
+    return base.withClients(
+            hostileCount == 0
+                ? topology.substationCount()
+                : topology.getAdditionalSubstation(0, hostileCount),
+            topology.consoleCount(),
+            topology.groupsPerConsole())
+        .withRecovery(
+            base.recovery().withInterval(workload.rebuildIntervalSeconds()).withStateMib(stateMib));
+  }
+}

@@ -1,0 +1,76 @@
+package io.gridcast.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Gives threads a low real-time priority. Beside hundreds of replicas, a thread of the benchmark
+ * would get a single replica's share of the CPU, and report its own wait as theirs. Later threads
+ * and child processes do not inherit it.
+ */
+public final class ThreadPriorities {
+  private static final long SCAN_INTERVAL_MILLIS = 1000;
+
+  /** They preempt the others. The names are the kernel's, cut to 15 characters. */
+  private static final Set<String> CLIENT_THREAD_NAMES = Set.of("gridcast-client", "bench-sender");
+
+  private ThreadPriorities() {}
+
+  /**
+   * Raises this process's threads as they appear, until it is interrupted. Any of them can hold a
+   * lock or delay a safepoint. The compilers are left out, since they would occupy whole cores.
+   */
+  public static void raiseAllThreads() throws IOException, InterruptedException {
+    Set<Path> knownThreads = new HashSet<>();
+    while (true) {
+      List<Path> newThreads;
+      try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+        newThreads = threads.filter(knownThreads::add).toList();
+      }
+      // The clients go first, since each change starts a process, which is slow on a busy machine.
+      raiseThreads(newThreads, CLIENT_THREAD_NAMES::contains, 2);
+      raiseThreads(
+          newThreads, name -> !CLIENT_THREAD_NAMES.contains(name) && !name.contains("Compiler"), 1);
+      Thread.sleep(SCAN_INTERVAL_MILLIS);
+    }
+  }
+
+  /** Returns whether the system allowed it. */
+  public static boolean raiseCurrentThread() throws InterruptedException {
+    try {
+      return raiseThread(Files.readSymbolicLink(Path.of("/proc/thread-self")), 1);
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean raiseThread(Path thread, int priority)
+      throws IOException, InterruptedException {
+    String threadId = thread.getFileName().toString();
+    return new ProcessBuilder(
+                "chrt", "--reset-on-fork", "--rr", "--pid", Integer.toString(priority), threadId)
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+
+  private static void raiseThreads(List<Path> threads, Predicate<String> isSelected, int priority)
+      throws InterruptedException {
+    for (Path thread : threads) {
+      try {
+        if (isSelected.test(Files.readString(thread.resolve("comm")).strip())) {
+          raiseThread(thread, priority);
+        }
+      } catch (IOException ignored) {
+        // The thread has ended.
+      }
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package io.gridcast.bench.check;
+
+import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.history.RecordDigest;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.RecordInfo;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An independent model of the grid application. It replays the messages that clients sent, computes
+ * each answer and compares it with the one that the client accepted. It shares only the encodings
+ * with the state machine.
+ */
+final class GridModel {
+  private final ViolationLog violations;
+  private final Map<Key, Register> registers = new HashMap<>();
+  private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
+  private long readRecordCount;
+
+  private enum Table {
+    POINT,
+    RECORD,
+    COMMAND_COUNTER
+  }
+
+  private record Key(Table table, int substation, long number) {}
+
+  /** A counter of writes, and the last of them. */
+  private static final class Register {
+    long version;
+    @Nullable Call lastWrite;
+
+    /** Writes without an answer. Each may have been applied, so answers cannot be predicted. */
+    int unknownWriteCount;
+  }
+
+  GridModel(ViolationLog violations) {
+    this.violations = violations;
+  }
+
+  /** Notes, before the replay, a call whose outcome is unknown. */
+  void addUnknownCall(Call call) {
+    if (!call.getKind().isQuery() && call.getKind() != Invocation.Kind.COMMAND_RESULT) {
+      getRegister(call).unknownWriteCount++;
+    }
+  }
+
+  /** Applies the next call in the agreed order. */
+  void applyCall(Call call) {
+    switch (call.getKind()) {
+      case TELEMETRY, ALARM, COMMAND, RECORD_LOAD, RECORD_OVERWRITE -> applyWrite(call);
+      case COMMAND_RESULT -> checkCommandResult(call);
+      case LIST_POINTS -> addListedPoints(call);
+      case READ_RECORD -> checkRecord(call);
+    }
+  }
+
+  /** Compares the points that the final queries listed with the model; returns their count. */
+  long checkListedPoints() {
+    Map<Key, PointState> listed = new HashMap<>();
+    listedPoints.forEach(
+        (substation, points) ->
+            points.forEach(
+                point ->
+                    listed.put(new Key(Table.POINT, substation, point.point().number()), point)));
+    long listedCount = listed.size();
+    registers.forEach(
+        (key, register) -> {
+          PointState actual = listed.remove(key);
+          Call write = register.lastWrite;
+          if (key.table == Table.POINT
+              && listedPoints.containsKey(key.substation)
+              && register.unknownWriteCount == 0
+              && write != null) {
+            PointId point = PointId.ofNumber((int) key.number);
+            PointState expected =
+                new PointState(
+                    point,
+                    (double) write.getId(),
+                    Quality.GOOD,
+                    0,
+                    write.timestampMicros(),
+                    register.version);
+            if (!expected.equals(actual)) {
+              violations.add(
+                  Kind.READ_BACK, () -> "after " + write + " read " + actual + ", not " + expected);
+            }
+          }
+        });
+    listed.forEach(
+        (key, point) ->
+            violations.add(
+                Kind.READ_BACK, () -> "substation-" + key.substation + " never wrote " + point));
+    return listedCount;
+  }
+
+  long getReadRecordCount() {
+    return readRecordCount;
+  }
+
+  private Register getRegister(Call call) {
+    Invocation invocation = call.invocation();
+    Key key =
+        switch (call.getKind()) {
+          case TELEMETRY, ALARM -> new Key(Table.POINT, invocation.substation(), invocation.key());
+          case COMMAND -> new Key(Table.COMMAND_COUNTER, invocation.substation(), 0);
+          default -> new Key(Table.RECORD, invocation.substation(), invocation.key());
+        };
+    return registers.computeIfAbsent(key, unused -> new Register());
+  }
+
+  private void applyWrite(Call call) {
+    Register register = getRegister(call);
+    long expectedVersion = register.version + 1;
+    long version = Receipts.getNumber(call);
+    Encodable expected = computeResult(call, expectedVersion, register.lastWrite);
+    boolean isExplained =
+        register.unknownWriteCount > 0
+            && version > expectedVersion
+            && version <= expectedVersion + register.unknownWriteCount;
+    if (!isExplained && !Receipts.hasResult(call, expected)) {
+      Supplier<String> evidence =
+          () ->
+              call
+                  + " returned "
+                  + call.formatResult()
+                  + " (number="
+                  + version
+                  + "), not "
+                  + expected;
+      violations.add(Kind.WRONG_ANSWER, evidence);
+      if (version > expectedVersion) {
+        violations.add(Kind.DUPLICATED_MESSAGE, evidence);
+      } else if (version < expectedVersion && version != Receipts.MALFORMED) {
+        violations.add(Kind.LOST_MESSAGE, evidence);
+      }
+    }
+    // Following the answer keeps one fault from being reported for every later write.
+    register.version = version == Receipts.MALFORMED ? expectedVersion : version;
+    register.lastWrite = call;
+  }
+
+  private static Encodable computeResult(Call call, long version, @Nullable Call previousWrite) {
+    long timestampMicros = call.timestampMicros();
+    return switch (call.getKind()) {
+      case TELEMETRY, ALARM ->
+          new PointUpdate.Receipt(
+              version, previousWrite == null ? 0 : (double) previousWrite.getId(), timestampMicros);
+      case COMMAND ->
+          new Command.Receipt(version, timestampMicros + Command.DEFAULT_LIFETIME_MILLIS * 1000L);
+      default -> describeRecord(call, version);
+    };
+  }
+
+  private static RecordInfo describeRecord(Call write, long version) {
+    int dataBytes = write.invocation().byteCount() - RecordWrite.OVERHEAD_BYTES;
+    return new RecordInfo(write.invocation().key(), version, dataBytes, write.timestampMicros());
+  }
+
+  /** A substation reports each command once, so the group must never call it a duplicate. */
+  private void checkCommandResult(Call call) {
+    if (Receipts.hasResult(call, CommandResult.Receipt.DUPLICATE)) {
+      violations.add(Kind.DUPLICATED_MESSAGE, () -> call + " was answered as a duplicate");
+    } else if (!Receipts.hasResult(call, CommandResult.Receipt.DELIVERED)
+        && !Receipts.hasResult(call, CommandResult.Receipt.RECORDED)) {
+      violations.add(Kind.WRONG_ANSWER, () -> call + " returned " + call.formatResult());
+    }
+  }
+
+  private void addListedPoints(Call call) {
+    int substation = call.invocation().substation();
+    List<PointState> points = listedPoints.computeIfAbsent(substation, unused -> new ArrayList<>());
+    try {
+      points.addAll(new GridQuery.ListPoints(substation, null).decodeResult(call.result()));
+    } catch (MalformedDataException e) {
+      violations.add(Kind.WRONG_ANSWER, () -> call + " is malformed: " + e.getMessage());
+    }
+  }
+
+  private void checkRecord(Call call) {
+    Register register = getRegister(call);
+    Call write = register.lastWrite;
+    readRecordCount++;
+    if (write != null && register.unknownWriteCount == 0) {
+      RecordDigest expected =
+          new RecordDigest(describeRecord(write, register.version), write.invocation().checksum());
+      if (!Receipts.hasResult(call, expected)) {
+        violations.add(
+            Kind.READ_BACK, () -> call + " returned " + call.formatResult() + ", not " + expected);
+      }
+    }
+  }
+}

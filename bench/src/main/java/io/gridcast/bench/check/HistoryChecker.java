@@ -1,0 +1,96 @@
+package io.gridcast.bench.check;
+
+import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.GroupHistory;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.Violation;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Judges group histories from what their clients sent and received, and measures their latency. It
+ * holds one group's history at a time, and accumulates only histograms and violations.
+ */
+public final class HistoryChecker {
+  /** Within a batch, only the answers reveal the order of different consoles' commands. */
+  private static final Comparator<Call> REPLAY_ORDER =
+      Comparator.comparingLong(Call::logIndex)
+          .thenComparingLong(
+              call -> call.getKind() == Invocation.Kind.COMMAND ? Receipts.getNumber(call) : 0)
+          .thenComparingLong(Call::getId);
+
+  private final Workload workload;
+  private final ViolationLog violations = new ViolationLog();
+  private final Map<Long, LatencyHistogram> timeline = new TreeMap<>();
+  private final LatencyHistogram scheduleLateness = new LatencyHistogram();
+
+  public HistoryChecker(Workload workload) {
+    this.workload = workload;
+  }
+
+  public GroupSummary checkGroup(GroupHistory history) {
+    GridModel model = new GridModel(violations);
+    EventChecker events =
+        new EventChecker(workload.topology().listConsoles(history.group()), violations);
+    List<Call> appliedCalls = new ArrayList<>();
+    for (Call call : history.calls()) {
+      if (call.isApplied()) {
+        appliedCalls.add(call);
+      } else if (call.status() == Call.Status.UNKNOWN) {
+        violations.add(Kind.UNANSWERED_MESSAGE, () -> call + ": " + call.formatResult());
+        model.addUnknownCall(call);
+        events.addUnknownCall(call);
+      } else if (call.getKind().isQuery()) {
+        violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
+      } else if (call.status() == Call.Status.REJECTED && !call.isRefused()) {
+        violations.add(Kind.WRONG_ANSWER, () -> call + " is valid, but: " + call.formatResult());
+      }
+    }
+    appliedCalls.sort(Comparator.comparingLong(Call::logIndex).thenComparingLong(Call::getId));
+    OrderChecker.checkOrder(appliedCalls, violations);
+    appliedCalls.sort(REPLAY_ORDER);
+    for (Call call : appliedCalls) {
+      model.applyCall(call);
+      events.addAppliedCall(call);
+    }
+    events.checkDeliveries(history.deliveries());
+
+    LatencyTally tally = new LatencyTally(workload, timeline, scheduleLateness);
+    for (Call call : history.calls()) {
+      tally.addCall(
+          call, call.isApplied() ? events.getCompletionMicros(call) : EventChecker.NOT_DELIVERED);
+    }
+    return tally.createSummary(
+        history.group(),
+        appliedCalls.isEmpty() ? 0 : appliedCalls.get(appliedCalls.size() - 1).logIndex(),
+        new Coverage(
+            history.calls().size(),
+            history.deliveries().size(),
+            model.checkListedPoints(),
+            appliedCalls.stream()
+                .filter(call -> call.getKind() == Invocation.Kind.RECORD_LOAD)
+                .count(),
+            model.getReadRecordCount()));
+  }
+
+  public List<Violation> listViolations() {
+    return violations.listViolations();
+  }
+
+  public Map<Long, LatencyHistogram> getTimeline() {
+    return timeline;
+  }
+
+  public LatencyHistogram getScheduleLateness() {
+    return scheduleLateness;
+  }
+}

@@ -1,0 +1,41 @@
+package io.gridcast.bench.check;
+
+import io.gridcast.bench.history.Call;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.Arrays;
+
+/** Reads the fields of an answer that the checker cannot predict, tolerating malformed bytes. */
+final class Receipts {
+  /** The number of an answer that does not decode. */
+  static final long MALFORMED = -1;
+
+  private static final PointUpdate ANY_UPDATE = new PointUpdate(PointId.ofNumber(0), 0);
+  private static final RecordWrite ANY_WRITE = new RecordWrite(0, new byte[0]);
+  private static final Command ANY_COMMAND =
+      new Command(0, PointId.ofNumber(0), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 0);
+
+  private Receipts() {}
+
+  /** Returns the version or command number in the result of an applied update. */
+  static long getNumber(Call call) {
+    try {
+      return switch (call.getKind()) {
+        case TELEMETRY, ALARM -> ANY_UPDATE.decodeResult(call.result()).version();
+        case RECORD_LOAD, RECORD_OVERWRITE -> ANY_WRITE.decodeResult(call.result()).version();
+        case COMMAND -> ANY_COMMAND.decodeResult(call.result()).commandNumber();
+        case COMMAND_RESULT, LIST_POINTS, READ_RECORD -> call.invocation().key();
+      };
+    } catch (MalformedDataException e) {
+      return MALFORMED;
+    }
+  }
+
+  static boolean hasResult(Call call, Encodable expected) {
+    return Arrays.equals(call.result(), expected.encode());
+  }
+}

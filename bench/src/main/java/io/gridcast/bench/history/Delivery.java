@@ -1,0 +1,49 @@
+package io.gridcast.bench.history;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+
+/**
+ * An event, or a gap, as one subscriber received it.
+ *
+ * @param nextSequence {@code sequence + 1}, or the end of the gap
+ */
+public record Delivery(
+    int group,
+    ClientId receiver,
+    StreamId stream,
+    Status status,
+    long sequence,
+    long nextSequence,
+    long receivedMicros,
+    EventContent content)
+    implements HistoryEntry {
+  /** How the client library reported it. */
+  public enum Status {
+    ACCEPTED,
+    EXPIRED,
+    GAP
+  }
+
+  static Delivery readFrom(Decoder decoder, long originEpochMicros) {
+    return new Delivery(
+        decoder.getInt(),
+        ClientIds.read(decoder),
+        decoder.getEnum(StreamId.values()),
+        decoder.getEnum(Status.values()),
+        decoder.getLong(),
+        decoder.getLong(),
+        decoder.getLong() - originEpochMicros,
+        EventContent.readFrom(decoder));
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    ClientIds.write(encoder.putBoolean(false).putInt(group), receiver);
+    encoder.putEnum(stream).putEnum(status).putLong(sequence).putLong(nextSequence);
+    encoder.putLong(receivedMicros).put(content);
+  }
+}

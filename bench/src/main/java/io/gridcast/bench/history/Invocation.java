@@ -1,0 +1,78 @@
+package io.gridcast.bench.history;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Encoder;
+
+/**
+ * A message as its client submitted it.
+ *
+ * @param id unique in the group; it increases in submission order, and is a point update's value
+ * @param substation whose state the message concerns
+ * @param key the point, record number or command number
+ * @param checksum of the encoded message; for a record, of its data
+ * @param incompleteView the number of the client's view if that lacked a member, else 0
+ */
+public record Invocation(
+    long id,
+    Kind kind,
+    ClientId client,
+    int substation,
+    long key,
+    int byteCount,
+    int checksum,
+    long incompleteView,
+    long scheduledMicros,
+    long sentMicros)
+    implements Encodable {
+  private static final Kind[] KINDS = Kind.values();
+
+  /** The purpose of a message. */
+  public enum Kind {
+    TELEMETRY,
+    ALARM,
+    COMMAND,
+    RECORD_OVERWRITE,
+    COMMAND_RESULT,
+    RECORD_LOAD,
+    LIST_POINTS,
+    READ_RECORD;
+
+    /** Returns whether the traffic schedule sends it, which makes it count in the figures. */
+    public boolean isScheduled() {
+      return this == TELEMETRY || this == ALARM || this == COMMAND || this == RECORD_OVERWRITE;
+    }
+
+    public boolean isQuery() {
+      return this == LIST_POINTS || this == READ_RECORD;
+    }
+  }
+
+  static Invocation readFrom(Decoder decoder, long originEpochMicros) {
+    return new Invocation(
+        decoder.getLong(),
+        decoder.getEnum(KINDS),
+        ClientIds.read(decoder),
+        decoder.getInt(),
+        decoder.getLong(),
+        decoder.getInt(),
+        decoder.getInt(),
+        decoder.getLong(),
+        decoder.getLong() - originEpochMicros,
+        decoder.getLong() - originEpochMicros);
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    ClientIds.write(encoder.putLong(id).putEnum(kind), client)
+        .putInt(substation)
+        .putLong(key)
+        .putInt(byteCount)
+        .putInt(checksum)
+        .putLong(incompleteView)
+        .putLong(scheduledMicros)
+        .putLong(sentMicros);
+  }
+}

@@ -1,0 +1,60 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.result.HostJournal;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.deployment.status.AuditReader;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Copies the wormhole's audit log to the journal as it grows, and tracks this host's slot in each
+ * group. That costs the wormhole nothing, unlike frequent status calls. Thread-safe.
+ */
+final class AuditFollower implements AutoCloseable {
+  private final AuditReader reader;
+  private final int slot;
+  private final HostJournal journal;
+  private final Map<Integer, Occupant> occupants = new HashMap<>();
+
+  /** The last incarnation that joined this host's slot, and the slot's present state. */
+  record Occupant(IncarnationId replica, Member.State state) {}
+
+  AuditFollower(Path logDirectory, int slot, HostJournal journal) {
+    reader = new AuditReader(logDirectory);
+    this.slot = slot;
+    this.journal = journal;
+  }
+
+  synchronized Optional<Occupant> findOccupant(int group) {
+    return Optional.ofNullable(occupants.get(group));
+  }
+
+  /** Reads the complete lines that were appended since the last call. */
+  synchronized void readNewLines() throws IOException {
+    reader.readNewEvents().forEach(this::applyEvent);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    reader.close();
+  }
+
+  private void applyEvent(AuditEvent event) {
+    journal.append(new HostRecord.Audit(event.formatLine()));
+    if (event.type() == AuditEvent.Type.VIEW && event.slot() == slot) {
+      Member.State state = Member.State.valueOf(event.reason().split(":", -1)[0]);
+      Occupant previous = occupants.get(event.group());
+      IncarnationId replica =
+          state == Member.State.DOWN && previous != null
+              ? previous.replica
+              : new IncarnationId(event.group(), slot, event.incarnation());
+      occupants.put(event.group(), new Occupant(replica, state));
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.result.HostJournal;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+
+/**
+ * What the parts of one host's driver share.
+ *
+ * @param index the host's number in the run: 7 times its cell, plus its slot
+ * @param resumedMicros when the driver was started again after a power loss, else {@code
+ *     Long.MIN_VALUE}
+ */
+record HostContext(
+    Workload workload,
+    int index,
+    HostControl control,
+    RunClock clock,
+    HostJournal journal,
+    AuditFollower audit,
+    LoadStatus load,
+    long resumedMicros) {
+  /** How long before a fault its targets are resolved, so that equal times strike together. */
+  static final long LEAD_MICROS = 500_000;
+
+  HostBundle getBundle() {
+    return control.getHost().getBundle();
+  }
+
+  int getSlot() {
+    return index % Thresholds.SLOT_COUNT;
+  }
+
+  /** Returns the slots of {@code group} that {@code fault} strikes. */
+  List<Integer> selectSlots(Fault fault, int group) {
+    return fault.selectSlots(() -> load.getRanking(workload.findChoiceOwner(fault, group), group));
+  }
+
+  /** Returns the groups in which {@code fault} strikes this host's replica. */
+  List<Integer> selectGroups(Fault fault) {
+    return getBundle().getGroups().stream()
+        .filter(fault.groups()::contains)
+        .filter(group -> selectSlots(fault, group).contains(getSlot()))
+        .toList();
+  }
+
+  /** Returns the incarnations that occupy this host's slots now. */
+  List<IncarnationId> listReplicas() {
+    return getBundle().getGroups().stream()
+        .flatMap(group -> audit.findOccupant(group).stream())
+        .map(AuditFollower.Occupant::replica)
+        .toList();
+  }
+
+  void recordStrike(
+      Fault fault,
+      String target,
+      List<IncarnationId> victims,
+      long startMicros,
+      long actionCount,
+      String evidence) {
+    journal.append(
+        new HostRecord.Strike(
+            fault.index(),
+            target,
+            victims,
+            startMicros,
+            RunClock.toMicros(fault.endSeconds()),
+            actionCount,
+            0,
+            evidence));
+  }
+
+  static String nameSlot(IncarnationId replica) {
+    return "group " + replica.group() + " slot " + replica.slot();
+  }
+}

@@ -1,0 +1,229 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.Tasks;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.HostRecord.Counters;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.Member;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Journals one host's resource use, counters and digests, once a second. */
+final class HostSampler {
+  private static final int RESOURCE_INTERVAL_SECONDS = 5;
+
+  /**
+   * Replicas report their digest at whole seconds of agreed time. Sampling two seconds in a row
+   * lets all hosts see one common report, whatever their phase.
+   */
+  private static final int DIGEST_INTERVAL_SECONDS = 10;
+
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(5);
+
+  private final HostContext context;
+  private final Predicate<IncarnationId> isAttacked;
+  private final ProcessMeter meter;
+  private final Map<Integer, Counters> counters = new TreeMap<>();
+  private final Map<Integer, Long> measuredGroupBytes = new TreeMap<>();
+  private @Nullable WormholeStatus previousStatus;
+  private long previousStatusSecond;
+
+  HostSampler(HostContext context, Predicate<IncarnationId> isAttacked) {
+    this.context = context;
+    this.isAttacked = isAttacked;
+    meter = new ProcessMeter(context.control().getHost());
+  }
+
+  /** Samples the second that ends at {@code second}; it returns at or after that time. */
+  void sampleSecond(long second) throws InterruptedException {
+    long wormholeCpuMillis = meter.getWormholeCpuMillis();
+    long replicaCpuMillis = meter.getReplicaCpuMillis();
+    for (double offset : new double[] {-0.5, 0}) {
+      context.clock().sleepUntil(RunClock.toMicros(second + offset));
+      meter.sampleProcesses();
+    }
+    WormholeStatus status = context.control().findStatus().orElse(null);
+    long controlBytes = status == null ? 0 : countControlBytes(status, second);
+    long elapsedSeconds = previousStatus == null ? Long.MAX_VALUE : second - previousStatusSecond;
+    context
+        .journal()
+        .append(
+            new HostRecord.Usage(
+                second,
+                meter.getReplicaCpuMillis() - replicaCpuMillis,
+                meter.getWormholeCpuMillis() - wormholeCpuMillis,
+                controlBytes,
+                status == null ? 0 : updateCounters(status),
+                status == null ? 0 : status.lateness().maxMicros(),
+                status == null ? 0 : status.lateness().maxSyncMicros(),
+                status == null
+                    ? 0
+                    : (double) controlBytes
+                        / elapsedSeconds
+                        / status.channel().budgetBytesPerSecond()));
+    if (second % RESOURCE_INTERVAL_SECONDS == 0) {
+      context
+          .journal()
+          .append(
+              meter.measureResources(second, status == null ? List.of() : listMemberPids(status)));
+    }
+    if (status != null) {
+      if (Math.floorMod(second, DIGEST_INTERVAL_SECONDS) < 2) {
+        recordDigests(status, group -> false);
+      }
+      previousStatus = status;
+      previousStatusSecond = second;
+    }
+  }
+
+  /** Waits until the members have applied all that is committed now, and journals their digests. */
+  void recordFinalState() throws InterruptedException {
+    Map<Integer, Long> committedIndexes = new HashMap<>();
+    // A later status could show a member that was admitted after the wait, and was not waited for.
+    AtomicReference<Optional<WormholeStatus>> lastStatus = new AtomicReference<>(Optional.empty());
+    Tasks.waitUntil(
+        CATCH_UP_TIMEOUT,
+        () -> {
+          Optional<WormholeStatus> status = context.control().findStatus();
+          lastStatus.set(status);
+          return status.isPresent() && isCaughtUp(status.get(), committedIndexes);
+        });
+    Objects.requireNonNull(lastStatus.get())
+        .ifPresent(
+            status -> {
+              updateCounters(status);
+              // A member that joined a moment ago has not reported yet.
+              recordDigests(status, group -> group.local().appliedIndex() > 0);
+            });
+    counters.values().forEach(context.journal()::append);
+    context.journal().append(new HostRecord.GroupControlBytes(measuredGroupBytes));
+  }
+
+  private boolean isCaughtUp(WormholeStatus status, Map<Integer, Long> committedIndexes) {
+    status
+        .cell()
+        .groups()
+        .forEach(group -> committedIndexes.putIfAbsent(group.group(), group.lastIndex()));
+    return status.cell().groups().stream()
+        .filter(this::isCorrectMember)
+        .allMatch(
+            group ->
+                group.local().appliedIndex() >= committedIndexes.getOrDefault(group.group(), 0L));
+  }
+
+  /** A wormhole counts from its start, so the difference is taken only within one process. */
+  private long countControlBytes(WormholeStatus status, long second) {
+    WormholeStatus baseline =
+        previousStatus != null && previousStatus.pid() == status.pid() ? previousStatus : null;
+    if (second > 0 && second <= Math.ceil(context.workload().durationSeconds())) {
+      addGroupBytes(status, 1);
+      if (baseline != null) {
+        addGroupBytes(baseline, -1);
+      }
+    }
+    return status.channel().sentBytes() - (baseline == null ? 0 : baseline.channel().sentBytes());
+  }
+
+  private void addGroupBytes(WormholeStatus status, int sign) {
+    for (GroupStatus group : status.cell().groups()) {
+      measuredGroupBytes.merge(group.group(), sign * group.local().controlBytes(), Long::sum);
+    }
+  }
+
+  /** Keeps each replica's latest counters, and returns the bytes sent since the previous ones. */
+  private long updateCounters(WormholeStatus status) {
+    Map<Integer, Long> backpressureCounts = new HashMap<>();
+    status
+        .replicas()
+        .forEach(replica -> backpressureCounts.put(replica.group(), replica.backpressureCount()));
+    long sentBytes = 0;
+    for (GroupStatus group : status.cell().groups()) {
+      Map<ReplicaCounter, Long> values = new EnumMap<>(ReplicaCounter.class);
+      List<Long> reported = group.local().counters();
+      for (ReplicaCounter counter : ReplicaCounter.values()) {
+        if (counter.ordinal() < reported.size() && reported.get(counter.ordinal()) != 0) {
+          values.put(counter, reported.get(counter.ordinal()));
+        }
+      }
+      if (group.local().incarnation() == 0 || values.isEmpty()) {
+        continue;
+      }
+      long droppedCount =
+          group.local().droppedCallCount() + backpressureCounts.getOrDefault(group.group(), 0L);
+      Counters current = new Counters(identifyReplica(group), values, droppedCount);
+      Counters previous = counters.put(group.group(), current);
+      sentBytes += getNetworkBytes(current);
+      if (previous != null && previous.replica().equals(current.replica())) {
+        sentBytes -= getNetworkBytes(previous);
+      } else if (previous != null) {
+        context.journal().append(previous);
+      }
+    }
+    return sentBytes;
+  }
+
+  private static long getNetworkBytes(Counters counters) {
+    return counters.getValue(ReplicaCounter.SENT_BYTES)
+        + counters.getValue(ReplicaCounter.TRANSFER_FETCHED_BYTES);
+  }
+
+  private void recordDigests(WormholeStatus status, Predicate<GroupStatus> isFinal) {
+    LogStatus log = status.cell().log();
+    context
+        .journal()
+        .append(
+            new HostRecord.CellLog(
+                context.index(), log.commitIndex(), log.commitHash().word0(), log.halted()));
+    for (GroupStatus group : status.cell().groups()) {
+      GroupStatus.Local local = group.local();
+      if (isCorrectMember(group) && local.appliedIndex() > 0) {
+        context
+            .journal()
+            .append(
+                new HostRecord.Applied(
+                    identifyReplica(group),
+                    local.appliedIndex(),
+                    local.historyDigest().word0(),
+                    isFinal.test(group)));
+      }
+    }
+  }
+
+  private List<Long> listMemberPids(WormholeStatus status) {
+    Set<Integer> groups = new HashSet<>();
+    status.cell().groups().stream()
+        .filter(this::isCorrectMember)
+        .forEach(group -> groups.add(group.group()));
+    return status.replicas().stream()
+        .filter(replica -> replica.pid() != 0 && groups.contains(replica.group()))
+        .map(WormholeStatus.ReplicaProcess::pid)
+        .toList();
+  }
+
+  private boolean isCorrectMember(GroupStatus group) {
+    Member member = group.view().slots().get(context.getSlot());
+    return member.state() == Member.State.MEMBER
+        && member.incarnation() == group.local().incarnation()
+        && !isAttacked.test(identifyReplica(group));
+  }
+
+  private IncarnationId identifyReplica(GroupStatus group) {
+    return new IncarnationId(group.group(), context.getSlot(), group.local().incarnation());
+  }
+}

@@ -1,0 +1,97 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.hostile.AttackReport;
+import io.gridcast.hostile.OrderChannel;
+import io.gridcast.hostile.StolenKeys;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One fault on one incarnation, carried out by the test kit's code inside the replica. */
+final class Infection {
+  private final Fault fault;
+  private final IncarnationId replica;
+  private final long startMicros;
+  private final long baselineCount;
+  private long actionCount;
+  private @Nullable StolenKeys stolenKeys;
+
+  /** {@code report} is the incarnation's last, whose counts earlier faults have caused. */
+  Infection(Fault fault, IncarnationId replica, long startMicros, Optional<AttackReport> report) {
+    this.fault = fault;
+    this.replica = replica;
+    this.startMicros = startMicros;
+    baselineCount = report.map(this::getCount).orElse(0L);
+  }
+
+  static AttackKind toAttackKind(Fault fault) {
+    return AttackKind.valueOf(fault.kind().name());
+  }
+
+  static Optional<AttackReport> readReport(Path directory, IncarnationId replica)
+      throws IOException {
+    return OrderChannel.readReport(directory)
+        .filter(report -> report.incarnation() == replica.incarnation());
+  }
+
+  Fault getFault() {
+    return fault;
+  }
+
+  IncarnationId getReplica() {
+    return replica;
+  }
+
+  long getActionCount() {
+    return actionCount;
+  }
+
+  Optional<StolenKeys> findStolenKeys() {
+    return Optional.ofNullable(stolenKeys);
+  }
+
+  /** Reads what the replica has reported in {@code directory}. */
+  void readProgress(Path directory) throws IOException {
+    if (fault.kind() != FaultKind.STOLEN_KEYS) {
+      readReport(directory, replica)
+          .ifPresent(report -> actionCount = getCount(report) - baselineCount);
+    } else if (stolenKeys == null) {
+      // The theft is no action; only the later use of the key is.
+      stolenKeys =
+          StolenKeys.read(directory)
+              .filter(keys -> keys.incarnation() == replica.incarnation())
+              .orElse(null);
+    }
+  }
+
+  HostRecord.Strike createStrike(long endMicros, long actions, long acceptedCount, String detail) {
+    String unit =
+        switch (fault.kind()) {
+          case STOLEN_KEYS -> " connections opened with its key after its removal";
+          case PARTITION -> " frames dropped";
+          default -> " frames or calls sent, altered or withheld";
+        };
+    return new HostRecord.Strike(
+        fault.index(),
+        HostContext.nameSlot(replica),
+        List.of(replica),
+        startMicros,
+        endMicros,
+        actions,
+        acceptedCount,
+        "incarnation " + replica.incarnation() + ": " + actions + unit + detail);
+  }
+
+  private long getCount(AttackReport report) {
+    return fault.kind().isAttack()
+        ? report.actionCounts().getOrDefault(toAttackKind(fault), 0L)
+        : report.partitionDroppedFrames();
+  }
+}

@@ -1,0 +1,98 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.deployment.host.Host;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Measures the CPU time, memory, threads, descriptors and disk space of one host's processes. */
+final class ProcessMeter {
+  /** Reading a proportional set size walks the process's page tables, so few are read at a time. */
+  private static final int PSS_SAMPLE_COUNT = 2;
+
+  private final Host host;
+  private Map<List<Long>, ProcessFiles.Stat> processes = Map.of();
+  private long wormholeCpuMillis;
+  private long replicaCpuMillis;
+  private int nextPssIndex;
+
+  ProcessMeter(Host host) {
+    this.host = host;
+  }
+
+  /** Adds each process's CPU time since the last call, so totals include those that have exited. */
+  void sampleProcesses() {
+    Map<List<Long>, ProcessFiles.Stat> current = new HashMap<>();
+    host.findWormholeProcess()
+        .ifPresent(
+            wormhole -> {
+              wormholeCpuMillis += sampleProcess(wormhole.pid(), current);
+              for (long pid : ProcessFiles.listDescendants(wormhole)) {
+                replicaCpuMillis += sampleProcess(pid, current);
+              }
+            });
+    // The kernel's list of children can omit a live process while a sibling exits.
+    processes.forEach(
+        (key, stat) -> {
+          if (!current.containsKey(key)
+              && ProcessFiles.readStat(stat.pid())
+                  .filter(now -> now.startTicks() == stat.startTicks())
+                  .isPresent()) {
+            current.put(key, stat);
+          }
+        });
+    processes = current;
+  }
+
+  long getWormholeCpuMillis() {
+    return wormholeCpuMillis;
+  }
+
+  long getReplicaCpuMillis() {
+    return replicaCpuMillis;
+  }
+
+  HostRecord.Resources measureResources(long second, List<Long> memberPids) {
+    List<Long> pssKib = new ArrayList<>();
+    for (int count = 0; count < Math.min(PSS_SAMPLE_COUNT, memberPids.size()); count++) {
+      pssKib.add(
+          ProcessFiles.readKib(
+              memberPids.get(nextPssIndex++ % memberPids.size()), "smaps_rollup", "Pss"));
+    }
+    pssKib.removeIf(value -> value == 0);
+    Collection<ProcessFiles.Stat> stats = processes.values();
+    return new HostRecord.Resources(
+        second,
+        stats.stream().mapToLong(stat -> ProcessFiles.readKib(stat.pid(), "status", "VmRSS")).sum(),
+        stats.stream().mapToLong(ProcessFiles.Stat::threadCount).sum(),
+        stats.stream().mapToLong(stat -> ProcessFiles.countDescriptors(stat.pid())).sum(),
+        sumFileBytes(host.getBundle().getWormholeDataDirectory().toFile())
+            + sumFileBytes(host.getBundle().getReplicasDirectory().toFile()),
+        pssKib);
+  }
+
+  private long sampleProcess(long pid, Map<List<Long>, ProcessFiles.Stat> current) {
+    ProcessFiles.Stat stat = ProcessFiles.readStat(pid).orElse(null);
+    if (stat == null) {
+      return 0;
+    }
+    List<Long> key = List.of(pid, stat.startTicks());
+    ProcessFiles.Stat previous = processes.get(key);
+    current.put(key, stat);
+    return Math.max(0, stat.cpuMillis() - (previous == null ? 0 : previous.cpuMillis()));
+  }
+
+  /** Unlike {@code Files.walk}, this tolerates files that are deleted meanwhile. */
+  private static long sumFileBytes(File file) {
+    File[] entries = Files.isSymbolicLink(file.toPath()) ? null : file.listFiles();
+    return entries == null
+        ? file.length()
+        : Arrays.stream(entries).mapToLong(ProcessMeter::sumFileBytes).sum();
+  }
+}

@@ -1,0 +1,166 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.Tasks;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The kinds {@code kill}, {@code pause}, {@code empty_disk}, {@code stale_disk} and {@code
+ * rebuild}.
+ */
+final class ReplicaFault extends ScheduledFault {
+  private final Set<Integer> remainingGroups = new TreeSet<>();
+  private final List<ProcessHandle> pausedProcesses = new ArrayList<>();
+  private Map<IncarnationId, ProcessHandle> targets = Map.of();
+
+  ReplicaFault(HostContext context, Fault fault) {
+    super(context, fault);
+  }
+
+  @Override
+  List<Path> listCandidateDirectories() {
+    return context.getBundle().getGroups().stream()
+        .filter(group -> isCandidate() && fault.groups().contains(group))
+        .map(context.getBundle()::getReplicaDirectory)
+        .toList();
+  }
+
+  @Override
+  boolean selectTargets() {
+    remainingGroups.addAll(context.selectGroups(fault));
+    if (remainingGroups.isEmpty()) {
+      return false;
+    }
+    findTargets();
+    return true;
+  }
+
+  @Override
+  void strikeTargets() throws IOException, InterruptedException {
+    if (fault.kind() == FaultKind.REBUILD) {
+      orderRebuilds();
+      return;
+    }
+    strikeProcesses();
+    // A slot that is between two incarnations is struck as soon as its process runs.
+    while (!remainingGroups.isEmpty()
+        && context.clock().getMicros() < RunClock.toMicros(fault.endSeconds())) {
+      Thread.sleep(200);
+      findTargets();
+      strikeProcesses();
+    }
+    if (!pausedProcesses.isEmpty()) {
+      sleepUntilEnd();
+      context.control().resumeProcesses(pausedProcesses);
+    }
+  }
+
+  private void findTargets() {
+    targets = new LinkedHashMap<>();
+    for (WormholeStatus.ReplicaProcess replica :
+        context.control().findStatus().map(WormholeStatus::replicas).orElse(List.of())) {
+      if (replica.pid() != 0 && remainingGroups.contains(replica.group())) {
+        IncarnationId id =
+            new IncarnationId(replica.group(), context.getSlot(), replica.incarnation());
+        ProcessHandle.of(replica.pid()).ifPresent(process -> targets.put(id, process));
+      }
+    }
+  }
+
+  private void strikeProcesses() throws IOException, InterruptedException {
+    targets.values().removeIf(ProcessFiles::hasExited);
+    List<ProcessHandle> processes = List.copyOf(targets.values());
+    if (processes.isEmpty()) {
+      return;
+    }
+    long startMicros = context.clock().getMicros();
+    Map<IncarnationId, Optional<String>> diskEvidence = new HashMap<>();
+    if (fault.kind() == FaultKind.PAUSE) {
+      context.control().pauseProcesses(processes);
+      pausedProcesses.addAll(processes);
+    } else {
+      if (fault.kind() != FaultKind.KILL) {
+        // The wormhole restarts a killed replica at once, so its disk is replaced before the kill.
+        context.control().pauseProcesses(processes);
+        Tasks.waitUntil(EFFECT_TIMEOUT, () -> processes.stream().allMatch(ProcessFiles::isStopped));
+        for (IncarnationId replica : targets.keySet()) {
+          Path directory = context.getBundle().getReplicaDirectory(replica.group());
+          diskEvidence.put(replica, diskImage.replaceContent(directory, isStaleDisk()));
+        }
+      }
+      processes.forEach(ProcessHandle::destroyForcibly);
+    }
+    for (Map.Entry<IncarnationId, ProcessHandle> target : targets.entrySet()) {
+      recordEffect(
+          target.getKey(),
+          target.getValue(),
+          startMicros,
+          diskEvidence.getOrDefault(
+              target.getKey(), Optional.of("incarnation " + target.getKey().incarnation())));
+    }
+  }
+
+  private void recordEffect(
+      IncarnationId replica, ProcessHandle process, long startMicros, Optional<String> diskEvidence)
+      throws InterruptedException {
+    boolean isPause = fault.kind() == FaultKind.PAUSE;
+    boolean isSignalled =
+        Tasks.waitUntil(
+            EFFECT_TIMEOUT,
+            () -> isPause ? ProcessFiles.isStopped(process) : ProcessFiles.hasExited(process));
+    String state = isPause ? "stopped" : "exited";
+    context.recordStrike(
+        fault,
+        HostContext.nameSlot(replica),
+        List.of(replica),
+        startMicros,
+        isSignalled && diskEvidence.isPresent() ? 1 : 0,
+        "pid "
+            + process.pid()
+            + (isSignalled ? " " : " has not ")
+            + state
+            + "; "
+            + diskEvidence.orElse("no file was replaced"));
+    remainingGroups.remove(replica.group());
+  }
+
+  private void orderRebuilds() {
+    for (IncarnationId replica : context.listReplicas()) {
+      if (remainingGroups.contains(replica.group())) {
+        long startMicros = context.clock().getMicros();
+        String failure = null;
+        try {
+          context
+              .control()
+              .getHost()
+              .getAdminClient()
+              .orderRebuild(replica.group(), replica.slot(), true);
+        } catch (IOException | RefusedException e) {
+          failure = "the order failed: " + e.getMessage();
+        }
+        context.recordStrike(
+            fault,
+            HostContext.nameSlot(replica),
+            List.of(replica),
+            startMicros,
+            failure == null ? 1 : 0,
+            Objects.requireNonNullElse(failure, "the wormhole accepted the order"));
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package io.gridcast.bench.host;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.host.AuditFollower.Occupant;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackOrder;
+import io.gridcast.hostile.Impostor;
+import io.gridcast.hostile.OrderChannel;
+import io.gridcast.hostile.StolenKeys;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Gives orders to the successive incarnations of this host's slot in one group. */
+final class SlotAttacker {
+  private final HostContext context;
+  private final int group;
+  private final Path directory;
+  private final Set<IncarnationId> attackedReplicas;
+
+  /** The faults that may still take an incarnation. */
+  private final List<Fault> pendingFaults = new ArrayList<>();
+
+  private final List<Infection> infections = new ArrayList<>();
+  private final Map<Fault, Long> finishedActionCounts = new HashMap<>();
+  private final Map<Fault, List<Integer>> accompliceSlots = new HashMap<>();
+  private @Nullable AttackOrder lastOrder;
+
+  /** A removed incarnation whose key is not yet in use, and the one whose key is. */
+  private @Nullable KeyTheft unusedTheft;
+
+  private @Nullable KeyUse keyUse;
+
+  private record KeyTheft(Infection infection, StolenKeys keys, long removalMicros) {}
+
+  private record KeyUse(KeyTheft theft, Impostor impostor) {}
+
+  /** It adds each incarnation that runs hostile code to {@code attackedReplicas}. */
+  SlotAttacker(HostContext context, int group, Set<IncarnationId> attackedReplicas) {
+    this.context = context;
+    this.group = group;
+    this.attackedReplicas = attackedReplicas;
+    directory = context.getBundle().getReplicaDirectory(group);
+  }
+
+  void addFault(Fault fault) {
+    pendingFaults.add(fault);
+    if (fault.kind().isAttack()) {
+      accompliceSlots.put(fault, context.selectSlots(fault, group));
+    }
+  }
+
+  long countActions(Fault fault) {
+    return finishedActionCounts.getOrDefault(fault, 0L)
+        + infections.stream()
+            .filter(infection -> infection.getFault().equals(fault))
+            .mapToLong(Infection::getActionCount)
+            .sum();
+  }
+
+  void advanceTime(long nowMicros) throws IOException {
+    Occupant occupant = context.audit().findOccupant(group).orElse(null);
+    if (occupant != null) {
+      followInfections(occupant, nowMicros);
+      startInfections(occupant, nowMicros);
+      writeOrder(occupant);
+      useStolenKeys(occupant, nowMicros);
+    }
+  }
+
+  void stopImpostor() {
+    if (keyUse != null) {
+      Impostor impostor = keyUse.impostor;
+      impostor.close();
+      context
+          .journal()
+          .append(
+              keyUse.theft.infection.createStrike(
+                  keyUse.theft.removalMicros,
+                  impostor.getActionCount(),
+                  impostor.getAcceptedCount(),
+                  impostor.describeLastAnswer()));
+      keyUse = null;
+    }
+  }
+
+  private static boolean hasEnded(Fault fault, long nowMicros) {
+    return nowMicros >= RunClock.toMicros(fault.endSeconds());
+  }
+
+  private void followInfections(Occupant occupant, long nowMicros) throws IOException {
+    for (Infection infection : List.copyOf(infections)) {
+      boolean wasIdle = infection.getActionCount() == 0;
+      infection.readProgress(directory);
+      boolean isRemoved =
+          occupant.state() == Member.State.DOWN
+              || !occupant.replica().equals(infection.getReplica());
+      if (isRemoved) {
+        // A rebuild moves the directory away, with the last report in it.
+        for (Path previous : listPreviousDirectories()) {
+          infection.readProgress(previous);
+        }
+        infection
+            .findStolenKeys()
+            .ifPresent(keys -> unusedTheft = new KeyTheft(infection, keys, nowMicros));
+      }
+      if (isRemoved || hasEnded(infection.getFault(), nowMicros)) {
+        infections.remove(infection);
+        finishedActionCounts.merge(infection.getFault(), infection.getActionCount(), Long::sum);
+        recordStrike(infection, nowMicros);
+      } else if (wasIdle && infection.getActionCount() > 0) {
+        recordStrike(infection, nowMicros); // In case the host loses power before the end.
+      }
+    }
+  }
+
+  private List<Path> listPreviousDirectories() throws IOException {
+    return FileTrees.listDirectory(directory.resolveSibling("previous")).stream()
+        .filter(path -> path.getFileName().toString().startsWith(directory.getFileName() + "-"))
+        .toList();
+  }
+
+  /** An attack takes a member. A partition also applies to joiners, and to every incarnation. */
+  private void startInfections(Occupant occupant, long nowMicros) throws IOException {
+    pendingFaults.removeIf(fault -> hasEnded(fault, nowMicros));
+    for (Fault fault : List.copyOf(pendingFaults)) {
+      boolean isAttack = fault.kind().isAttack();
+      if (nowMicros >= RunClock.toMicros(fault.startSeconds())
+          && (isAttack
+              ? occupant.state() == Member.State.MEMBER
+              : occupant.state() != Member.State.DOWN)
+          && infections.stream().noneMatch(infection -> infection.getFault().equals(fault))) {
+        IncarnationId replica = occupant.replica();
+        Infection infection =
+            new Infection(fault, replica, nowMicros, Infection.readReport(directory, replica));
+        infections.add(infection);
+        recordStrike(infection, nowMicros);
+        if (isAttack) {
+          attackedReplicas.add(replica);
+        }
+        if (isAttack && !fault.reinfect()) {
+          pendingFaults.remove(fault);
+        }
+      }
+    }
+  }
+
+  private void writeOrder(Occupant occupant) throws IOException {
+    long incarnation = occupant.replica().incarnation();
+    boolean hasOrder = lastOrder != null && lastOrder.incarnation() == incarnation;
+    if (occupant.state() == Member.State.DOWN || (infections.isEmpty() && !hasOrder)) {
+      return;
+    }
+    List<Fault> attacks =
+        infections.stream()
+            .map(Infection::getFault)
+            .filter(fault -> fault.kind().isAttack())
+            .toList();
+    AttackOrder order =
+        new AttackOrder(
+            incarnation,
+            attacks.stream()
+                .map(
+                    fault ->
+                        new Attack(
+                            Infection.toAttackKind(fault), fault.delayMillis(), fault.multiplier()))
+                .toList(),
+            attacks.size() < infections.size(),
+            attacks.stream()
+                .flatMap(fault -> accompliceSlots.getOrDefault(fault, List.of()).stream())
+                .distinct()
+                .sorted()
+                .toList(),
+            context.workload().getGroupRate(group),
+            context.workload().seed() + group);
+    if (!order.equals(lastOrder)) {
+      try {
+        OrderChannel.writeOrder(directory, order);
+        lastOrder = order;
+      } catch (NoSuchFileException directoryReplaced) {
+        return; // The next call tries again.
+      }
+    }
+  }
+
+  /** Once the successor is a member, every member must refuse the old key. */
+  private void useStolenKeys(Occupant occupant, long nowMicros) {
+    if (unusedTheft != null
+        && occupant.state() == Member.State.MEMBER
+        && !mayViewsBeDelayed(unusedTheft.removalMicros, nowMicros)) {
+      if (!hasEnded(unusedTheft.infection.getFault(), nowMicros)) {
+        stopImpostor();
+        keyUse =
+            new KeyUse(
+                unusedTheft,
+                Impostor.start(unusedTheft.keys, context.getBundle().getGroupDescriptor(group)));
+      }
+      unusedTheft = null;
+    }
+    if (keyUse != null && hasEnded(keyUse.theft.infection.getFault(), nowMicros)) {
+      stopImpostor();
+    }
+  }
+
+  /**
+   * A member that is paused, or cut off from the cell's log, learns of a removal late. The promise
+   * is that the key is refused once its lease has ended.
+   */
+  private boolean mayViewsBeDelayed(long removalMicros, long nowMicros) {
+    return nowMicros < removalMicros + Budgets.LEASE_NANOS / 1000
+        && context.workload().faults().stream()
+            .filter(fault -> fault.kind().targetsHosts() || fault.kind() == FaultKind.PAUSE)
+            .anyMatch(
+                fault ->
+                    nowMicros >= RunClock.toMicros(fault.startSeconds())
+                        && !hasEnded(fault, nowMicros - RunClock.MICROS_PER_SECOND));
+  }
+
+  /** The strike of a partitioned host is recorded for the host as a whole. */
+  private void recordStrike(Infection infection, long nowMicros) {
+    if (infection.getFault().kind() != FaultKind.PARTITION_HOST) {
+      context
+          .journal()
+          .append(infection.createStrike(nowMicros, infection.getActionCount(), 0, ""));
+    }
+  }
+}

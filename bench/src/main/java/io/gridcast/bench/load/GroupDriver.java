@@ -1,0 +1,298 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Delivery;
+import io.gridcast.bench.history.EventContent;
+import io.gridcast.bench.history.HistoryEntry;
+import io.gridcast.bench.history.HistorySpool;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.history.RecordDigest;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.client.ClientStatus;
+import io.gridcast.client.EventListener;
+import io.gridcast.client.ExpiredException;
+import io.gridcast.client.GridcastException;
+import io.gridcast.client.GroupClient;
+import io.gridcast.client.OverloadedException;
+import io.gridcast.client.RejectedException;
+import io.gridcast.client.Result;
+import io.gridcast.client.RevokedException;
+import io.gridcast.client.SendOptions;
+import io.gridcast.client.StreamStart;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The substations and consoles of one group. It submits their messages, records what they receive,
+ * and plays the substations' part: each command is answered with a result.
+ */
+final class GroupDriver {
+  /** For loading and reading back the state, where latency does not count. */
+  private static final SendOptions BULK_OPTIONS =
+      SendOptions.DEFAULT.withExpiry(Duration.ofMinutes(1)).withTimeout(Duration.ofSeconds(90));
+
+  private final int group;
+  private final long seed;
+  private final int consoleCount;
+  private final Map<ClientId, GroupClient> clients;
+  private final HistorySpool history;
+  private final RunClock epochClock;
+  private final SendOptions sendOptions;
+  private final AtomicLong lastId = new AtomicLong();
+  private final AtomicLong pendingCallCount = new AtomicLong();
+
+  /** Negative while an event is ahead of the answer that announces it. */
+  private final AtomicLong pendingEventCount = new AtomicLong();
+
+  /** {@code epochClock} counts from the Unix epoch, since the run's origin is not yet known. */
+  GroupDriver(
+      Workload workload,
+      int group,
+      Map<ClientId, GroupClient> clients,
+      HistorySpool history,
+      RunClock epochClock) {
+    this.group = group;
+    this.seed = workload.seed();
+    this.consoleCount = workload.topology().listConsoles(group).size();
+    this.clients = clients;
+    this.history = history;
+    this.epochClock = epochClock;
+    double runSeconds =
+        workload.warmupSeconds() + workload.durationSeconds() + Workload.DRAIN_SECONDS;
+    // No message times out before the drain ends; it is either answered or unanswered then.
+    sendOptions = SendOptions.DEFAULT.withTimeout(Duration.ofSeconds((long) runSeconds + 1));
+  }
+
+  int getGroup() {
+    return group;
+  }
+
+  boolean isConnected() {
+    return clients.values().stream().allMatch(client -> client.getStatus().isReady());
+  }
+
+  void subscribeAll() {
+    clients.forEach(
+        (id, client) -> {
+          client.consumeOutbox(StreamStart.OLDEST, new Receiver(id, StreamId.OUTBOX));
+          if (id.role() == Role.CONSOLE) {
+            client.subscribe(StreamId.ROLE, StreamStart.OLDEST, new Receiver(id, StreamId.ROLE));
+          }
+        });
+  }
+
+  /** Returns whether every slot is a member in the view of one of the clients. */
+  boolean hasCompleteView() {
+    return getIncompleteView(getView()) == 0;
+  }
+
+  /** Returns a condition that holds once {@code slot} is a member that is not its present one. */
+  BooleanSupplier watchForSuccessor(int slot) {
+    Member present = getView().slots().get(slot);
+    return () -> {
+      View view = getView();
+      return view.isMember(slot) && !view.slots().get(slot).equals(present);
+    };
+  }
+
+  private View getView() {
+    return clients.values().iterator().next().getStatus().view();
+  }
+
+  boolean hasPendingCalls() {
+    return pendingCallCount.get() > 0;
+  }
+
+  boolean isDrained() {
+    return !hasPendingCalls() && pendingEventCount.get() <= 0 && !hasPendingCalls();
+  }
+
+  /** Returns all slots, ordered by their mean rank among the clients; non-members come last. */
+  List<Integer> rankSlots() {
+    long[] rankSums = new long[Thresholds.SLOT_COUNT];
+    for (GroupClient client : clients.values()) {
+      ClientStatus status = client.getStatus();
+      for (int rank = 0; rank < Thresholds.SLOT_COUNT; rank++) {
+        int slot = status.proposerOrder().getSlot(rank);
+        rankSums[slot] += status.view().isMember(slot) ? rank : Thresholds.SLOT_COUNT;
+      }
+    }
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .boxed()
+        .sorted(Comparator.comparingLong(slot -> rankSums[slot]))
+        .toList();
+  }
+
+  CompletableFuture<Call> submitNow(PlannedMessage message) {
+    return submitMessage(message, epochClock.getMicros());
+  }
+
+  /** The future completes, always normally, with the call as it is recorded. */
+  CompletableFuture<Call> submitMessage(PlannedMessage message, long scheduledEpochMicros) {
+    pendingCallCount.incrementAndGet();
+    long id = lastId.incrementAndGet();
+    Invocation.Kind kind = message.kind();
+    Encodable content =
+        message.createContent(id, Seeds.createRandom(seed, Seeds.Purpose.CONTENT, group, id));
+    byte[] payload = content.encode();
+    GroupClient client = Objects.requireNonNull(clients.get(message.sender()));
+    Invocation invocation =
+        new Invocation(
+            id,
+            kind,
+            message.sender(),
+            message.substation(),
+            message.key(),
+            payload.length,
+            HistoryEntry.computeChecksum(
+                content instanceof RecordWrite write ? write.data() : payload),
+            getIncompleteView(client.getStatus().view()),
+            scheduledEpochMicros,
+            epochClock.getMicros());
+    SendOptions options =
+        kind.isQuery() || kind == Invocation.Kind.RECORD_LOAD
+            ? BULK_OPTIONS
+            : sendOptions.withUrgent(kind == Invocation.Kind.COMMAND);
+    CompletableFuture<Result> result =
+        kind.isQuery() ? client.query(payload, options) : client.update(payload, options);
+    return result.handle((answer, error) -> recordCall(invocation, answer, error));
+  }
+
+  private static long getIncompleteView(View view) {
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      if (!view.isMember(slot)) {
+        return view.number();
+      }
+    }
+    return 0;
+  }
+
+  private Call recordCall(
+      Invocation invocation, @Nullable Result result, @Nullable Throwable error) {
+    long nowMicros = epochClock.getMicros();
+    Call call;
+    if (result != null) {
+      byte[] value =
+          invocation.kind() == Invocation.Kind.READ_RECORD
+              ? RecordDigest.reduceResult(result.value())
+              : result.value();
+      call =
+          new Call(
+              group,
+              invocation,
+              Call.Status.APPLIED,
+              nowMicros,
+              result.logIndex(),
+              result.timestampMicros(),
+              value);
+      pendingEventCount.addAndGet(countEvents(call));
+    } else {
+      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      byte[] text =
+          String.valueOf(cause instanceof GridcastException ? cause.getMessage() : cause)
+              .getBytes(StandardCharsets.UTF_8);
+      call = new Call(group, invocation, classifyFailure(cause), nowMicros, 0, 0, text);
+    }
+    history.append(call);
+    pendingCallCount.decrementAndGet();
+    return call;
+  }
+
+  private int countEvents(Call call) {
+    return switch (call.getKind()) {
+      case ALARM -> consoleCount;
+      case COMMAND -> 1;
+      case COMMAND_RESULT ->
+          Arrays.equals(call.result(), CommandResult.Receipt.DELIVERED.encode()) ? 1 : 0;
+      default -> 0;
+    };
+  }
+
+  private static Call.Status classifyFailure(@Nullable Throwable cause) {
+    if (cause instanceof RejectedException || cause instanceof RevokedException) {
+      return Call.Status.REJECTED;
+    }
+    if (cause instanceof ExpiredException) {
+      return Call.Status.EXPIRED;
+    }
+    return cause instanceof OverloadedException ? Call.Status.REFUSED : Call.Status.UNKNOWN;
+  }
+
+  private final class Receiver implements EventListener {
+    private final ClientId client;
+    private final StreamId stream;
+
+    Receiver(ClientId client, StreamId stream) {
+      this.client = client;
+      this.stream = stream;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // The history records each outcome.
+    public void onEvent(Event event) {
+      long nowMicros = epochClock.getMicros();
+      EventContent content = EventContent.summarize(event);
+      if (content.kind() == EventContent.Kind.COMMAND && client.role() == Role.SUBSTATION) {
+
+        submitNow(
+            PlannedMessage.createOwn(
+                Invocation.Kind.COMMAND_RESULT, client.index(), content.number(), 0));
+      }
+      recordDelivery(
+          Delivery.Status.ACCEPTED, event.sequence(), event.sequence() + 1, nowMicros, content);
+    }
+
+    @Override
+    public void onExpired(Event event) {
+      recordDelivery(
+          Delivery.Status.EXPIRED,
+          event.sequence(),
+          event.sequence() + 1,
+          epochClock.getMicros(),
+          EventContent.summarize(event));
+    }
+
+    @Override
+    public void onGap(long firstMissing, long nextSequence) {
+      recordDelivery(
+          Delivery.Status.GAP,
+          firstMissing,
+          nextSequence,
+          epochClock.getMicros(),
+          EventContent.NONE);
+    }
+
+    private void recordDelivery(
+        Delivery.Status status,
+        long sequence,
+        long nextSequence,
+        long nowMicros,
+        EventContent content) {
+      history.append(
+          new Delivery(group, client, stream, status, sequence, nextSequence, nowMicros, content));
+      pendingEventCount.addAndGet(sequence - nextSequence);
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.hostile.HostileClients;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Runs the additional substations of one {@code hostile_client} fault. */
+record HostileClientFault(Workload workload, Fault fault, Deployment deployment) {
+  /** Returns one strike for each of the fault's groups that is among {@code ownGroups}. */
+  List<HostRecord.Strike> runFault(Set<Integer> ownGroups, RunClock clock)
+      throws IOException, InterruptedException {
+    Map<Integer, List<ClientBundle>> bundles = new TreeMap<>();
+    for (int group : fault.groups()) {
+      if (ownGroups.contains(group)) {
+        bundles.put(group, readBundles(group));
+      }
+    }
+    clock.sleepUntil(RunClock.toMicros(fault.startSeconds()));
+    long startMicros = clock.getMicros();
+    Map<Integer, HostileClients> running = new TreeMap<>();
+    try {
+      bundles.forEach(
+          (group, own) ->
+              running.put(group, HostileClients.start(own, group, workload.seed() + group)));
+      clock.sleepUntil(RunClock.toMicros(fault.endSeconds()));
+    } finally {
+      running.values().forEach(HostileClients::close);
+    }
+    List<HostRecord.Strike> strikes = new ArrayList<>();
+    running.forEach(
+        (group, clients) ->
+            strikes.add(
+                new HostRecord.Strike(
+                    fault.index(),
+                    "group " + group,
+                    List.of(),
+                    startMicros,
+                    clock.getMicros(),
+                    clients.getActionCount(),
+                    0,
+                    fault.clientCount()
+                        + " clients sent "
+                        + clients.getActionCount()
+                        + " frames")));
+    return strikes;
+  }
+
+  private List<ClientBundle> readBundles(int group) throws IOException {
+    int firstOrdinal = workload.countHostileClientsBefore(fault.index());
+    List<ClientBundle> bundles = new ArrayList<>();
+    for (int offset = 0; offset < fault.clientCount(); offset++) {
+      int substation = workload.topology().getAdditionalSubstation(group, firstOrdinal + offset);
+      bundles.add(deployment.getClientBundle(ClientId.ofSubstation(substation)));
+    }
+    return bundles;
+  }
+}

@@ -1,0 +1,264 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.BenchException;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.Tasks;
+import io.gridcast.bench.ThreadPriorities;
+import io.gridcast.bench.check.HistoryChecker;
+import io.gridcast.bench.history.GroupHistory;
+import io.gridcast.bench.history.HistorySpool;
+import io.gridcast.bench.history.HistoryWriter;
+import io.gridcast.bench.result.GeneratorSummary;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.Json;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupClient;
+import io.gridcast.deployment.bundle.Deployment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Drives some groups of a workload through the real client, then checks what their clients saw. */
+public final class LoadGenerator implements AutoCloseable {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofMinutes(2);
+  private static final double RATE_PER_SENDER_THREAD = 20_000;
+  private static final double RATE_PER_IO_THREAD = 600;
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A slot is observed before its order, which could otherwise already have taken effect. */
+  private static final long ORDER_LEAD_MICROS = 50_000;
+
+  private final Workload workload;
+  private final Deployment deployment;
+  private final Consumer<String> log;
+  private final double ratePerSecond;
+  private final HistorySpool history;
+  private final ClientRuntime runtime;
+  private final Map<Integer, GroupDriver> drivers = new TreeMap<>();
+  private final Map<List<Integer>, List<Integer>> rankings = new ConcurrentHashMap<>();
+  private final List<HostRecord.Strike> strikes = new CopyOnWriteArrayList<>();
+  private final List<BooleanSupplier> orderedRebuilds = new CopyOnWriteArrayList<>();
+  private long measuredSentBytes;
+  private long measuredCpuMillis;
+
+  /** Creates the clients of {@code groups}, which connect in the background. */
+  public LoadGenerator(
+      Workload workload,
+      Deployment deployment,
+      List<Integer> groups,
+      Path scratchDirectory,
+      Consumer<String> log)
+      throws IOException {
+    this.workload = workload;
+    this.deployment = deployment;
+    this.log = log;
+    ratePerSecond = groups.stream().mapToDouble(workload::getGroupRate).sum();
+    history = new HistorySpool(scratchDirectory);
+    int maxThreadCount = Math.max(1, Math.min(12, Runtime.getRuntime().availableProcessors() / 2));
+    int threadCount = Math.max(4, (int) Math.ceil(ratePerSecond / RATE_PER_IO_THREAD));
+    runtime = ClientRuntime.start(Math.min(maxThreadCount, threadCount), Runnable::run);
+    RunClock epochClock = new RunClock(0);
+    for (int group : groups) {
+      Map<ClientId, GroupClient> clients = new LinkedHashMap<>();
+      for (ClientId client : workload.topology().listClients(group)) {
+        clients.put(client, runtime.connect(deployment.getClientBundle(client), group));
+      }
+      drivers.put(group, new GroupDriver(workload, group, clients, history, epochClock));
+    }
+  }
+
+  /** Waits until every client is connected to a complete group, then loads the state. */
+  public void prepareGroups() throws InterruptedException {
+    if (!Tasks.waitUntil(CONNECT_TIMEOUT, () -> listUnreadyGroups().isEmpty())) {
+      throw new BenchException(
+          "groups "
+              + listUnreadyGroups()
+              + " were not ready in "
+              + CONNECT_TIMEOUT.toSeconds()
+              + " s");
+    }
+    drivers.values().forEach(GroupDriver::subscribeAll);
+    long totalMib = drivers.keySet().stream().mapToLong(workload::getStateBytes).sum() >> 20;
+    long startNanos = System.nanoTime();
+    AtomicLong lastProgressNanos = new AtomicLong(startNanos);
+    new StateAccess(workload, List.copyOf(drivers.values()))
+        .loadRecords(
+            recordCount -> {
+              if (System.nanoTime() - lastProgressNanos.get() > PROGRESS_INTERVAL_NANOS) {
+                lastProgressNanos.set(System.nanoTime());
+                long loadedMib = (recordCount * RecordLayout.RECORD_BYTES) >> 20;
+                log.accept("loading state: " + loadedMib + " of " + totalMib + " MiB");
+              }
+            });
+    if (totalMib > 0) {
+      long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      log.accept("loaded " + totalMib + " MiB of state in " + elapsedMillis + " ms");
+    }
+  }
+
+  /** Returns a group's slots as its clients ranked them when that choice was first asked for. */
+  public List<Integer> getRanking(int choiceOwner, int group) {
+    GroupDriver driver = Objects.requireNonNull(drivers.get(group));
+    return rankings.computeIfAbsent(List.of(choiceOwner, group), unused -> driver.rankSlots());
+  }
+
+  public Set<Integer> getGroups() {
+    return drivers.keySet();
+  }
+
+  /** Sends the traffic, drains, reads the state back, and closes the clients. */
+  public void runTraffic(RunClock clock) throws InterruptedException {
+    List<CompletableFuture<Void>> tasks = new ArrayList<>();
+    int senderCount =
+        (int) Math.min(drivers.size(), Math.ceil(ratePerSecond / RATE_PER_SENDER_THREAD));
+    List<GroupDriver> all = List.copyOf(drivers.values());
+    for (int sender = 0; sender < senderCount; sender++) {
+      List<GroupDriver> share =
+          IntStream.iterate(sender, index -> index < all.size(), index -> index + senderCount)
+              .mapToObj(all::get)
+              .toList();
+      tasks.add(
+          Tasks.startThread(
+              "bench-sender", () -> TrafficSender.sendTraffic(workload, share, clock)));
+    }
+    tasks.add(Tasks.startThread("bench-meter", () -> measureCost(clock)));
+    for (Fault fault : workload.faults()) {
+      if (fault.kind() == FaultKind.REBUILD) {
+        tasks.add(Tasks.startThread("bench-orders", () -> watchOrderedRebuilds(fault, clock)));
+      } else if (fault.kind() == FaultKind.HOSTILE_CLIENT) {
+        HostileClientFault injector = new HostileClientFault(workload, fault, deployment);
+        tasks.add(
+            Tasks.startThread(
+                "bench-hostile-clients",
+                () -> strikes.addAll(injector.runFault(getGroups(), clock))));
+      }
+    }
+    CompletableFuture<Void> priorityTask =
+        Tasks.startThread("bench-priorities", this::raisePriorities);
+    try {
+      Tasks.joinAll(tasks);
+    } finally {
+      priorityTask.cancel(true);
+    }
+    log.accept("draining");
+    drainGroups(clock);
+    new StateAccess(workload, all.stream().filter(driver -> !driver.hasPendingCalls()).toList())
+        .readBack();
+    runtime.close();
+  }
+
+  private void raisePriorities() throws IOException, InterruptedException {
+    if (ThreadPriorities.raiseCurrentThread()) {
+      ThreadPriorities.raiseAllThreads();
+    } else {
+      log.accept("the clients run at normal priority, so a busy machine delays them too");
+    }
+  }
+
+  /** Checks the history one group at a time, and writes it to {@code historyFile}. */
+  public GeneratorSummary checkHistory(int generator, RunClock clock, Path historyFile)
+      throws IOException {
+    history.close();
+    log.accept("checking the history");
+    HistoryChecker checker = new HistoryChecker(workload);
+    List<GroupSummary> summaries = new ArrayList<>();
+    try (HistoryWriter writer = new HistoryWriter(historyFile, clock.getOriginEpochMicros())) {
+      for (GroupDriver driver : drivers.values()) {
+        if (driver.hasPendingCalls()) {
+          throw new BenchException(
+              "a closed client of group " + driver.getGroup() + " left a call pending");
+        }
+        GroupHistory groupHistory =
+            history.readGroup(driver.getGroup(), clock.getOriginEpochMicros());
+        summaries.add(checker.checkGroup(groupHistory));
+        writer.writeGroup(groupHistory);
+      }
+    }
+    return new GeneratorSummary(
+        Json.FORMAT_VERSION,
+        generator,
+        clock.getOriginEpochMicros(),
+        summaries,
+        checker.getTimeline(),
+        checker.getScheduleLateness(),
+        measuredSentBytes,
+        measuredCpuMillis,
+        strikes,
+        checker.listViolations());
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+    history.close();
+  }
+
+  private List<Integer> listUnreadyGroups() {
+    return drivers.values().stream()
+        .filter(driver -> !driver.isConnected() || !driver.hasCompleteView())
+        .map(GroupDriver::getGroup)
+        .toList();
+  }
+
+  private void watchOrderedRebuilds(Fault fault, RunClock clock) throws InterruptedException {
+    clock.sleepUntil(RunClock.toMicros(fault.startSeconds()) - ORDER_LEAD_MICROS);
+    for (int group : fault.groups()) {
+      GroupDriver driver = drivers.get(group);
+      if (driver != null) {
+        for (int slot :
+            fault.selectSlots(() -> getRanking(workload.findChoiceOwner(fault, group), group))) {
+          orderedRebuilds.add(driver.watchForSuccessor(slot));
+        }
+      }
+    }
+  }
+
+  /** Waits for every answer and event, and for the rebuilds that are under way or ordered. */
+  private void drainGroups(RunClock clock) throws InterruptedException {
+    long endMicros = RunClock.toMicros(workload.durationSeconds() + Workload.DRAIN_SECONDS);
+    List<GroupDriver> unsettled = new ArrayList<>(drivers.values());
+    Tasks.waitUntil(
+        Duration.ofMillis((endMicros - clock.getMicros()) / 1000),
+        () -> {
+          unsettled.removeIf(GroupDriver::hasCompleteView);
+          orderedRebuilds.removeIf(BooleanSupplier::getAsBoolean);
+          return unsettled.isEmpty()
+              && orderedRebuilds.isEmpty()
+              && drivers.values().stream().allMatch(GroupDriver::isDrained);
+        });
+  }
+
+  private void measureCost(RunClock clock) throws InterruptedException {
+    clock.sleepUntil(0);
+    log.accept("measuring for " + workload.durationSeconds() + " s");
+    long startBytes = runtime.getSentBytes();
+    long startCpuMillis = getCpuMillis();
+    clock.sleepUntil(RunClock.toMicros(workload.durationSeconds()));
+    measuredSentBytes = runtime.getSentBytes() - startBytes;
+    measuredCpuMillis = getCpuMillis() - startCpuMillis;
+  }
+
+  private static long getCpuMillis() {
+    return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis();
+  }
+}

@@ -1,0 +1,68 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.wormhole.api.Encodable;
+import java.util.SplittableRandom;
+
+/**
+ * A message before it has an id and content.
+ *
+ * @param key the point, record number or command number
+ * @param byteCount the encoded size of a point update or command; other kinds have a fixed size
+ */
+record PlannedMessage(
+    Invocation.Kind kind, ClientId sender, int substation, long key, int byteCount) {
+  /** Returns a message from a substation about its own state. */
+  static PlannedMessage createOwn(Invocation.Kind kind, int substation, long key, int byteCount) {
+    return new PlannedMessage(kind, ClientId.ofSubstation(substation), substation, key, byteCount);
+  }
+
+  static PlannedMessage createForRecord(
+      Invocation.Kind kind, RecordLayout layout, int recordIndex) {
+    return createOwn(
+        kind, layout.getSubstation(recordIndex), layout.getRecordNumber(recordIndex), 0);
+  }
+
+  /** Builds the grid message, with incompressible bytes from {@code random} as its filling. */
+  Encodable createContent(long id, SplittableRandom random) {
+    return switch (kind) {
+      case TELEMETRY, ALARM -> {
+        PointUpdate update =
+            new PointUpdate(getPoint(), (double) id).withAlarm(kind == Invocation.Kind.ALARM);
+        yield update.withAttachment(createBytes(byteCount - update.encode().length, random));
+      }
+      case COMMAND -> {
+        Command command =
+            new Command(
+                substation,
+                getPoint(),
+                Command.Action.DIRECT_OPERATE,
+                Command.Type.SINGLE,
+                random.nextInt(2));
+        yield command.withAttachment(createBytes(byteCount - command.encode().length, random));
+      }
+      case RECORD_LOAD, RECORD_OVERWRITE ->
+          new RecordWrite(key, createBytes(RecordLayout.RECORD_BYTES, random));
+      case COMMAND_RESULT -> new CommandResult(key, CommandResult.Status.SUCCEEDED, "");
+      case LIST_POINTS -> new GridQuery.ListPoints(substation, key < 0 ? null : getPoint());
+      case READ_RECORD -> new GridQuery.ReadRecord(substation, key);
+    };
+  }
+
+  private PointId getPoint() {
+    return PointId.ofNumber((int) key);
+  }
+
+  private static byte[] createBytes(int count, SplittableRandom random) {
+    byte[] bytes = new byte[count];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+}

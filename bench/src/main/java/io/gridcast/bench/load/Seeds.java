@@ -1,0 +1,24 @@
+package io.gridcast.bench.load;
+
+import java.util.SplittableRandom;
+
+/** Derives independent random streams, so that none depends on the thread or machine that draws. */
+final class Seeds {
+  /** What a stream is used for. */
+  enum Purpose {
+    ARRIVALS,
+    MESSAGES,
+    CONTENT,
+    READ_BACK
+  }
+
+  private Seeds() {}
+
+  static SplittableRandom createRandom(long seed, Purpose purpose, int group, long ordinal) {
+    return new SplittableRandom(mixSeed(mixSeed(mixSeed(seed, purpose.ordinal()), group), ordinal));
+  }
+
+  private static long mixSeed(long seed, long value) {
+    return new SplittableRandom(seed).nextLong() ^ value;
+  }
+}

@@ -1,0 +1,125 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.bench.BenchException;
+import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.grid.message.GridQuery;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Loads the groups' state before a run and reads it back afterwards, as fast as they allow. */
+final class StateAccess {
+  /** One generator reads back all of its groups' records up to this count, else a seeded sample. */
+  private static final int MAX_READ_RECORDS = 49_152;
+
+  private static final int MAX_LOAD_ATTEMPTS = 3;
+
+  private final Workload workload;
+  private final List<GroupDriver> drivers;
+  private final AdaptiveWindow window = new AdaptiveWindow();
+  private final AtomicReference<@Nullable Call> firstFailure = new AtomicReference<>();
+
+  StateAccess(Workload workload, List<GroupDriver> drivers) {
+    this.workload = workload;
+    this.drivers = drivers;
+  }
+
+  /** Writes every record, and reports the number written so far to {@code progress}. */
+  void loadRecords(LongConsumer progress) throws InterruptedException {
+    List<RecordLayout> layouts = listLayouts();
+    int maxRecordCount = layouts.stream().mapToInt(RecordLayout::recordCount).max().orElse(0);
+    long writtenCount = 0;
+    for (int recordIndex = 0; recordIndex < maxRecordCount; recordIndex++) {
+      for (int index = 0; index < drivers.size(); index++) {
+        if (recordIndex < layouts.get(index).recordCount()) {
+          submitRecordMessage(index, Invocation.Kind.RECORD_LOAD, layouts.get(index), recordIndex);
+          progress.accept(++writtenCount);
+        }
+      }
+      checkLoadSucceeded();
+    }
+    window.waitUntilEmpty();
+    checkLoadSucceeded();
+  }
+
+  /** Reads every point, and the records. The checker judges the answers, and any failure. */
+  void readBack() throws InterruptedException {
+    for (GroupDriver driver : drivers) {
+      for (int substation : workload.topology().listSubstations(driver.getGroup())) {
+        // A page holds the next points that exist, so pages overlap and leave none out.
+        for (int point = 0;
+            point < workload.traffic().pointsPerSubstation();
+            point += GridQuery.ListPoints.PAGE_SIZE) {
+          submitMessage(
+              driver,
+              PlannedMessage.createOwn(Invocation.Kind.LIST_POINTS, substation, point - 1L, 0));
+        }
+      }
+    }
+    List<RecordLayout> layouts = listLayouts();
+    long recordCount = layouts.stream().mapToLong(RecordLayout::recordCount).sum();
+    double sampledShare = (double) MAX_READ_RECORDS / Math.max(1, recordCount);
+    int maxRecordCount = layouts.stream().mapToInt(RecordLayout::recordCount).max().orElse(0);
+    SplittableRandom random = Seeds.createRandom(workload.seed(), Seeds.Purpose.READ_BACK, 0, 0);
+    for (int recordIndex = 0;
+        recordIndex < maxRecordCount && firstFailure.get() == null;
+        recordIndex++) {
+      for (int index = 0; index < drivers.size(); index++) {
+        if (recordIndex < layouts.get(index).recordCount() && random.nextDouble() < sampledShare) {
+          submitRecordMessage(index, Invocation.Kind.READ_RECORD, layouts.get(index), recordIndex);
+        }
+      }
+    }
+    window.waitUntilEmpty();
+  }
+
+  private List<RecordLayout> listLayouts() {
+    return drivers.stream()
+        .map(driver -> RecordLayout.create(workload, driver.getGroup()))
+        .toList();
+  }
+
+  private void submitRecordMessage(
+      int driverIndex, Invocation.Kind kind, RecordLayout layout, int recordIndex)
+      throws InterruptedException {
+    submitMessage(
+        drivers.get(driverIndex), PlannedMessage.createForRecord(kind, layout, recordIndex));
+  }
+
+  private void submitMessage(GroupDriver driver, PlannedMessage message)
+      throws InterruptedException {
+    window.acquirePermit();
+    submitAttempt(driver, message, 1);
+  }
+
+  /** A record that provably was not written is sent again, under the same permit. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The window tracks completion.
+  private void submitAttempt(GroupDriver driver, PlannedMessage message, int attempt) {
+    driver
+        .submitNow(message)
+        .thenAccept(
+            call -> {
+              boolean isRetryable = call.status() == Call.Status.EXPIRED || call.isRefused();
+              if (isRetryable && !message.kind().isQuery() && attempt < MAX_LOAD_ATTEMPTS) {
+                submitAttempt(driver, message, attempt + 1);
+                return;
+              }
+              if (!call.isApplied()) {
+                firstFailure.compareAndSet(null, call);
+              }
+              window.releasePermit(call.invocation().sentMicros(), call.answeredMicros());
+            });
+  }
+
+  private void checkLoadSucceeded() {
+    Call failure = firstFailure.get();
+    if (failure != null) {
+      throw new BenchException(
+          "loading the state of group " + failure.group() + " failed: " + failure.formatResult());
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.Traffic;
+import io.gridcast.bench.workload.Traffic.Payload;
+import io.gridcast.bench.workload.Workload;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The seeded sequence of one group's messages, from the start of the warm-up. */
+final class TrafficSchedule {
+  private final Traffic traffic;
+  private final List<Integer> consoles;
+  private final RecordLayout records;
+  private final WeightedSampler pointSampler;
+  private final WeightedSampler payloadSampler;
+  private final ArrivalProcess arrivals;
+  private final SplittableRandom random;
+  private long nextMicros;
+
+  TrafficSchedule(Workload workload, int group) {
+    traffic = workload.traffic();
+    consoles = workload.topology().listConsoles(group);
+    records = RecordLayout.create(workload, group);
+    pointSampler = WeightedSampler.createZipf(traffic.pointsPerSubstation(), traffic.pointSkew());
+    payloadSampler =
+        new WeightedSampler(traffic.payloads().stream().mapToDouble(Payload::weight).toArray());
+    arrivals =
+        new ArrivalProcess(
+            workload.getGroupRate(group),
+            traffic.bursts().stream().filter(burst -> burst.groups().contains(group)).toList(),
+            -workload.warmupSeconds(),
+            Seeds.createRandom(workload.seed(), Seeds.Purpose.ARRIVALS, group, 0));
+    random = Seeds.createRandom(workload.seed(), Seeds.Purpose.MESSAGES, group, 0);
+    nextMicros = RunClock.toMicros(arrivals.drawArrivalSeconds());
+  }
+
+  /** Returns when the message that {@link #takeMessage} will return is due, on the run's clock. */
+  long getNextMicros() {
+    return nextMicros;
+  }
+
+  PlannedMessage takeMessage() {
+    nextMicros = RunClock.toMicros(arrivals.drawArrivalSeconds());
+    int substation = drawElement(records.substations());
+    int point = pointSampler.drawIndex(random);
+    int byteCount = traffic.payloads().get(payloadSampler.drawIndex(random)).byteCount();
+    if (random.nextDouble() < traffic.commandFraction()) {
+      ClientId console = ClientId.ofConsole(drawElement(consoles));
+      return new PlannedMessage(Invocation.Kind.COMMAND, console, substation, point, byteCount);
+    }
+    if (random.nextDouble() < traffic.alarmFraction()) {
+      return PlannedMessage.createOwn(Invocation.Kind.ALARM, substation, point, byteCount);
+    }
+    if (traffic.overwritesState() && records.recordCount() > 0) {
+      return PlannedMessage.createForRecord(
+          Invocation.Kind.RECORD_OVERWRITE, records, random.nextInt(records.recordCount()));
+    }
+    return PlannedMessage.createOwn(Invocation.Kind.TELEMETRY, substation, point, byteCount);
+  }
+
+  private int drawElement(List<Integer> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,205 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.report.MembershipHistory.Exclusion;
+import io.gridcast.bench.report.Report.FaultResult;
+import io.gridcast.bench.result.HostRecord.Counters;
+import io.gridcast.bench.result.HostRecord.Strike;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.protocol.ReplicaCounter;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Judges from the hosts' strikes and the audit logs whether each fault took effect, and how. */
+final class FaultAnalysis {
+  private static final int MAX_EVIDENCE_COUNT = 3;
+
+  private final int cellCount;
+  private final MembershipHistory membership;
+  private final List<Strike> strikes;
+  private final Collection<Counters> counters;
+  private final Set<IncarnationId> victims = new HashSet<>();
+
+  private final Map<IncarnationId, Long> exclusionMicros = new HashMap<>();
+
+  FaultAnalysis(
+      Workload workload,
+      int cellCount,
+      MembershipHistory membership,
+      List<Strike> strikes,
+      Collection<Counters> counters) {
+    this.cellCount = cellCount;
+    this.membership = membership;
+    this.strikes = strikes;
+    this.counters = counters;
+    for (Strike strike : strikes) {
+      FaultKind kind = workload.faults().get(strike.fault()).kind();
+      if (kind != FaultKind.REBUILD) {
+        victims.addAll(strike.victims());
+      }
+    }
+    for (Exclusion exclusion : membership.listExclusions()) {
+      exclusionMicros.putIfAbsent(exclusion.replica(), exclusion.timeMicros());
+    }
+  }
+
+  /** Returns whether a fault attacked, killed, paused or partitioned {@code replica}. */
+  boolean isVictim(IncarnationId replica) {
+    return victims.contains(replica);
+  }
+
+  FaultResult judgeFault(Fault fault, ViolationLog violations) {
+    List<Strike> own = strikes.stream().filter(strike -> strike.fault() == fault.index()).toList();
+    long targetCount = countTargets(fault);
+    long struckCount = own.stream().map(Strike::target).distinct().count();
+    long affectedCount =
+        own.stream()
+            .filter(strike -> hasEffect(fault, strike))
+            .map(Strike::target)
+            .distinct()
+            .count();
+    // Some attacks act only when asked, so one that took all its targets needs any effect at all.
+    boolean tookEffect =
+        fault.kind().isAttack()
+            ? struckCount == targetCount && affectedCount > 0
+            : affectedCount == targetCount;
+    List<String> evidence =
+        own.stream()
+            .sorted(Comparator.comparing(strike -> hasEffect(fault, strike) != tookEffect))
+            .limit(MAX_EVIDENCE_COUNT)
+            .map(strike -> strike.target() + ": " + strike.evidence())
+            .toList();
+    if (!tookEffect) {
+      violations.add(
+          Kind.INEFFECTIVE_FAULT,
+          () ->
+              fault
+                  + " struck "
+                  + struckCount
+                  + " and affected "
+                  + affectedCount
+                  + " of "
+                  + targetCount
+                  + " targets: "
+                  + evidence);
+    }
+    own.stream()
+        .filter(strike -> strike.acceptedCount() > 0)
+        .forEach(strike -> violations.add(Kind.STOLEN_KEY_ACCEPTED, strike::toString));
+    boolean isAttack = fault.kind().isAttack();
+    return new FaultResult(
+        fault.index(),
+        fault.kind().getKey(),
+        fault.startSeconds(),
+        fault.kind().isInstantaneous() ? fault.startSeconds() : fault.endSeconds(),
+        tookEffect,
+        targetCount,
+        affectedCount,
+        own.size(),
+        own.stream().mapToLong(Strike::actionCount).sum(),
+        evidence,
+        isAttack ? null : measureLastView(own),
+        isAttack || fault.kind() == FaultKind.HOSTILE_CLIENT ? countRejections(fault) : null,
+        isAttack ? Double.valueOf(sumMemberSeconds(own)) : null,
+        isAttack ? measureExclusionDelays(own).computePercentiles() : null);
+  }
+
+  private long countTargets(Fault fault) {
+    if (fault.kind() == FaultKind.HOSTILE_CLIENT) {
+      return fault.groups().size();
+    }
+    return (long) fault.getTargetCount()
+        * (fault.kind().targetsHosts() ? cellCount : fault.groups().size());
+  }
+
+  /** An order has an effect only once a rebuild of its slot has followed. */
+  private boolean hasEffect(Fault fault, Strike strike) {
+    if (strike.actionCount() == 0 || fault.kind() != FaultKind.REBUILD) {
+      return strike.actionCount() > 0;
+    }
+    IncarnationId victim = strike.victims().get(0);
+    return membership.listRebuilds().stream()
+        .anyMatch(
+            rebuild ->
+                rebuild.removed().group() == victim.group()
+                    && rebuild.removed().slot() == victim.slot()
+                    && rebuild.endMicros() > strike.startMicros());
+  }
+
+  private @Nullable Double measureLastView(List<Strike> own) {
+    OptionalLong lastRemovalMicros =
+        own.stream()
+            .flatMap(strike -> strike.victims().stream())
+            .map(membership.getRemovalMicros()::get)
+            .filter(Objects::nonNull)
+            .mapToLong(Long::longValue)
+            .max();
+    long startMicros = own.stream().mapToLong(Strike::startMicros).min().orElse(0);
+    return lastRemovalMicros.isEmpty()
+        ? null
+        : Double.valueOf((lastRemovalMicros.getAsLong() - startMicros) / 1000.0);
+  }
+
+  private double sumMemberSeconds(List<Strike> own) {
+    long totalMicros = 0;
+    for (Strike strike : own) {
+      long removalMicros =
+          membership.getRemovalMicros().getOrDefault(strike.victims().get(0), Long.MAX_VALUE);
+      totalMicros +=
+          Math.max(0, Math.min(strike.endMicros(), removalMicros) - strike.startMicros());
+    }
+    return RunClock.toSeconds(totalMicros);
+  }
+
+  private LatencyHistogram measureExclusionDelays(List<Strike> own) {
+    LatencyHistogram delays = new LatencyHistogram();
+    for (Strike strike : own) {
+      Long timeMicros = exclusionMicros.get(strike.victims().get(0));
+      if (timeMicros != null) {
+        delays.recordMicros(timeMicros - strike.startMicros());
+      }
+    }
+    return delays;
+  }
+
+  private Map<String, Long> countRejections(Fault fault) {
+    Set<Integer> groups = Set.copyOf(fault.groups());
+    Map<String, Long> counts = new TreeMap<>();
+    for (Counters replica : counters) {
+      if (!groups.contains(replica.replica().group())) {
+        continue;
+      }
+      if (isVictim(replica.replica())) {
+        counts.merge("wormhole_calls", replica.wormholeDroppedCalls(), Long::sum);
+        continue;
+      }
+      replica
+          .values()
+          .forEach(
+              (counter, value) -> {
+                if (counter.name().startsWith("REJECTED_")
+                    || counter == ReplicaCounter.ACCUSATIONS) {
+                  String key = counter.name().replace("REJECTED_", "").toLowerCase(Locale.ROOT);
+                  counts.merge(key, value, Long::sum);
+                }
+              });
+    }
+    return counts;
+  }
+}

@@ -1,0 +1,131 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.report.MembershipHistory.Rebuild;
+import io.gridcast.bench.report.Report.RebuildResult;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.HostRecord.Counters;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.RebuildKind;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Measures the rebuilds that overlap the measured time. */
+final class RebuildAnalysis {
+  private final Workload workload;
+  private final MembershipHistory membership;
+  private final long durationMicros;
+  private final List<Rebuild> rebuilds;
+  private final List<RebuildResult> results;
+
+  RebuildAnalysis(
+      Workload workload,
+      MembershipHistory membership,
+      Collection<Counters> counters,
+      long runEndMicros) {
+    this.workload = workload;
+    this.membership = membership;
+    durationMicros = RunClock.toMicros(workload.durationSeconds());
+    rebuilds =
+        membership.listRebuilds().stream()
+            .filter(rebuild -> rebuild.endMicros() >= 0 && rebuild.startMicros() <= durationMicros)
+            .toList();
+    Map<Integer, List<Counters>> countersByGroup =
+        counters.stream().collect(Collectors.groupingBy(replica -> replica.replica().group()));
+    results =
+        rebuilds.stream()
+            .map(
+                rebuild ->
+                    describeRebuild(
+                        rebuild,
+                        countersByGroup.getOrDefault(rebuild.removed().group(), List.of()),
+                        runEndMicros))
+            .toList();
+  }
+
+  List<RebuildResult> listResults() {
+    return results;
+  }
+
+  Report.Rebuilds summarizeRebuilds() {
+    return new Report.Rebuilds(
+        results.size(),
+        results.stream().mapToDouble(RebuildResult::durationS).max().orElse(0),
+        countRebuilds(RebuildKind.PLANNED),
+        countRebuilds(RebuildKind.REACTIVE),
+        countRebuilds(RebuildKind.ORDERED),
+        countAlarms(AuditEvent.Type.OVERDUE),
+        countAlarms(AuditEvent.Type.REBUILD_SKIPPED),
+        results.stream().mapToLong(RebuildResult::bytesFetched).sum());
+  }
+
+  /**
+   * With the schedule off, the only rebuilds that are planned are those that an operator orders.
+   */
+  long countCompletedPlannedRebuilds() {
+    RebuildKind kind =
+        workload.rebuildIntervalSeconds() > 0 ? RebuildKind.PLANNED : RebuildKind.ORDERED;
+    return rebuilds.stream()
+        .filter(rebuild -> rebuild.kind() == kind && rebuild.endMicros() <= durationMicros)
+        .count();
+  }
+
+  /** Returns the latency of the messages that were sent in a view during a rebuild. */
+  LatencyHistogram mergeLatency(List<GroupSummary> groups) {
+    Map<Integer, List<Rebuild>> rebuildsByGroup =
+        rebuilds.stream().collect(Collectors.groupingBy(rebuild -> rebuild.removed().group()));
+    LatencyHistogram latency = new LatencyHistogram();
+    for (GroupSummary group : groups) {
+      List<Rebuild> own = rebuildsByGroup.getOrDefault(group.group(), List.of());
+      group
+          .latencyByIncompleteView()
+          .forEach(
+              (view, histogram) -> {
+                if (own.stream()
+                    .anyMatch(rebuild -> view >= rebuild.startView() && view < rebuild.endView())) {
+                  latency.addAll(histogram);
+                }
+              });
+    }
+    return latency;
+  }
+
+  private long countRebuilds(RebuildKind kind) {
+    return rebuilds.stream().filter(rebuild -> rebuild.kind() == kind).count();
+  }
+
+  private long countAlarms(AuditEvent.Type type) {
+    return membership.listEvents(type).stream()
+        .filter(event -> membership.getRunMicros(event) >= 0)
+        .count();
+  }
+
+  private static RebuildResult describeRebuild(
+      Rebuild rebuild, List<Counters> groupCounters, long runEndMicros) {
+    IncarnationId removed = rebuild.removed();
+    long fetchedBytes =
+        groupCounters.stream()
+            .filter(counters -> counters.replica().slot() == removed.slot())
+            .filter(counters -> counters.replica().incarnation() > removed.incarnation())
+            .filter(counters -> counters.replica().incarnation() <= rebuild.lastIncarnation())
+            .mapToLong(counters -> counters.getValue(ReplicaCounter.TRANSFER_FETCHED_BYTES))
+            .sum();
+    boolean isFinished = rebuild.endMicros() != MembershipHistory.UNFINISHED;
+    long endMicros = isFinished ? rebuild.endMicros() : runEndMicros;
+    return new RebuildResult(
+        removed.group(),
+        removed.slot(),
+        rebuild.kind().name().toLowerCase(Locale.ROOT),
+        RunClock.toSeconds(rebuild.startMicros()),
+        RunClock.toSeconds(endMicros - rebuild.startMicros()),
+        isFinished,
+        fetchedBytes);
+  }
+}

@@ -1,0 +1,136 @@
+package io.gridcast.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.GroupSummary.LateMessage;
+import io.gridcast.bench.result.LatencyHistogram.Percentiles;
+import io.gridcast.bench.result.Violation;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The content of report.json; docs/benchmark.md describes each key. */
+public record Report(
+    int version,
+    String workload,
+    boolean passed,
+    long sent,
+    long completed,
+    long late,
+    long expired,
+    long refused,
+    List<Violation> violations,
+    List<String> warnings,
+    double throughputPerS,
+    Percentiles latencyMs,
+    Percentiles commandLatencyMs,
+    int worstGroup,
+    Percentiles worstGroupLatencyMs,
+    Rebuilds rebuilds,
+    Percentiles rebuildLatencyMs,
+    Exclusions exclusions,
+    double cpuMsPerMessage,
+    double wormholeCpuMsPerMessage,
+    double replicaPssMib,
+    double controlBytesPerS,
+    double payloadBytesPerS,
+    ControlChannel controlChannel,
+    double checkpointPauseMaxMs,
+    Batches batches,
+    Generators generators,
+    Coverage checked,
+    long digestComparisons,
+    Setup setup,
+    List<FaultResult> faults,
+    List<LateMessage> firstLateMessages,
+    List<RebuildResult> rebuildList,
+    List<LatencySample> latencyTimeline,
+    List<ResourceSample> resourceTimeline) {
+
+  /** The rebuilds that overlap the measured time. */
+  public record Rebuilds(
+      long count,
+      double maxS,
+      long planned,
+      long reactive,
+      long ordered,
+      long overdue,
+      long skipped,
+      long bytesFetched) {}
+
+  /** One rebuild; an unfinished one lasts until the run ended. */
+  public record RebuildResult(
+      int group,
+      int slot,
+      String kind,
+      double atS,
+      double durationS,
+      boolean finished,
+      long bytesFetched) {}
+
+  /** Reactive exclusions of attacked or failed replicas, and of others. */
+  public record Exclusions(long hostile, long correct) {}
+
+  /**
+   * The trusted channel and its timeliness.
+   *
+   * @param peakBudgetShare the busiest second of any host, as a share of its budget
+   */
+  public record ControlChannel(
+      double meanGroupBytesPerS,
+      double maxGroupBytesPerS,
+      double peakBudgetShare,
+      double wormholeLatenessMaxMs,
+      double wormholeSyncMaxMs) {}
+
+  /** Whether the load generators kept their schedule, and the cores that they used. */
+  public record Generators(Percentiles scheduleLatenessMs, double cpuCores) {}
+
+  /** The size of the run. */
+  public record Setup(
+      long seed,
+      double durationS,
+      double deadlineMs,
+      int groups,
+      int hosts,
+      int generators,
+      boolean overwriteState) {}
+
+  /**
+   * What one fault did. Keys that do not apply to its kind are absent.
+   *
+   * @param targets replicas, hosts or groups that it should strike
+   * @param affectedTargets those on which it had an effect
+   * @param actions signals, orders, or frames that were sent, altered or dropped
+   * @param lastViewMs from the first strike to the last view that removed a victim
+   * @param rejected what the correct members of its groups and the wormholes rejected in the run
+   * @param memberSeconds the time that attackers spent as members, summed
+   * @param exclusionDelayMs from an attack's start on an incarnation to its exclusion
+   */
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record FaultResult(
+      int index,
+      String kind,
+      double atS,
+      double endS,
+      boolean tookEffect,
+      long targets,
+      long affectedTargets,
+      long strikes,
+      long actions,
+      List<String> evidence,
+      @Nullable Double lastViewMs,
+      @Nullable Map<String, Long> rejected,
+      @Nullable Double memberSeconds,
+      @Nullable Percentiles exclusionDelayMs) {}
+
+  /** The messages that were scheduled in one second. */
+  public record LatencySample(long atS, long count, double p50, double p99, double max) {}
+
+  /** Totals over all hosts. */
+  public record ResourceSample(
+      long atS, double residentMib, long threads, long descriptors, double diskMib) {}
+
+  /** The correct replicas' counts over the whole run, loading and warm-up included. */
+  public record Batches(long proposed, long hedged, long fetched) {}
+}

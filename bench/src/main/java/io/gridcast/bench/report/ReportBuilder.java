@@ -1,0 +1,341 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.BenchException;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.report.MembershipHistory.Exclusion;
+import io.gridcast.bench.report.Report.FaultResult;
+import io.gridcast.bench.report.Report.LatencySample;
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.GeneratorSummary;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.GroupSummary.LateMessage;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.HostRecord.Counters;
+import io.gridcast.bench.result.HostRecord.Usage;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.result.Json;
+import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.LatencyHistogram.Percentiles;
+import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.RunResults;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.bench.workload.Workload.Expectations;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.Thresholds;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Merges the results of a run's hosts and generators, and judges them against the workload. */
+public final class ReportBuilder {
+  private static final int MAX_LATE_EXAMPLES = 50;
+
+  private final Workload workload;
+  private final RunResults results;
+  private final int cellCount;
+  private final Set<Integer> failedHosts;
+  private final List<GroupSummary> groups;
+  private final ViolationLog violations = new ViolationLog();
+  private final Map<IncarnationId, Counters> counters = new LinkedHashMap<>();
+  private final MembershipHistory membership;
+  private final FaultAnalysis faults;
+  private final RebuildAnalysis rebuilds;
+  private final ResourceAnalysis resources;
+
+  private ReportBuilder(
+      Workload workload, RunResults results, int cellCount, Set<Integer> failedHosts) {
+    this.workload = workload;
+    this.results = results;
+    this.cellCount = cellCount;
+    this.failedHosts = new TreeSet<>(failedHosts);
+    groups = results.listGroups();
+    checkComplete();
+    results
+        .listRecords(Counters.class)
+        .forEach(replica -> counters.put(replica.replica(), replica));
+    membership =
+        new MembershipHistory(
+            results.listRecords(HostRecord.Audit.class).stream()
+                .map(HostRecord.Audit::line)
+                .distinct()
+                .map(AuditEvent::parseLine)
+                .toList(),
+            results.generators().get(0).originEpochMicros(),
+            violations);
+    faults =
+        new FaultAnalysis(
+            workload, cellCount, membership, results.listStrikes(), counters.values());
+    long runEndMicros =
+        results.listRecords(HostRecord.End.class).stream()
+            .mapToLong(HostRecord.End::timeMicros)
+            .max()
+            .orElse(RunClock.toMicros(workload.durationSeconds()));
+    rebuilds = new RebuildAnalysis(workload, membership, counters.values(), runEndMicros);
+    resources = new ResourceAnalysis(results, workload.durationSeconds());
+  }
+
+  /**
+   * Writes report.json, report.html and latency.svg to {@code outputDirectory}.
+   *
+   * @param failedHosts hosts that were stopped or partitioned from outside the workload
+   */
+  public static Report writeReport(
+      String name,
+      Workload workload,
+      RunResults results,
+      int cellCount,
+      Set<Integer> failedHosts,
+      Path outputDirectory)
+      throws IOException {
+    ReportBuilder builder = new ReportBuilder(workload, results, cellCount, failedHosts);
+    Report report = builder.buildReport(name);
+    Json.MAPPER
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(outputDirectory.resolve("report.json").toFile(), report);
+    String chart = new LatencyChart(report, builder.membership).renderSvg();
+    Files.writeString(outputDirectory.resolve("latency.svg"), chart);
+    Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.renderPage(report, chart));
+    return report;
+  }
+
+  /** A host that was started again in mid-run has failed; any other must have run to the end. */
+  private void checkComplete() {
+    if (!groups.stream()
+        .map(GroupSummary::group)
+        .toList()
+        .equals(workload.topology().listGroups())) {
+      throw new BenchException(
+          "the generators' results cover "
+              + groups.size()
+              + " groups; expected "
+              + workload.topology().groupCount());
+    }
+    for (int host = 0; host < cellCount * Thresholds.SLOT_COUNT; host++) {
+      List<HostRecord> records = results.hosts().getOrDefault(host, List.of());
+      if (!failedHosts.contains(host)
+          && records.stream().noneMatch(HostRecord.End.class::isInstance)) {
+        throw new BenchException("the results of host " + host + " are missing or incomplete");
+      }
+      if (records.stream()
+          .anyMatch(record -> record instanceof HostRecord.Start start && start.resumed())) {
+        failedHosts.add(host);
+      }
+    }
+  }
+
+  private Report buildReport(String name) {
+    results.generators().forEach(generator -> violations.addAll(generator.violations()));
+    long digestComparisonCount = checkReplicas();
+    List<FaultResult> faultResults =
+        workload.faults().stream().map(fault -> faults.judgeFault(fault, violations)).toList();
+    Report.Exclusions exclusions = classifyExclusions();
+    MessageCounts counts =
+        groups.stream().map(GroupSummary::counts).reduce(MessageCounts.ZERO, MessageCounts::add);
+    Percentiles latency = mergePercentiles(groups.stream().map(GroupSummary::latency));
+    checkExpectations(counts, latency);
+    GroupSummary worstGroup =
+        Collections.max(
+            groups,
+            Comparator.comparingDouble(group -> group.latency().computePercentiles().p99()));
+    double seconds = workload.durationSeconds();
+    double completedCount = (double) Math.max(1, counts.completed());
+    long clientBytes = results.generators().stream().mapToLong(GeneratorSummary::sentBytes).sum();
+    return new Report(
+        Json.FORMAT_VERSION,
+        name,
+        violations.listViolations().isEmpty(),
+        counts.sent(),
+        counts.completed(),
+        counts.late(),
+        counts.expired(),
+        counts.refused(),
+        violations.listViolations(),
+        listWarnings(),
+        counts.completed() / seconds,
+        latency,
+        mergePercentiles(groups.stream().map(GroupSummary::commandLatency)),
+        worstGroup.group(),
+        worstGroup.latency().computePercentiles(),
+        rebuilds.summarizeRebuilds(),
+        rebuilds.mergeLatency(groups).computePercentiles(),
+        exclusions,
+        resources.sumUsage(usage -> usage.replicaCpuMillis() + usage.wormholeCpuMillis())
+            / completedCount,
+        resources.sumUsage(Usage::wormholeCpuMillis) / completedCount,
+        resources.computeMedianPssMib(),
+        resources.sumUsage(Usage::controlBytes) / seconds,
+        (resources.sumUsage(Usage::payloadBytes) + clientBytes) / seconds,
+        resources.describeControlChannel(),
+        streamCounter(ReplicaCounter.CHECKPOINT_PAUSE_MAX_MICROS).max().orElse(0) / 1000.0,
+        new Report.Batches(
+            streamCounter(ReplicaCounter.PROPOSED_BATCHES).sum(),
+            streamCounter(ReplicaCounter.HEDGED_BATCHES).sum(),
+            streamCounter(ReplicaCounter.FETCHED_BATCHES).sum()),
+        describeGenerators(),
+        groups.stream().map(GroupSummary::coverage).reduce(Coverage.ZERO, Coverage::add),
+        digestComparisonCount,
+        describeSetup(),
+        faultResults,
+        listFirstLateMessages(),
+        rebuilds.listResults(),
+        createLatencyTimeline(),
+        resources.createTimeline());
+  }
+
+  private long checkReplicas() {
+    List<HostRecord.Applied> samples = results.listRecords(HostRecord.Applied.class);
+    ReplicaChecker.checkFinalIndexes(samples, groups, violations);
+    ReplicaChecker.checkCellLogs(results.listRecords(HostRecord.CellLog.class), violations);
+    results
+        .listRecords(HostRecord.WormholeExit.class)
+        .forEach(exit -> violations.add(Kind.WORMHOLE_EXIT, exit::evidence));
+    return ReplicaChecker.checkDigests(samples, violations);
+  }
+
+  private boolean hasFailed(IncarnationId replica) {
+    int host = replica.group() % cellCount * Thresholds.SLOT_COUNT + replica.slot();
+    return faults.isVictim(replica) || failedHosts.contains(host);
+  }
+
+  private Report.Exclusions classifyExclusions() {
+    List<Exclusion> correct =
+        membership.listExclusions().stream()
+            .filter(exclusion -> !hasFailed(exclusion.replica()))
+            .toList();
+    if (workload.expectations().maxLateCount() != Expectations.UNLIMITED) {
+      for (Exclusion exclusion : correct) {
+        violations.add(
+            Kind.CORRECT_MEMBER_EXCLUDED,
+            () ->
+                exclusion.replica()
+                    + " at "
+                    + RunClock.toSeconds(exclusion.timeMicros())
+                    + " s: "
+                    + exclusion.reason());
+      }
+    }
+    return new Report.Exclusions(
+        membership.listExclusions().size() - correct.size(), correct.size());
+  }
+
+  private List<String> listWarnings() {
+    List<String> warnings = new ArrayList<>();
+    if (!failedHosts.isEmpty()) {
+      warnings.add(
+          "hosts " + failedHosts + " failed outside the workload; their replicas count as failed");
+    }
+    Set<IncarnationId> explained = new HashSet<>();
+    membership.listRebuilds().forEach(rebuild -> explained.add(rebuild.removed()));
+    List<String> restarts =
+        membership.getRemovalMicros().entrySet().stream()
+            .filter(
+                removal -> !explained.contains(removal.getKey()) && !hasFailed(removal.getKey()))
+            .sorted(Map.Entry.comparingByValue())
+            .map(
+                removal ->
+                    removal.getKey() + " at " + RunClock.toSeconds(removal.getValue()) + " s")
+            .toList();
+    if (!restarts.isEmpty()) {
+      warnings.add(
+          restarts.size()
+              + " replicas restarted without a fault; the first was "
+              + restarts.get(0));
+    }
+    return warnings;
+  }
+
+  private void checkExpectations(MessageCounts counts, Percentiles latency) {
+    Expectations expected = workload.expectations();
+    if (expected.maxLateCount() != Expectations.UNLIMITED) {
+      checkBound("max_late", counts.late(), expected.maxLateCount());
+    }
+    checkBound("p99_ms", latency.p99(), expected.p99Millis());
+    checkBound("max_ms", latency.max(), expected.maxMillis());
+    checkBound("rebuild_s", rebuilds.summarizeRebuilds().maxS(), expected.rebuildSeconds());
+    long rebuildCount = rebuilds.countCompletedPlannedRebuilds();
+    if (rebuildCount < expected.minRebuildCount()) {
+      violations.add(
+          Kind.EXPECTATION,
+          () -> "min_rebuilds: " + rebuildCount + " is below " + expected.minRebuildCount());
+    }
+  }
+
+  private void checkBound(String key, Number actual, Number bound) {
+    if (actual.doubleValue() > bound.doubleValue()) {
+      violations.add(Kind.EXPECTATION, () -> key + ": " + actual + " exceeds " + bound);
+    }
+  }
+
+  private LongStream streamCounter(ReplicaCounter counter) {
+    return counters.values().stream()
+        .filter(replica -> !hasFailed(replica.replica()))
+        .mapToLong(replica -> replica.getValue(counter));
+  }
+
+  private Report.Generators describeGenerators() {
+    List<GeneratorSummary> generators = results.generators();
+    return new Report.Generators(
+        mergePercentiles(generators.stream().map(GeneratorSummary::scheduleLateness)),
+        generators.stream().mapToLong(GeneratorSummary::cpuMillis).sum()
+            / 1000.0
+            / workload.durationSeconds());
+  }
+
+  private Report.Setup describeSetup() {
+    return new Report.Setup(
+        workload.seed(),
+        workload.durationSeconds(),
+        workload.expectations().deadlineMillis(),
+        groups.size(),
+        cellCount * Thresholds.SLOT_COUNT,
+        results.generators().size(),
+        workload.traffic().overwritesState());
+  }
+
+  private List<LateMessage> listFirstLateMessages() {
+    return groups.stream()
+        .flatMap(group -> group.firstLateMessages().stream())
+        .sorted(Comparator.comparingDouble(LateMessage::atS))
+        .limit(MAX_LATE_EXAMPLES)
+        .toList();
+  }
+
+  private List<LatencySample> createLatencyTimeline() {
+    Map<Long, LatencyHistogram> timeline = new TreeMap<>();
+    for (GeneratorSummary generator : results.generators()) {
+      generator
+          .timeline()
+          .forEach(
+              (second, part) ->
+                  timeline.computeIfAbsent(second, unused -> new LatencyHistogram()).addAll(part));
+    }
+    List<LatencySample> samples = new ArrayList<>();
+    timeline.forEach(
+        (second, histogram) -> {
+          Percentiles latency = histogram.computePercentiles();
+          samples.add(
+              new LatencySample(
+                  second, latency.count(), latency.p50(), latency.p99(), latency.max()));
+        });
+    return samples;
+  }
+
+  private static Percentiles mergePercentiles(Stream<LatencyHistogram> parts) {
+    return LatencyHistogram.merge(parts.toList()).computePercentiles();
+  }
+}

@@ -1,0 +1,125 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.LatencyHistogram.Percentiles;
+import io.gridcast.bench.result.Violation;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** The headline figures of a report, for the terminal and the top of report.html. */
+public final class TextReport {
+  private TextReport() {}
+
+  public static String renderText(Report report) {
+    StringBuilder text = new StringBuilder();
+    listFigures(report)
+        .forEach((name, value) -> text.append(String.format("%-16s %s%n", name, value)));
+    for (Report.FaultResult fault : report.faults()) {
+      text.append(
+          String.format(
+              Locale.ROOT,
+              "%-16s %s at %.1f s: %d actions on %d of %d targets%n",
+              "fault " + fault.index(),
+              fault.kind(),
+              fault.atS(),
+              fault.actions(),
+              fault.affectedTargets(),
+              fault.targets()));
+    }
+    report.warnings().forEach(warning -> text.append("warning: " + warning + "\n"));
+    for (Violation violation : report.violations()) {
+      text.append("violation: " + violation.kind().getKey() + " (" + violation.count() + ")\n");
+      violation.evidence().stream().limit(5).forEach(line -> text.append("  " + line + "\n"));
+    }
+    return text + (report.passed() ? "PASSED" : "FAILED");
+  }
+
+  static Map<String, String> listFigures(Report report) {
+    Map<String, String> figures = new LinkedHashMap<>();
+    figures.put(
+        "messages",
+        String.format(
+            Locale.ROOT,
+            "%d sent, %d completed (%.0f/s), %d over %.0f ms",
+            report.sent(),
+            report.completed(),
+            report.throughputPerS(),
+            report.late(),
+            report.setup().deadlineMs()));
+    figures.put("latency", formatPercentiles(report.latencyMs()));
+    figures.put("commands", formatPercentiles(report.commandLatencyMs()));
+    figures.put("during rebuilds", formatPercentiles(report.rebuildLatencyMs()));
+    figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
+    Report.Rebuilds rebuilds = report.rebuilds();
+    figures.put(
+        "rebuilds",
+        String.format(
+            Locale.ROOT,
+            "%d planned, %d reactive, %d ordered, %d overdue; longest %.2f s",
+            rebuilds.planned(),
+            rebuilds.reactive(),
+            rebuilds.ordered(),
+            rebuilds.overdue(),
+            rebuilds.maxS()));
+    figures.put(
+        "exclusions",
+        report.exclusions().hostile()
+            + " hostile or failed, "
+            + report.exclusions().correct()
+            + " correct");
+    figures.put(
+        "cost",
+        String.format(
+            Locale.ROOT,
+            "%.3f ms CPU per message, %.0f MiB per replica, %.0f kB/s control, %.0f kB/s payload",
+            report.cpuMsPerMessage(),
+            report.replicaPssMib(),
+            report.controlBytesPerS() / 1000,
+            report.payloadBytesPerS() / 1000));
+    Report.ControlChannel channel = report.controlChannel();
+    figures.put(
+        "longest stalls",
+        String.format(
+            Locale.ROOT,
+            "wormhole log sync %.1f ms, wormhole timer %.1f ms, checkpoint %.1f ms",
+            channel.wormholeSyncMaxMs(),
+            channel.wormholeLatenessMaxMs(),
+            report.checkpointPauseMaxMs()));
+    figures.put("batches", formatBatches(report.batches()));
+    Coverage checked = report.checked();
+    figures.put(
+        "checked",
+        String.format(
+            Locale.ROOT,
+            "%d calls, %d events, %d replica digests; read back %d points and %d of %d records",
+            checked.calls(),
+            checked.events(),
+            report.digestComparisons(),
+            checked.pointsReadBack(),
+            checked.recordsReadBack(),
+            checked.recordsLoaded()));
+    return figures;
+  }
+
+  static String formatPercentiles(Percentiles latency) {
+    return latency.count() == 0
+        ? "none"
+        : String.format(
+            Locale.ROOT,
+            "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms, max %.2f ms",
+            latency.p50(),
+            latency.p99(),
+            latency.p999(),
+            latency.max());
+  }
+
+  private static String formatBatches(Report.Batches batches) {
+    return String.format(
+        Locale.ROOT,
+        "%d proposed, of which %d hedges; %d fetched",
+        batches.proposed(),
+        batches.hedged(),
+        batches.fetched());
+  }
+}

@@ -1,0 +1,24 @@
+package io.gridcast.bench.result;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The checked history of one group, reduced to what the report needs.
+ *
+ * @param latencyByIncompleteView by view number, for messages sent in a view that lacked a member
+ * @param lastLogIndex the highest log index in any answer
+ */
+public record GroupSummary(
+    int group,
+    MessageCounts counts,
+    LatencyHistogram latency,
+    LatencyHistogram commandLatency,
+    Map<Long, LatencyHistogram> latencyByIncompleteView,
+    List<LateMessage> firstLateMessages,
+    long lastLogIndex,
+    Coverage coverage) {
+  /** A message that missed the deadline; its line in history.jsonl has the same group and id. */
+  public record LateMessage(
+      int group, long id, String kind, String status, double atS, double latencyMs) {}
+}

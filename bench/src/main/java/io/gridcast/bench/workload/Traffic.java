@@ -1,0 +1,27 @@
+package io.gridcast.bench.workload;
+
+import java.util.List;
+
+/**
+ * The messages of a workload.
+ *
+ * @param overwritesState whether telemetry other than alarms is replaced by writes to uniformly
+ *     chosen preloaded records, in the groups that have some
+ */
+public record Traffic(
+    double ratePerSecond,
+    double commandFraction,
+    double alarmFraction,
+    double groupSkew,
+    double pointSkew,
+    int pointsPerSubstation,
+    List<Payload> payloads,
+    List<Burst> bursts,
+    boolean overwritesState) {
+  /** A message size and its relative frequency. */
+  public record Payload(int byteCount, double weight) {}
+
+  /** Multiplies the rate of {@code groups} for a time. */
+  public record Burst(
+      double startSeconds, double endSeconds, List<Integer> groups, double multiplier) {}
+}

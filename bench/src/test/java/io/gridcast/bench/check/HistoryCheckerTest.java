@@ -1,0 +1,328 @@
+package io.gridcast.bench.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Delivery;
+import io.gridcast.bench.history.EventContent;
+import io.gridcast.bench.history.GroupHistory;
+import io.gridcast.bench.history.HistorySpool;
+import io.gridcast.bench.history.HistoryWriter;
+import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.history.RecordDigest;
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.Json;
+import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.Violation;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.workload.WorkloadReader;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GridResults;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.RecordInfo;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.protocol.StreamId;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test damages a correct history in one way, and names every violation that must follow. */
+class HistoryCheckerTest {
+  private static final ClientId SUBSTATION = ClientId.ofSubstation(0);
+  private static final ClientId CONSOLE = ClientId.ofConsole(0);
+  private static final ClientId OTHER_CONSOLE = ClientId.ofConsole(1);
+  private static final int POINT = 7;
+  private static final int RECORD_BYTES = 100;
+  private static final long LIFETIME_MICROS = 10_000_000;
+
+  private final HistoryChecker checker =
+      new HistoryChecker(
+          WorkloadReader.parse(
+              "test",
+              "duration_s = 60\ngroups = 1\nsubstations = 1\nconsoles = 2\nrate_per_s = 1",
+              WorkloadReader.Overrides.NONE));
+  private final Map<Long, Call> calls = new TreeMap<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
+
+  /** Call n is sent at n ms, answered 0.5 ms later, and has log index, timestamp and checksum n. */
+  @BeforeEach
+  void createCorrectHistory() {
+    putCall(1, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(1, 0, 1).encode());
+    putCall(2, Invocation.Kind.ALARM, POINT, new PointUpdate.Receipt(2, 1, 2).encode());
+    putCall(3, Invocation.Kind.ALARM, POINT, new PointUpdate.Receipt(3, 2, 3).encode());
+    putCall(
+        4, Invocation.Kind.COMMAND, POINT, new Command.Receipt(1, 4 + LIFETIME_MICROS).encode());
+    putCall(5, Invocation.Kind.COMMAND_RESULT, 1, CommandResult.Receipt.DELIVERED.encode());
+    RecordInfo info = new RecordInfo(0, 1, RECORD_BYTES, 6);
+    putCall(6, Invocation.Kind.RECORD_LOAD, 0, info.encode());
+    putCall(7, Invocation.Kind.READ_RECORD, 0, new RecordDigest(info, 6).encode());
+    putListedPoint(3, 3);
+    for (ClientId console : List.of(CONSOLE, OTHER_CONSOLE)) {
+      deliveries.add(createAlarm(console, 1, 2));
+      deliveries.add(createAlarm(console, 2, 3));
+    }
+    deliveries.add(createCommand(Delivery.Status.ACCEPTED, 4800));
+    deliveries.add(
+        new Delivery(
+            0,
+            CONSOLE,
+            StreamId.OUTBOX,
+            Delivery.Status.ACCEPTED,
+            1,
+            2,
+            6000,
+            new EventContent(EventContent.Kind.COMMAND_RESULT, 0, 1, 5, 5)));
+  }
+
+  @Test
+  void acceptsCorrectHistoryAndTimesEventsToTheirLastReceiver() {
+    GroupSummary summary = checkHistory();
+    assertThat(summary.counts()).isEqualTo(new MessageCounts(4, 4, 0, 0, 0));
+    assertThat(summary.commandLatency().computePercentiles().max()).isEqualTo(0.9);
+    assertThat(summary.latency().computePercentiles().max()).isEqualTo(1.1);
+    assertThat(summary.coverage()).isEqualTo(new Coverage(8, 6, 1, 1, 1));
+  }
+
+  @Test
+  void catchesWrongAnswer() {
+    putCall(2, Invocation.Kind.ALARM, POINT, new PointUpdate.Receipt(2, 99, 2).encode());
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void catchesMalformedAnswer() {
+    putCall(1, Invocation.Kind.TELEMETRY, POINT, new byte[] {9});
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void catchesRejectionOfValidMessage() {
+    putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.REJECTED, "no");
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void catchesLostMessageByTheNextAnswer() {
+    calls.remove(8L);
+    putCall(9, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(3, 2, 9).encode());
+    checkHistory(Kind.WRONG_ANSWER, Kind.LOST_MESSAGE);
+  }
+
+  @Test
+  void catchesLostLastMessageByTheReadBack() {
+    putListedPoint(2, 2);
+    checkHistory(Kind.READ_BACK);
+  }
+
+  @Test
+  void catchesDamagedRecordByTheReadBack() {
+    putCall(
+        7,
+        Invocation.Kind.READ_RECORD,
+        0,
+        new RecordDigest(new RecordInfo(0, 1, RECORD_BYTES, 6), 0).encode());
+    checkHistory(Kind.READ_BACK);
+  }
+
+  @Test
+  void catchesDuplicatedMessage() {
+    calls.remove(8L);
+    putCall(9, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(5, 3, 9).encode());
+    checkHistory(Kind.WRONG_ANSWER, Kind.DUPLICATED_MESSAGE);
+  }
+
+  @Test
+  void catchesExpiredMessageThatWasApplied() {
+    calls.remove(8L);
+    putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.EXPIRED, "expired");
+    putCall(10, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(5, 9, 10).encode());
+    checkHistory(Kind.WRONG_ANSWER, Kind.DUPLICATED_MESSAGE);
+  }
+
+  @Test
+  void catchesReorderedMessagesOfOneClient() {
+    calls.remove(8L);
+    putCall(9, Invocation.Kind.TELEMETRY, 1, new PointUpdate.Receipt(1, 0, 9).encode());
+    putCall(10, Invocation.Kind.TELEMETRY, 2, new PointUpdate.Receipt(1, 0, 10).encode());
+    moveCall(9, 11, 12_000, new PointUpdate.Receipt(1, 0, 11).encode());
+    checkHistory(Kind.REORDERED_MESSAGE);
+  }
+
+  @Test
+  void catchesOrderThatContradictsRealTime() {
+    Call read = calls.get(7L);
+    calls.put(
+        7L,
+        new Call(0, read.invocation(), read.status(), read.answeredMicros(), 6, 6, read.result()));
+    checkHistory(Kind.REAL_TIME_ORDER);
+  }
+
+  @Test
+  void reportsUnansweredMessageWithoutBlamingLaterAnswers() {
+    calls.remove(8L);
+    putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.UNKNOWN, "closed");
+    putCall(10, Invocation.Kind.TELEMETRY, POINT, new PointUpdate.Receipt(5, 9, 10).encode());
+    assertThat(checkHistory(Kind.UNANSWERED_MESSAGE).counts().late()).isEqualTo(1);
+  }
+
+  @Test
+  void countsRefusedAndExpiredMessagesAsLate() {
+    putFailure(9, Invocation.Kind.TELEMETRY, Call.Status.REFUSED, "overloaded");
+    putFailure(
+        10, Invocation.Kind.COMMAND, Call.Status.REJECTED, "the outbox of substation-0 is full");
+    putFailure(11, Invocation.Kind.TELEMETRY, Call.Status.EXPIRED, "expired");
+    assertThat(checkHistory().counts()).isEqualTo(new MessageCounts(7, 4, 3, 1, 2));
+  }
+
+  @Test
+  void catchesLostEvent() {
+    deliveries.remove(createAlarm(OTHER_CONSOLE, 2, 3));
+    assertThat(checkHistory(Kind.LOST_EVENT).counts().late()).isEqualTo(1);
+  }
+
+  @Test
+  void catchesDuplicatedEvent() {
+    deliveries.add(createAlarm(CONSOLE, 3, 3));
+    checkHistory(Kind.DUPLICATED_EVENT);
+  }
+
+  @Test
+  void catchesReorderedEvents() {
+    deliveries.set(0, createAlarm(CONSOLE, 1, 3));
+    deliveries.set(1, createAlarm(CONSOLE, 2, 2));
+    checkHistory(Kind.REORDERED_EVENT);
+  }
+
+  @Test
+  void catchesForgedEvent() {
+    deliveries.add(createAlarm(CONSOLE, 3, 4));
+    checkHistory(Kind.FORGED_EVENT);
+  }
+
+  @Test
+  void excusesMissingCommandAfterItsExpiry() {
+    deliveries.set(4, createCommand(Delivery.Status.GAP, 4000 + LIFETIME_MICROS));
+    assertThat(checkHistory().counts()).isEqualTo(new MessageCounts(4, 3, 1, 1, 0));
+  }
+
+  @Test
+  void catchesCommandDroppedBeforeItsExpiry() {
+    deliveries.set(4, createCommand(Delivery.Status.GAP, 4800));
+    checkHistory(Kind.LOST_EVENT);
+  }
+
+  @Test
+  void judgesTheSameAfterSpoolingAndWritesOneLinePerEntry(@TempDir Path directory)
+      throws IOException {
+    HistorySpool spool = new HistorySpool(directory);
+    calls.values().forEach(spool::append);
+    deliveries.forEach(spool::append);
+    spool.close();
+    GroupHistory history = spool.readGroup(0, 0);
+    assertThat(history.deliveries()).isEqualTo(deliveries);
+    assertThat(history.calls()).usingRecursiveComparison().isEqualTo(List.copyOf(calls.values()));
+    try (HistoryWriter writer = new HistoryWriter(directory.resolve("history.jsonl"), 0)) {
+      writer.writeGroup(history);
+    }
+    List<String> lines = Files.readAllLines(directory.resolve("history.jsonl"));
+    assertThat(lines).hasSize(1 + calls.size() + deliveries.size());
+    assertThat(Json.MAPPER.readTree(lines.get(4)).get("kind").asText()).isEqualTo("command");
+  }
+
+  private GroupSummary checkHistory(Kind... expectedKinds) {
+    GroupSummary summary =
+        checker.checkGroup(new GroupHistory(0, List.copyOf(calls.values()), deliveries));
+    assertThat(checker.listViolations())
+        .map(Violation::kind)
+        .containsExactlyInAnyOrder(expectedKinds);
+    return summary;
+  }
+
+  private static Invocation createInvocation(long id, Invocation.Kind kind, long key) {
+    ClientId client = kind == Invocation.Kind.COMMAND ? CONSOLE : SUBSTATION;
+    int byteCount = RECORD_BYTES + RecordWrite.OVERHEAD_BYTES;
+    return new Invocation(
+        id, kind, client, 0, key, byteCount, (int) id, 0, id * 1000 - 100, id * 1000);
+  }
+
+  private void putCall(long id, Invocation.Kind kind, long key, byte[] result) {
+    calls.put(
+        id,
+        new Call(
+            0,
+            createInvocation(id, kind, key),
+            Call.Status.APPLIED,
+            id * 1000 + 500,
+            id,
+            id,
+            result));
+  }
+
+  private void moveCall(long id, long logIndex, long answeredMicros, byte[] result) {
+    calls.put(
+        id,
+        new Call(
+            0,
+            calls.get(id).invocation(),
+            Call.Status.APPLIED,
+            answeredMicros,
+            logIndex,
+            logIndex,
+            result));
+  }
+
+  private void putFailure(long id, Invocation.Kind kind, Call.Status status, String text) {
+    calls.put(
+        id,
+        new Call(
+            0,
+            createInvocation(id, kind, POINT),
+            status,
+            id * 1000 + 1,
+            0,
+            0,
+            text.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  private void putListedPoint(int lastId, long version) {
+    PointState state =
+        new PointState(PointId.ofNumber(POINT), lastId, Quality.GOOD, 0, lastId, version);
+    putCall(8, Invocation.Kind.LIST_POINTS, -1, GridResults.encodeList(List.of(state.encode())));
+  }
+
+  private static Delivery createAlarm(ClientId console, long sequence, int id) {
+    EventContent content = new EventContent(EventContent.Kind.ALARM, 0, id, id, id);
+    long receivedMicros = id * 1000L + (console.equals(CONSOLE) ? 400 : 1000);
+    return new Delivery(
+        0,
+        console,
+        StreamId.ROLE,
+        Delivery.Status.ACCEPTED,
+        sequence,
+        sequence + 1,
+        receivedMicros,
+        content);
+  }
+
+  private static Delivery createCommand(Delivery.Status status, long receivedMicros) {
+    EventContent content =
+        status == Delivery.Status.GAP
+            ? EventContent.NONE
+            : new EventContent(EventContent.Kind.COMMAND, 0, 1, 4, 4);
+    return new Delivery(0, SUBSTATION, StreamId.OUTBOX, status, 1, 2, receivedMicros, content);
+  }
+}

@@ -1,0 +1,332 @@
+package io.gridcast.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.gridcast.bench.BenchException;
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.result.Coverage;
+import io.gridcast.bench.result.GeneratorSummary;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.HostJournal;
+import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.result.Json;
+import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.RunResults;
+import io.gridcast.bench.result.Violation;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.bench.workload.WorkloadReader;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Thresholds;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Writes result files as hosts and generators do, and checks the merge's verdict. */
+class ReportBuilderTest {
+  private static final long ORIGIN_MICROS = 1_000_000_000;
+  private static final long LAST_LOG_INDEX = 100;
+  private static final String SILENT_FAULT =
+      "fault = [{kind = \"silent\", at_s = 1, replicas = [2]}]\n";
+
+  @TempDir private Path directory;
+
+  private final List<List<HostRecord>> hosts = new ArrayList<>();
+  private final LatencyHistogram latency = new LatencyHistogram();
+  private final Map<Long, LatencyHistogram> latencyByView = new HashMap<>();
+  private long lateCount;
+
+  @BeforeEach
+  void createCorrectRun() {
+    latency.recordMicros(2000);
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      hosts.add(new ArrayList<>());
+      hosts.get(host).add(new HostRecord.Usage(0, 5000, 5000, 5000, 5000, 0, 0, 0));
+      hosts.get(host).add(new HostRecord.Usage(1, 3, 1, 100, 200, 0, 0, 0));
+      hosts
+          .get(host)
+          .add(new HostRecord.Applied(new IncarnationId(0, host, 1), LAST_LOG_INDEX, 42, true));
+      hosts.get(host).add(new HostRecord.End(11_000_000));
+    }
+    addAudit(-5, AuditEvent.Type.VIEW, 1, 14, RebuildKind.NONE, "MEMBER");
+  }
+
+  @Test
+  void passesCorrectRunAndWritesEveryRequiredKey() throws IOException {
+    Report report = buildReport("");
+    assertThat(report.cpuMsPerMessage()).isEqualTo(7 * 4 / 14.0);
+    assertThat(report.controlBytesPerS()).isEqualTo(70);
+    assertThat(report.payloadBytesPerS()).isEqualTo(150);
+    assertThat(report.digestComparisons()).isEqualTo(6);
+    JsonNode json = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+    String pointers =
+        "/passed /sent /completed /late /violations /throughput_per_s /latency_ms/p50 /latency_ms/p99"
+            + " /latency_ms/p999 /latency_ms/p9999 /latency_ms/max /command_latency_ms/p99"
+            + " /worst_group_latency_ms/p99 /rebuilds/count /rebuilds/max_s /rebuilds/planned"
+            + " /rebuilds/reactive /rebuilds/ordered /rebuilds/overdue /rebuilds/bytes_fetched"
+            + " /rebuild_latency_ms/p99 /exclusions/hostile /exclusions/correct /cpu_ms_per_message"
+            + " /replica_pss_mib /control_bytes_per_s /payload_bytes_per_s";
+    assertThat(pointers.split(" ", -1))
+        .filteredOn(pointer -> json.at(pointer).isMissingNode())
+        .isEmpty();
+    assertThat(Files.readString(directory.resolve("report.html")))
+        .contains("&lt;b&gt;.toml")
+        .doesNotContain("<b>");
+  }
+
+  @Test
+  void catchesSplitView() throws IOException {
+    hosts.get(3).add(createAudit(-5, AuditEvent.Type.VIEW, 2, 14, RebuildKind.NONE, "MEMBER"));
+    buildReport("", Kind.SPLIT_VIEW);
+  }
+
+  @Test
+  void catchesForkedCellLog() throws IOException {
+    hosts.get(0).add(new HostRecord.CellLog(0, 50, 1, false));
+    hosts.get(1).add(new HostRecord.CellLog(1, 50, 2, false));
+    buildReport("", Kind.SPLIT_VIEW);
+  }
+
+  @Test
+  void catchesDivergedReplica() throws IOException {
+    hosts.get(0).add(new HostRecord.Applied(new IncarnationId(0, 0, 1), 50, 1, false));
+    hosts.get(1).add(new HostRecord.Applied(new IncarnationId(0, 1, 1), 50, 2, false));
+    buildReport("", Kind.DIVERGED_REPLICA);
+  }
+
+  @Test
+  void catchesMemberThatLacksAnsweredMessages() throws IOException {
+    hosts
+        .get(0)
+        .set(2, new HostRecord.Applied(new IncarnationId(0, 0, 1), LAST_LOG_INDEX - 1, 7, true));
+    buildReport("", Kind.LOST_MESSAGE);
+  }
+
+  @Test
+  void failsExclusionOfCorrectMember() throws IOException {
+    addRebuild(RebuildKind.REACTIVE);
+    assertThat(buildReport("", Kind.CORRECT_MEMBER_EXCLUDED).exclusions())
+        .isEqualTo(new Report.Exclusions(0, 1));
+  }
+
+  @Test
+  void allowsExclusionOfCorrectMemberWhenLatenessIsUnlimited() throws IOException {
+    addRebuild(RebuildKind.REACTIVE);
+    lateCount = 5;
+    buildReport("expect = {max_late = -1}");
+  }
+
+  @Test
+  void measuresAttackUpToItsExclusion() throws IOException {
+    addSilentStrike(12);
+    addRebuild(RebuildKind.REACTIVE);
+    Report report = buildReport(SILENT_FAULT);
+    assertThat(report.exclusions()).isEqualTo(new Report.Exclusions(1, 0));
+    assertThat(report.faults().get(0).memberSeconds()).isEqualTo(2);
+    assertThat(report.faults().get(0).exclusionDelayMs().max()).isBetween(2000.0, 2002.0);
+  }
+
+  @Test
+  void blamesAttackOnlyForTheExclusionThatNamesItsIncarnation() throws IOException {
+    addSilentStrike(12);
+    addAudit(2, AuditEvent.Type.VIEW, 1, 15, RebuildKind.NONE, "DOWN:CRASHED");
+    for (long incarnation = 2; incarnation <= 3; incarnation++) {
+      long view = 10 * incarnation;
+      long second = 2 * incarnation;
+      addAudit(second, AuditEvent.Type.VIEW, incarnation, view, RebuildKind.NONE, "MEMBER");
+      addAudit(
+          second + 1,
+          AuditEvent.Type.EXCLUDED,
+          incarnation == 2 ? 1 : incarnation,
+          view + 1,
+          RebuildKind.REACTIVE,
+          "SILENT");
+      addAudit(
+          second + 1,
+          AuditEvent.Type.REBUILD_STARTED,
+          incarnation,
+          view + 1,
+          RebuildKind.REACTIVE,
+          "SILENT");
+    }
+    assertThat(buildReport(SILENT_FAULT, Kind.CORRECT_MEMBER_EXCLUDED).exclusions())
+        .isEqualTo(new Report.Exclusions(1, 1));
+  }
+
+  @Test
+  void failsAttackThatDidNothing() throws IOException {
+    addSilentStrike(0);
+    buildReport(SILENT_FAULT, Kind.INEFFECTIVE_FAULT);
+  }
+
+  @Test
+  void failsOrderThatNoRebuildFollowed() throws IOException {
+    addSilentStrike(1);
+    buildReport(SILENT_FAULT.replace("silent", "rebuild"), Kind.INEFFECTIVE_FAULT);
+  }
+
+  @Test
+  void measuresRebuildAndTheMessagesSentDuringIt() throws IOException {
+    addRebuild(RebuildKind.PLANNED);
+    hosts
+        .get(2)
+        .add(
+            new HostRecord.Counters(
+                new IncarnationId(0, 2, 2),
+                Map.of(ReplicaCounter.TRANSFER_FETCHED_BYTES, 900L),
+                0));
+    List.of(13L, 15L, 16L, 17L).forEach(view -> latencyByView.put(view, latency));
+    Report report = buildReport("expect = {rebuild_s = 2, min_rebuilds = 1}");
+    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 2, 1, 0, 0, 0, 0, 900));
+    assertThat(report.rebuildLatencyMs().count()).isEqualTo(2);
+  }
+
+  @Test
+  void checksEveryExpectation() throws IOException {
+    addRebuild(RebuildKind.PLANNED);
+    lateCount = 1;
+    Report report =
+        buildReport(
+            "expect = {p99_ms = 1.9, max_ms = 1.9, rebuild_s = 1.9, min_rebuilds = 2}",
+            Kind.EXPECTATION);
+    assertThat(report.violations().get(0).evidence())
+        .map(line -> line.substring(0, line.indexOf(':')))
+        .containsExactly("max_late", "p99_ms", "max_ms", "rebuild_s", "min_rebuilds");
+  }
+
+  @Test
+  void refusesToJudgeWithoutEveryHost() {
+    hosts.get(4).removeIf(HostRecord.End.class::isInstance);
+    assertThatThrownBy(() -> buildReport(""))
+        .isInstanceOf(BenchException.class)
+        .hasMessageContaining("host 4");
+  }
+
+  @Test
+  void readsJournalTornByPowerLossAndCountsThatHostAsFailed() throws IOException {
+    Path tornDirectory = Files.createDirectory(directory.resolve("torn"));
+    byte[] syncedBytes;
+    try (HostJournal journal =
+        new HostJournal(tornDirectory, 2, new RunClock(ORIGIN_MICROS), true)) {
+      journal.append(new HostRecord.Usage(2, 0, 0, 300, 0, 0, 0, 0));
+      journal.sync();
+      syncedBytes = Files.readAllBytes(RunResults.listFiles(tornDirectory).get(0));
+    }
+    Files.write(
+        RunResults.listFiles(tornDirectory).get(0),
+        Arrays.copyOf(syncedBytes, syncedBytes.length + 4096));
+    addRebuild(RebuildKind.REACTIVE);
+    Report report = buildReport("");
+    assertThat(report.controlBytesPerS()).isEqualTo(100);
+    assertThat(report.exclusions()).isEqualTo(new Report.Exclusions(1, 0));
+  }
+
+  private Report buildReport(String extraText, Kind... expectedKinds) throws IOException {
+    for (int host = 0; host < hosts.size(); host++) {
+      try (HostJournal journal =
+          new HostJournal(directory, host, new RunClock(ORIGIN_MICROS), false)) {
+        hosts.get(host).forEach(journal::append);
+      }
+    }
+    GroupSummary group =
+        new GroupSummary(
+            0,
+            new MessageCounts(14, 14, lateCount, 0, 0),
+            latency,
+            latency,
+            latencyByView,
+            List.of(),
+            LAST_LOG_INDEX,
+            Coverage.ZERO);
+    new GeneratorSummary(
+            Json.FORMAT_VERSION,
+            0,
+            ORIGIN_MICROS,
+            List.of(group),
+            Map.of(0L, latency),
+            latency,
+            100,
+            0,
+            List.of(),
+            List.of())
+        .write(directory);
+    Workload workload =
+        WorkloadReader.parse(
+            "test",
+            "duration_s = 10\ngroups = 1\nsubstations = 1\nconsoles = 1\nrate_per_s = 1\n"
+                + extraText,
+            WorkloadReader.Overrides.NONE);
+    Report report =
+        ReportBuilder.writeReport(
+            "<b>.toml", workload, RunResults.read(directory), 1, Set.of(), directory);
+    assertThat(report.violations()).map(Violation::kind).containsExactlyInAnyOrder(expectedKinds);
+    assertThat(report.passed()).isEqualTo(expectedKinds.length == 0);
+    return report;
+  }
+
+  private void addSilentStrike(long actionCount) {
+    hosts
+        .get(2)
+        .add(
+            new HostRecord.Strike(
+                0,
+                "group 0 slot 2",
+                List.of(new IncarnationId(0, 2, 1)),
+                1_000_000,
+                10_000_000,
+                actionCount,
+                0,
+                ""));
+  }
+
+  /** Slot 2 leaves the view at 3 s and is a member again at 5 s. */
+  private void addRebuild(RebuildKind kind) {
+    addAudit(3, AuditEvent.Type.VIEW, 1, 15, kind, "DOWN:REBUILD");
+    if (kind == RebuildKind.REACTIVE) {
+      addAudit(3, AuditEvent.Type.EXCLUDED, 1, 15, kind, "SILENT");
+    }
+    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 15, kind, "NONE");
+    addAudit(4, AuditEvent.Type.VIEW, 2, 16, kind, "JOINING");
+    addAudit(5, AuditEvent.Type.VIEW, 2, 17, kind, "MEMBER");
+    addAudit(5, AuditEvent.Type.REBUILD_FINISHED, 2, 17, kind, "NONE");
+  }
+
+  private void addAudit(
+      long second,
+      AuditEvent.Type type,
+      long incarnation,
+      long view,
+      RebuildKind kind,
+      String reason) {
+    hosts.forEach(
+        records -> records.add(createAudit(second, type, incarnation, view, kind, reason)));
+  }
+
+  private static HostRecord createAudit(
+      long second,
+      AuditEvent.Type type,
+      long incarnation,
+      long view,
+      RebuildKind kind,
+      String reason) {
+    long timestampMicros = ORIGIN_MICROS + second * RunClock.MICROS_PER_SECOND;
+    return new HostRecord.Audit(
+        new AuditEvent(view, timestampMicros, type, 0, 2, incarnation, view, kind, reason)
+            .formatLine());
+  }
+}

@@ -1,0 +1,176 @@
+package io.gridcast.hostile;
+
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.PeerFrame;
+import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** What the behaviours of one replica know, and their means of sending. */
+final class Attacker {
+  static final int ALL_SLOTS = (1 << Thresholds.SLOT_COUNT) - 1;
+
+  /** Leaves room for the product's calls, since an overflow of that queue ends the process. */
+  private static final int MAX_QUEUED_CALLS = 1024;
+
+  private static final int MAX_QUEUED_BYTES = 4 * Limits.MAX_BATCH_BYTES;
+
+  final ReplicaSettings settings;
+  final ReplicaPorts ports;
+  final ActionCounters counters;
+  final DelayQueue delayQueue = new DelayQueue();
+  final CapturedLane lane = new CapturedLane(this);
+  final Probes probes;
+  View view = View.INITIAL;
+
+  /** The last committed checkpoint, which direct votes name. */
+  long checkpointIndex;
+
+  Coalition coalition;
+  SplittableRandom random = new SplittableRandom(0);
+  List<Behaviour> behaviours = List.of();
+
+  /** The first entry of the current second of agreed time, on which accomplices agree. */
+  @Nullable LogEntry anchorEntry;
+
+  private @Nullable Interceptor interceptor;
+
+  Attacker(ReplicaSettings settings, ReplicaPorts ports, ActionCounters counters) {
+    this.settings = settings;
+    this.ports = ports;
+    this.counters = counters;
+    this.probes = new Probes(ports.network());
+    this.coalition = new Coalition(1 << settings.slot(), 0);
+  }
+
+  void setInterceptor(Interceptor newInterceptor) {
+    interceptor = newInterceptor;
+  }
+
+  int getSlot() {
+    return settings.slot();
+  }
+
+  long getNowNanos() {
+    return ports.clock().getAsLong();
+  }
+
+  boolean isCorrectMember(int slot) {
+    return view.isMember(slot) && !coalition.contains(slot);
+  }
+
+  boolean isJoiner(int slot) {
+    return view.slots().get(slot).state() == Member.State.JOINING;
+  }
+
+  /** Returns the links of clients and peers. One that only claims a slot gets nothing. */
+  List<Connection> listConnections() {
+    return getInterceptor().listConnections().stream()
+        .filter(
+            connection ->
+                connection.slot < 0 || view.hasKey(connection.slot, connection.getRemoteKey()))
+        .toList();
+  }
+
+  List<Connection> listPeers(int slotMask) {
+    return listConnections().stream().filter(connection -> connection.isPeerIn(slotMask)).toList();
+  }
+
+  Digest createRandomDigest() {
+    return new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
+  }
+
+  /** Counts an action of {@code kind}, and returns false: the verdict that suppresses. */
+  boolean suppress(AttackKind kind) {
+    counters.countAction(kind);
+    return false;
+  }
+
+  /** Sends a frame of an attack's own, unless the other end has stopped reading. */
+  void injectFrame(AttackKind kind, Connection connection, byte[] frame) {
+    if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      counters.countAction(kind);
+      connection.isTampered = true;
+      sendFrame(connection, frame);
+    }
+  }
+
+  /** Sends a call of an attack's own. Returns false if the wormhole has stopped reading. */
+  boolean injectCall(AttackKind kind, WormholeCall call) {
+    if (ports.wormhole().getQueuedCallCount() >= MAX_QUEUED_CALLS) {
+      return false;
+    }
+    counters.countAction(kind);
+    sendCall(call);
+    return true;
+  }
+
+  /** Votes for a peer's proposal at once, without validating or storing it. */
+  void voteBlindly(AttackKind kind, int proposerSlot, PeerFrame.Proposal proposal) {
+    injectCall(
+        kind,
+        new WormholeCall.Vote(
+            proposal.viewNumber(),
+            proposerSlot,
+            proposal.number(),
+            Digest.compute(proposal.batch())));
+  }
+
+  WormholeCall.Vote createDirectVote(Digest digest) {
+    return new WormholeCall.Vote(
+        view.number(), WormholeCall.Vote.DIRECT_LANE, checkpointIndex, digest);
+  }
+
+  /** Opens a new link to {@code slot}, and sends {@code frames} on it. */
+  void sendProbe(AttackKind kind, int slot, List<byte[]> frames) {
+    if (!getInterceptor().isPartitioned() && probes.openProbe(slot, frames, getNowNanos())) {
+      counters.countAction(kind);
+    }
+  }
+
+  void sendFrame(Connection connection, byte[] frame) {
+    long delayNanos = 0;
+    for (Behaviour behaviour : behaviours) {
+      delayNanos += behaviour.chooseFrameDelayNanos(connection, frame);
+    }
+    long nowNanos = getNowNanos();
+    // A client expects the events of a stream in order, whereas peers number their proposals.
+    long dueNanos =
+        Math.max(
+            nowNanos + delayNanos,
+            connection.credential != null ? connection.lastDueNanos : nowNanos);
+    if (dueNanos <= nowNanos) {
+      getInterceptor().transmitFrame(connection, frame);
+    } else {
+      connection.isTampered = true;
+      connection.lastDueNanos = dueNanos;
+      delayQueue.addAction(
+          dueNanos, frame.length, () -> getInterceptor().transmitFrame(connection, frame));
+    }
+  }
+
+  void sendCall(WormholeCall call) {
+    long delayNanos = 0;
+    for (Behaviour behaviour : behaviours) {
+      delayNanos += behaviour.chooseCallDelayNanos(call);
+    }
+    if (delayNanos == 0) {
+      ports.wormhole().send(call);
+    } else {
+      delayQueue.addAction(getNowNanos() + delayNanos, 0, () -> ports.wormhole().send(call));
+    }
+  }
+
+  private Interceptor getInterceptor() {
+    return Objects.requireNonNull(interceptor);
+  }
+}

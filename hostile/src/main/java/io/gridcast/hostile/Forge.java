@@ -1,0 +1,97 @@
+package io.gridcast.hostile;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays old requests in its lane, and opens links under clients' credentials. After a while it
+ * proposes a client's next request with other content, to 3 victims: with its own vote a quorum if
+ * they accept it, and too few to exclude it if they do not.
+ */
+final class Forge implements Behaviour {
+  /** The rate at which a lane's needless batches get votes. */
+  private static final long REPLAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int REPLAYS_PER_FORGERY = 60;
+
+  private final Attacker attacker;
+  private @Nullable SignedRequest lastRequest;
+  private long nextMoveNanos = Long.MIN_VALUE;
+  private int moveCount;
+  private boolean isForgeryDue;
+
+  Forge(Attacker attacker) {
+    this.attacker = attacker;
+  }
+
+  @Override
+  public boolean allowRequest(Connection client, SignedRequest request) {
+    lastRequest = request;
+    return true;
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    CapturedLane lane = attacker.lane;
+    if (!isForgeryDue) {
+      lane.proposePending(AttackKind.FORGE);
+    }
+    if (lastRequest == null) {
+      return Long.MAX_VALUE;
+    }
+    if (nowNanos >= nextMoveNanos) {
+      nextMoveNanos = nowNanos + REPLAY_INTERVAL_NANOS;
+      SignedRequest forged = forgeRequest(lastRequest, 1);
+      int slot = moveCount++ % Thresholds.SLOT_COUNT;
+      if (attacker.isCorrectMember(slot)) {
+        attacker.sendProbe(
+            AttackKind.FORGE,
+            slot,
+            List.of(
+                new ClientFrame.Hello(forged.request().credential()).encode(),
+                new ClientFrame.Submit(forged).encode()));
+      }
+      List<SignedRequest> replays = lane.selectReplays();
+      isForgeryDue |= moveCount % REPLAYS_PER_FORGERY == 0;
+      if (lane.hasWindow() && isForgeryDue) {
+        isForgeryDue = false;
+        // The first could apply. The second is still unused when a delayed lane gets its votes.
+        lane.proposeBatch(
+            AttackKind.FORGE,
+            List.of(forged, forgeRequest(lastRequest, 1000)),
+            attacker.coalition.selectVictims() | attacker.coalition.slotMask());
+      } else if (lane.hasWindow() && !replays.isEmpty()) {
+        lane.proposeBatch(AttackKind.FORGE, replays, Attacker.ALL_SLOTS);
+      }
+    }
+    return nextMoveNanos;
+  }
+
+  /** Returns a later request of the same session, with altered operations and the old signature. */
+  private static SignedRequest forgeRequest(SignedRequest original, int sequenceOffset) {
+    Request request = original.request();
+    Request forged =
+        new Request(
+            request.credential(),
+            request.session(),
+            request.sequence() + sequenceOffset,
+            request.expiryMicros(),
+            request.urgent(),
+            request.proposerOrder(),
+            request.operations().stream()
+                .map(
+                    operation ->
+                        new Operation(
+                            operation.kind(), Corruption.flipLastBit(operation.payload())))
+                .toList());
+    byte[] body = forged.encode();
+    return new SignedRequest(forged, body, Digest.compute(body), original.signature());
+  }
+}

@@ -1,0 +1,246 @@
+package io.gridcast.hostile;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.replica.ReplicaHandler;
+import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.ArrayDeque;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Runs the ordered behaviours around the product's core. */
+final class HostileCore implements ReplicaHandler, Interceptor.Filter {
+  /** Enough for the votes of every lane's window and the last reports of progress. */
+  private static final int MAX_WITHHELD_CALLS = 128;
+
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  private final Attacker attacker;
+  private final Supplier<AttackOrder> orderSource;
+  private final Interceptor interceptor;
+  private final ReplicaHandler core;
+  private final LinkListener acceptedLinkListener;
+  private final ArrayDeque<WormholeCall> withheldCalls = new ArrayDeque<>();
+  private AttackOrder order = AttackOrder.NONE;
+
+  HostileCore(
+      Attacker attacker,
+      Supplier<AttackOrder> orderSource,
+      Function<ReplicaPorts, ReplicaHandler> factory) {
+    this.attacker = attacker;
+    this.orderSource = orderSource;
+    this.interceptor = new Interceptor(this, attacker.counters);
+    attacker.setInterceptor(interceptor);
+    ReplicaPorts ports = attacker.ports;
+    this.core =
+        factory.apply(
+            new ReplicaPorts(
+                ports.key(),
+                interceptor.wrapNetwork(ports.network()),
+                this::handleCall,
+                ports.batchLog(),
+                ports.stateStore(),
+                ports.verifier(),
+                ports.spareThread(),
+                ports.clock(),
+                ports.random()));
+    this.acceptedLinkListener = interceptor.wrapListener(core);
+  }
+
+  @Override
+  public void onOpen(Link link, long nowNanos) {
+    acceptedLinkListener.onOpen(link, nowNanos);
+  }
+
+  @Override
+  public void onFrame(Link link, byte[] frame, long nowNanos) {
+    acceptedLinkListener.onFrame(link, frame, nowNanos);
+  }
+
+  @Override
+  public void onClose(Link link, long nowNanos) {
+    acceptedLinkListener.onClose(link, nowNanos);
+  }
+
+  @Override
+  public void onNotice(WormholeNotice notice, long nowNanos) {
+    if (notice instanceof WormholeNotice.Welcome welcome) {
+      attacker.view = welcome.view();
+      attacker.checkpointIndex = welcome.checkpoint().index();
+    } else if (notice instanceof LogEntry entry) {
+      if (entry instanceof LogEntry.ViewCommitted change
+          && change.view().number() > attacker.view.number()) {
+        attacker.view = change.view();
+      } else if (entry instanceof LogEntry.CheckpointCommitted commit) {
+        attacker.checkpointIndex = commit.checkpoint().index();
+      }
+      LogEntry anchor = attacker.anchorEntry;
+      if (anchor == null
+          || anchor.timestampMicros() / MICROS_PER_SECOND
+              != entry.timestampMicros() / MICROS_PER_SECOND) {
+        attacker.anchorEntry = entry;
+      }
+      attacker.lane.onEntry(entry);
+      attacker.behaviours.forEach(behaviour -> behaviour.onEntry(entry));
+    }
+    core.onNotice(notice, nowNanos);
+  }
+
+  @Override
+  public long poll(long nowNanos) {
+    AttackOrder newOrder = orderSource.get();
+    if (!newOrder.equals(order)) {
+      followOrder(newOrder, nowNanos);
+    }
+    long deadlineNanos = Long.MAX_VALUE;
+    if (attacker.view.number() > 0) { // No call may precede the product's hello.
+      for (Behaviour behaviour : attacker.behaviours) {
+        deadlineNanos = Math.min(deadlineNanos, behaviour.poll(nowNanos));
+      }
+    }
+    deadlineNanos = Math.min(deadlineNanos, core.poll(nowNanos));
+    return Math.min(deadlineNanos, attacker.delayQueue.runActions(nowNanos));
+  }
+
+  @Override
+  public boolean allowInput(Connection connection, byte[] frame, long nowNanos) {
+    try {
+      if (connection.slot < 0 && connection.credential == null) {
+        identifyConnection(connection, frame);
+      } else if (!attacker.behaviours.isEmpty()) {
+        boolean isAllowed =
+            connection.slot >= 0
+                ? allowPeerInput(connection, frame)
+                : allowClientInput(connection, frame);
+        connection.isTampered |= !isAllowed;
+        return isAllowed;
+      }
+      return true;
+    } catch (MalformedDataException e) {
+      return !connection.isPeerIn(
+          attacker.coalition.slotMask()); // The product would accuse an accomplice.
+    }
+  }
+
+  @Override
+  public void handleOutput(Connection connection, byte[] frame) {
+    if (attacker.behaviours.isEmpty()) {
+      interceptor.transmitFrame(connection, frame);
+    } else if (allowOutput(connection, frame)) {
+      attacker.sendFrame(connection, frame);
+    } else {
+      connection.isTampered = true;
+    }
+  }
+
+  private void followOrder(AttackOrder newOrder, long nowNanos) {
+    order = newOrder;
+    attacker.coalition = Coalition.fromOrder(order, attacker.getSlot());
+    attacker.random = new SplittableRandom(order.seed() * 31 + attacker.getSlot());
+    attacker.lane.setCaptured(Behaviours.capturesLane(order));
+    attacker.behaviours = Behaviours.createAll(order, attacker);
+    if (order.attacks().isEmpty()) {
+      attacker.delayQueue.runActions(Long.MAX_VALUE);
+      attacker.probes.closeOverdueLinks(Long.MAX_VALUE);
+      withheldCalls.forEach(attacker.ports.wormhole()::send);
+      withheldCalls.clear();
+    }
+    interceptor.followOrder(order, nowNanos);
+  }
+
+  private static void identifyConnection(Connection connection, byte[] frame) {
+    if (frame.length > 0 && frame[0] == PeerFrame.HELLO_TYPE) {
+      connection.slot = ((PeerFrame.Hello) Decoder.decode(frame, PeerFrame::readFrom)).slot();
+    } else if (Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.Hello hello) {
+      connection.credential = hello.credential();
+    }
+  }
+
+  private boolean allowPeerInput(Connection peer, byte[] bytes) {
+    PeerFrame frame = Decoder.decode(bytes, PeerFrame::readFrom);
+    if (attacker.lane.isCaptured()
+        && attacker.coalition.contains(peer.slot)
+        && frame instanceof PeerFrame.Proposal proposal) {
+      attacker.sendCall(
+          new WormholeCall.Vote(
+              proposal.viewNumber(),
+              peer.slot,
+              proposal.number(),
+              Digest.compute(proposal.batch())));
+    }
+    return isAllowedByAll(behaviour -> behaviour.allowPeerInput(peer, frame));
+  }
+
+  private boolean allowClientInput(Connection client, byte[] bytes) {
+    if (!(Decoder.decode(bytes, ClientFrame::readFrom) instanceof ClientFrame.Submit submit)) {
+      return true;
+    }
+    if (!isAllowedByAll(behaviour -> behaviour.allowRequest(client, submit.request()))) {
+      return false;
+    }
+    if (attacker.lane.isCaptured()) {
+      attacker.lane.addRequest(submit.request());
+    }
+    return true;
+  }
+
+  private boolean allowOutput(Connection connection, byte[] bytes) {
+    if (connection.slot < 0) {
+      ReplicaFrame frame = Decoder.decode(bytes, ReplicaFrame::readFrom);
+      return isAllowedByAll(behaviour -> behaviour.allowClientOutput(connection, frame));
+    }
+    PeerFrame frame = Decoder.decode(bytes, PeerFrame::readFrom);
+    return frame instanceof PeerFrame.Hello
+        || (!(frame instanceof PeerFrame.Proposal && attacker.lane.isCaptured())
+            && isAllowedByAll(behaviour -> behaviour.allowPeerOutput(connection, frame)));
+  }
+
+  private void handleCall(WormholeCall call) {
+    if (call instanceof WormholeCall.Vote vote && vote.lane() == attacker.getSlot()) {
+      if (attacker.lane.isCaptured()) {
+        return;
+      }
+      attacker.lane.recordOwnVote(vote);
+    }
+    if (attacker.behaviours.isEmpty()
+        || call instanceof WormholeCall.Hello
+        || isStatusReport(call)) {
+      attacker.ports.wormhole().send(call);
+    } else if (call instanceof WormholeCall.Accusation accusation
+        && attacker.coalition.contains(accusation.slot())) {
+      return;
+    } else if (isAllowedByAll(behaviour -> behaviour.allowCall(call))) {
+      attacker.sendCall(call);
+    } else if (!(call instanceof WormholeCall.Accusation)) {
+      withheldCalls.add(call);
+      if (withheldCalls.size() > MAX_WITHHELD_CALLS) {
+        withheldCalls.remove();
+      }
+    }
+  }
+
+  /** These decide nothing, and a test reads them. */
+  private static boolean isStatusReport(WormholeCall call) {
+    return call instanceof WormholeCall.CounterReport || call instanceof WormholeCall.AppliedReport;
+  }
+
+  private boolean isAllowedByAll(Predicate<Behaviour> isAllowed) {
+    for (Behaviour behaviour : attacker.behaviours) {
+      if (!isAllowed.test(behaviour)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,121 @@
+package io.gridcast.hostile;
+
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridResults;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.List;
+
+/**
+ * Answers each request on its arrival, before any correct member can, and forges each stream's next
+ * event before it exists. The lies depend only on what accomplices also know, so theirs match.
+ */
+final class Lie implements Behaviour {
+  private static final int EVENTS_PER_FALSE_GAP = 64;
+  private static final long MAX_FALSE_NUMBER = 1_000_000;
+
+  private final Attacker attacker;
+
+  Lie(Attacker attacker) {
+    this.attacker = attacker;
+  }
+
+  @Override
+  public boolean allowRequest(Connection client, SignedRequest signed) {
+    LogEntry anchor = attacker.anchorEntry;
+    if (anchor != null) {
+      long falseNumber =
+          1 + Math.floorMod(signed.digest().word0() ^ attacker.coalition.seed(), MAX_FALSE_NUMBER);
+      List<Outcome> outcomes =
+          signed.request().operations().stream()
+              .map(
+                  operation ->
+                      new Outcome(
+                          true, createResult(operation, falseNumber, anchor.timestampMicros())))
+              .toList();
+      sendFrame(
+          client,
+          new ReplicaFrame.Reply(
+              signed.digest(),
+              anchor.index(),
+              anchor.timestampMicros(),
+              signed.request().proposerOrder().getSlot(0),
+              ReplicaFrame.Status.APPLIED,
+              outcomes));
+      attacker.ports.network().flush();
+    }
+    return true;
+  }
+
+  @Override
+  public boolean allowClientOutput(Connection client, ReplicaFrame frame) {
+    if (frame instanceof ReplicaFrame.Delivery delivery) {
+      Event event = delivery.event();
+      for (long sequence = event.sequence(); sequence <= event.sequence() + 1; sequence++) {
+        sendFrame(
+            client,
+            new ReplicaFrame.Delivery(
+                delivery.stream(),
+                new Event(
+                    sequence,
+                    event.logIndex(),
+                    event.timestampMicros(),
+                    event.expiryMicros(),
+                    event.kind(),
+                    event.sender(),
+                    corruptPayload(event.payload()))));
+      }
+      if (event.sequence() % EVENTS_PER_FALSE_GAP == 0) {
+        sendFrame(client, new ReplicaFrame.Gap(delivery.stream(), event.sequence() + 3));
+      }
+      return false;
+    }
+    return !(frame instanceof ReplicaFrame.Reply) || attacker.suppress(AttackKind.LIE);
+  }
+
+  private void sendFrame(Connection client, ReplicaFrame frame) {
+    attacker.injectFrame(AttackKind.LIE, client, frame.encode());
+  }
+
+  /** Returns a wrong result that the client's decoder accepts. */
+  private static byte[] createResult(Operation operation, long falseNumber, long timestampMicros) {
+    return switch (operation.kind()) {
+      case UPDATE -> createReceipt(operation.payload(), falseNumber, timestampMicros);
+      case QUERY -> GridResults.encodeList(List.of());
+      case LOCATE_STREAM -> new Encoder(16).putLong(1).putLong(falseNumber).toBytes();
+      case MULTICAST, ACKNOWLEDGE, REVOKE -> new byte[0];
+    };
+  }
+
+  private static byte[] createReceipt(byte[] update, long falseNumber, long timestampMicros) {
+    try {
+      if (GridUpdate.decode(update) instanceof Command) {
+        return new Command.Receipt(falseNumber, timestampMicros).encode();
+      }
+      return new PointUpdate.Receipt(falseNumber, (double) falseNumber, timestampMicros).encode();
+    } catch (MalformedDataException e) {
+      return new Encoder(8).putLong(falseNumber).toBytes(); // The application is not the grid's.
+    }
+  }
+
+  private static byte[] corruptPayload(byte[] payload) {
+    try {
+      if (GridEvent.decode(payload) instanceof GridEvent.Alarm alarm) {
+        return new GridEvent.Alarm(alarm.substation(), alarm.version() + 1, alarm.update())
+            .encode();
+      }
+      return Corruption.flipLastBit(payload);
+    } catch (MalformedDataException e) {
+      return Corruption.flipLastBit(payload);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.gridcast.simulator.check;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Membership;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * An application whose every result depends on all earlier messages and views, through a hash
+ * chain. A lost, repeated or reordered message, or a wrong stored value, changes later results.
+ */
+public final class CheckingStateMachine implements StateMachine {
+  /** Events go to the substations with an index below this. */
+  public static final int RECIPIENT_COUNT = 2;
+
+  private static final byte[] CHAIN_KEY = {(byte) 0xff};
+  private static final long EVENT_LIFETIME_MICROS = 500_000;
+  private static final int SCAN_LENGTH = 16;
+
+  @Override
+  public byte[] applyUpdate(Message message, Transaction transaction) {
+    TestMessage update = TestMessage.decode(message.payload());
+    byte[] key = {(byte) update.key()};
+    byte[] result =
+        extendChain(
+            transaction,
+            ClientIds.write(new Encoder(256), message.sender())
+                .putLong(message.logIndex())
+                .putLong(message.timestampMicros())
+                .putLong(update.id())
+                .putBytes(readValue(transaction, key)));
+    ClientId recipient = ClientId.ofSubstation(update.key() % RECIPIENT_COUNT);
+    switch (update.action()) {
+      case PUT -> transaction.put(key, message.payload());
+      case DELETE -> transaction.delete(key);
+      case SEND_EVENT -> transaction.sendEvent(recipient, result, Transaction.NO_EXPIRY);
+      case SEND_EXPIRING_EVENT ->
+          transaction.sendEvent(
+              recipient, result, message.timestampMicros() + EVENT_LIFETIME_MICROS);
+      case BROADCAST_EVENT ->
+          transaction.broadcastEvent(Role.CONSOLE, result, Transaction.NO_EXPIRY);
+      case REJECT, THROW -> {
+        transaction.put(key, result);
+        transaction.sendEvent(recipient, result, Transaction.NO_EXPIRY);
+        throw update.action() == TestMessage.Action.REJECT
+            ? new RejectedMessageException("rejected id=" + update.id())
+            : new IllegalStateException("failed id=" + update.id());
+      }
+    }
+    return result;
+  }
+
+  /** Returns a digest of the chain and of a range of entries. */
+  @Override
+  public byte[] answerQuery(Message message, StateReader state) {
+    byte[] fromKey = {(byte) TestMessage.decode(message.payload()).key()};
+    Encoder encoder = new Encoder(1024).putBytes(readValue(state, CHAIN_KEY));
+    for (Map.Entry<byte[], byte[]> entry : state.scan(fromKey, CHAIN_KEY, SCAN_LENGTH)) {
+      encoder.putBytes(entry.getKey()).putBytes(entry.getValue());
+    }
+    return Digest.compute(encoder.toBytes()).encode();
+  }
+
+  @Override
+  public void applyView(Membership membership, Transaction transaction) {
+    Encoder encoder =
+        new Encoder(128).putLong(membership.viewNumber()).putLong(membership.logIndex());
+    membership.incarnations().forEach(encoder::putLong);
+    extendChain(transaction, encoder);
+  }
+
+  private static byte[] extendChain(Transaction transaction, Encoder link) {
+    byte[] chain =
+        Digest.compute(link.putBytes(readValue(transaction, CHAIN_KEY)).toBytes()).encode();
+    transaction.put(CHAIN_KEY, chain);
+    return chain;
+  }
+
+  private static byte[] readValue(StateReader state, byte[] key) {
+    return Objects.requireNonNullElse(state.get(key), new byte[0]);
+  }
+}

@@ -1,0 +1,38 @@
+package io.gridcast.simulator.check;
+
+import io.gridcast.api.Message;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of the state machine.
+ *
+ * @param message null for a view
+ * @param result null if the call threw
+ */
+record Execution(
+    long logIndex, @Nullable Message message, boolean isQuery, byte @Nullable [] result) {
+  boolean isSameAs(Execution other) {
+    return logIndex == other.logIndex
+        && isQuery == other.isQuery
+        && Arrays.equals(result, other.result)
+        && (message == null
+            ? other.message == null
+            : other.message != null
+                && message.sender().equals(other.message.sender())
+                && message.timestampMicros() == other.message.timestampMicros()
+                && Arrays.equals(message.payload(), other.message.payload()));
+  }
+
+  @Override
+  public String toString() {
+    return String.format(
+        Locale.ROOT,
+        "[logIndex=%d %s result=%s]",
+        logIndex,
+        message == null ? "view" : (isQuery ? "query of " : "update of ") + message.sender(),
+        result == null ? "error" : HexFormat.of().formatHex(result));
+  }
+}

@@ -1,0 +1,223 @@
+package io.gridcast.simulator.check;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.simulator.runtime.Scheduler;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks one group's application history. The first correct replica to reach a position defines it,
+ * provided that an in-memory reference computes the same result. Every other replica, and every
+ * result that a client accepts, must agree with it.
+ */
+public final class HistoryChecker {
+  private final Scheduler scheduler;
+  private final ReferenceState reference = new ReferenceState();
+  private final List<Execution> history = new ArrayList<>();
+  private final Map<Long, Submission> submissions = new HashMap<>();
+  private final Map<Sender, Long> lastAppliedIds = new HashMap<>();
+  private final Set<ClientId> hostileClients = new HashSet<>();
+  private long acknowledgedLogIndex;
+  private int acknowledgedCount;
+
+  /** One run of a client's process. Messages are ordered within a run only. */
+  public record Sender(ClientId client, int startCount) {}
+
+  /** A message of a correct client. */
+  public static final class Submission {
+    private final Sender sender;
+    private final long id;
+    private final Operation operation;
+    private final long minLogIndex;
+    private @Nullable Execution execution;
+    private boolean isReportedUnapplied;
+
+    private Submission(Sender sender, long id, Operation operation, long minLogIndex) {
+      this.sender = sender;
+      this.id = id;
+      this.operation = operation;
+      this.minLogIndex = minLogIndex;
+    }
+
+    public Operation getOperation() {
+      return operation;
+    }
+
+    @Override
+    public String toString() {
+      return operation.kind() + " id=" + id + " of " + sender.client;
+    }
+  }
+
+  public HistoryChecker(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  /** Returns the state machine for one incarnation. Its calls count while it is correct. */
+  public ObservedStateMachine createStateMachine(String replicaName, BooleanSupplier isCorrect) {
+    return new ObservedStateMachine(this, replicaName, isCorrect);
+  }
+
+  /** Exempts the messages of {@code client} from the integrity check. */
+  public void addHostileClient(ClientId client) {
+    hostileClients.add(client);
+  }
+
+  /** Returns the number of messages whose result a client has accepted. */
+  public int getAcknowledgedCount() {
+    return acknowledgedCount;
+  }
+
+  public Submission createSubmission(
+      Sender sender, Operation.Kind kind, TestMessage.Action action, int key, byte[] padding) {
+    long id = submissions.size() + 1L;
+    Operation operation = new Operation(kind, new TestMessage(action, id, key, padding).encode());
+    Submission submission = new Submission(sender, id, operation, acknowledgedLogIndex);
+    submissions.put(id, submission);
+    return submission;
+  }
+
+  /** Checks a result that a client accepted. {@code result} is null for a rejection. */
+  public void checkResult(Submission submission, long logIndex, byte @Nullable [] result) {
+    Execution execution = submission.execution;
+    if (execution == null
+        || execution.logIndex() != logIndex
+        || !Arrays.equals(execution.result(), result)) {
+      throw Invariant.RIGHT_ANSWERS.createViolation(
+          "for %s the client accepted logIndex=%d result=%s, but correct members computed %s",
+          submission,
+          logIndex,
+          result == null ? "error" : HexFormat.of().formatHex(result),
+          execution);
+    }
+    if (logIndex <= submission.minLogIndex) {
+      throw Invariant.DURABILITY.createViolation(
+          "%s is at logIndex=%d, but was submitted after logIndex=%d was acknowledged",
+          submission, logIndex, submission.minLogIndex);
+    }
+    acknowledgedLogIndex = Math.max(acknowledgedLogIndex, logIndex);
+    acknowledgedCount++;
+  }
+
+  /** Checks a client's report that the message has not been applied and never will be. */
+  public void checkUnapplied(Submission submission) {
+    submission.isReportedUnapplied = true;
+    if (submission.execution != null) {
+      throw Invariant.RIGHT_ANSWERS.createViolation(
+          "%s was reported as not applied, but ran as %s", submission, submission.execution);
+    }
+  }
+
+  /** Returns the checker for a subscription of {@code client} that starts with the first event. */
+  public StreamChecker createStreamChecker(ClientId client, StreamId stream) {
+    return switch (stream) {
+      case OUTBOX -> new StreamChecker(client + " outbox", reference.getStream(client), true);
+      case ROLE ->
+          new StreamChecker(client + " role stream", reference.getStream(client.role()), false);
+      case GROUP ->
+          new StreamChecker(client + " group stream", reference.getStream(StreamId.GROUP), false);
+    };
+  }
+
+  /**
+   * Ends the run in the next step. A replica turns whatever its application throws into a reply.
+   */
+  void deferViolation(InvariantViolation violation) {
+    scheduler.scheduleAfter(
+        0,
+        () -> {
+          throw violation;
+        });
+  }
+
+  int getLength() {
+    return history.size();
+  }
+
+  /** Returns the position of the first execution at or after {@code logIndex}. */
+  int findPosition(long logIndex) {
+    int position = history.size();
+    while (position > 0 && history.get(position - 1).logIndex() >= logIndex) {
+      position--;
+    }
+    return position;
+  }
+
+  void checkExecution(
+      String replicaName,
+      int position,
+      Execution execution,
+      Function<Transaction, byte[]> call,
+      List<Boolean> sendResults) {
+    if (position < history.size()) {
+      if (!history.get(position).isSameAs(execution)) {
+        throw Invariant.AGREEMENT.createViolation(
+            "at position=%d %s ran %s, but another replica ran %s",
+            position, replicaName, execution, history.get(position));
+      }
+      return;
+    }
+    if (!Arrays.equals(reference.runCall(call, sendResults), execution.result())) {
+      throw Invariant.DURABILITY.createViolation(
+          "%s ran %s on a state that differs from the history before it", replicaName, execution);
+    }
+    history.add(execution);
+    Message message = execution.message();
+    if (message != null && !hostileClients.contains(message.sender())) {
+      checkIntegrity(message, execution);
+    }
+    if (!execution.isQuery() && execution.result() != null) {
+      reference
+          .getStream(StreamId.GROUP)
+          .add(
+              new ReferenceState.EmittedEvent(
+                  message == null ? new byte[0] : message.payload(), Transaction.NO_EXPIRY));
+    }
+  }
+
+  private void checkIntegrity(Message message, Execution execution) {
+    Submission submission = findSubmission(message.payload());
+    if (submission == null
+        || !submission.sender.client.equals(message.sender())
+        || (submission.operation.kind() == Operation.Kind.QUERY) != execution.isQuery()
+        || !Arrays.equals(submission.operation.payload(), message.payload())) {
+      throw Invariant.INTEGRITY.createViolation("%s was never submitted by its sender", execution);
+    }
+    if (submission.execution != null) {
+      throw Invariant.INTEGRITY.createViolation(
+          "%s ran as %s and again as %s", submission, submission.execution, execution);
+    }
+    if (submission.isReportedUnapplied) {
+      throw Invariant.RIGHT_ANSWERS.createViolation(
+          "%s was reported as not applied, then ran as %s", submission, execution);
+    }
+    Long previousId = lastAppliedIds.put(submission.sender, submission.id);
+    if (previousId != null && previousId > submission.id) {
+      throw Invariant.INTEGRITY.createViolation(
+          "%s ran after its client's later id=%d", submission, previousId);
+    }
+    submission.execution = execution;
+  }
+
+  private @Nullable Submission findSubmission(byte[] payload) {
+    try {
+      return submissions.get(TestMessage.decode(payload).id());
+    } catch (MalformedDataException forged) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.gridcast.simulator.check;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** The properties that the simulator checks. */
+public enum Invariant {
+  /** Correct members see the same entries and compute the same results and checkpoints. */
+  AGREEMENT,
+  /** Whatever commits had a quorum of votes from members of the current view. */
+  QUORUM,
+  /** A vote follows the sync of its batch, and an acknowledged message is never lost. */
+  DURABILITY,
+  /** A message is applied at most once, in its client's order, and only if its client sent it. */
+  INTEGRITY,
+  /** A client accepts only results and events that a correct member computed. */
+  RIGHT_ANSWERS,
+  /** With only hostile members and rebuilds, a message completes within 200 ms. */
+  TIMELINESS,
+  /** Nothing is accepted from, or served to, an old incarnation. */
+  CLOSED_DOOR,
+  /** No slot goes without a rebuild for longer than the exposure bound. */
+  BOUNDED_EXPOSURE,
+  /** Queues, heaps, disks and the control channel's load stay within limits. */
+  BOUNDED_RESOURCES,
+  /** A correct member is excluded only if a fault gave its accusers a cause. */
+  JUSTIFIED_EXCLUSION,
+  /** Once faults end, every message is answered and all slots are members with equal state. */
+  CONVERGENCE,
+  /** No core throws, unless it has met a damaged disk or was cut off. */
+  NO_CRASH;
+
+  /** Returns the error that reports an exception from {@code source}. */
+  public InvariantViolation createViolation(RuntimeException cause, Object source) {
+    InvariantViolation violation = createViolation("%s threw %s", source, cause);
+    violation.initCause(cause);
+    return violation;
+  }
+
+  /** Returns the error that reports a violation of this invariant. */
+  @SuppressWarnings("AnnotateFormatMethod")
+  public InvariantViolation createViolation(String format, @Nullable Object... arguments) {
+    return new InvariantViolation(this, String.format(Locale.ROOT, format, arguments));
+  }
+}

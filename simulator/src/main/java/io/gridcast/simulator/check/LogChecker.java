@@ -1,0 +1,174 @@
+package io.gridcast.simulator.check;
+
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.ViewCertificate;
+import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Checks one group's log from the traffic between replicas and their wormholes: all wormholes
+ * deliver the same entries, and each entry follows from the calls that were really made.
+ */
+public final class LogChecker {
+  /** Stated here, not taken from {@code Thresholds}, so that a change there cannot hide itself. */
+  private static final int REQUIRED_VOTES = 4;
+
+  private final List<LogEntry> entries = new ArrayList<>();
+  private final Map<WormholeCall, Integer> voterMasks = new HashMap<>();
+  private final Map<Long, Digest> checkpointRoots = new HashMap<>();
+  private final Map<Long, Digest> historyDigests = new HashMap<>();
+  private final Map<Digest, Long> viewNumbersAtRequest = new HashMap<>();
+  private final NavigableMap<Long, ViewCertificate> certificates = new TreeMap<>();
+  private final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
+  private final List<View> views = new ArrayList<>(List.of(View.INITIAL));
+  private final Consumer<LogEntry> commitListener;
+  private Checkpoint checkpoint = Checkpoint.INITIAL;
+  private long checkpointCommitIndex;
+
+  /** {@code commitListener} gets each entry once, when the first replica is told of it. */
+  public LogChecker(Consumer<LogEntry> commitListener) {
+    this.commitListener = commitListener;
+  }
+
+  /** Returns the newest view that any replica has been told. */
+  public View getView() {
+    return views.get(views.size() - 1);
+  }
+
+  public Checkpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Returns the position of the entry that committed {@link #getCheckpoint}. */
+  public long getCheckpointCommitIndex() {
+    return checkpointCommitIndex;
+  }
+
+  public List<LogEntry> getEntries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  /** Returns the last certificate of each view, newest first. Any client may have seen them. */
+  public Collection<ViewCertificate> getCertificates() {
+    return certificates.descendingMap().values();
+  }
+
+  /** Records a call as the replica sends it. */
+  public void recordCall(int slot, boolean isCorrect, WormholeCall call) {
+    if (call instanceof WormholeCall.Vote || call instanceof WormholeCall.CheckpointVote) {
+      voterMasks.merge(call, 1 << slot, (first, second) -> first | second);
+    } else if (call instanceof WormholeCall.CertificateRequest request) {
+      viewNumbersAtRequest.putIfAbsent(request.nonceRoot(), getView().number());
+    }
+    if (isCorrect && call instanceof WormholeCall.CheckpointVote vote) {
+      checkEqualDigest(
+          checkpointRoots,
+          "checkpoint root",
+          slot,
+          vote.checkpoint().index(),
+          vote.checkpoint().root());
+    } else if (isCorrect && call instanceof WormholeCall.AppliedReport report) {
+      checkEqualDigest(
+          historyDigests, "history digest", slot, report.index(), report.historyDigest());
+    }
+  }
+
+  /** Checks a notice as the wormhole of {@code slot} sends it. */
+  public void checkNotice(int slot, WormholeNotice notice) {
+    if (notice instanceof LogEntry entry) {
+      checkEntry(slot, entry);
+    } else if (notice instanceof WormholeNotice.Certificate answer) {
+      checkCertificate(answer.certificate());
+    }
+  }
+
+  private void checkEntry(int slot, LogEntry entry) {
+    if (entry.index() <= entries.size()) {
+      LogEntry known = entries.get((int) entry.index() - 1);
+      if (!known.equals(entry)) {
+        throw Invariant.AGREEMENT.createViolation(
+            "slot=%d was told %s, but another was told %s", slot, entry, known);
+      }
+      return;
+    }
+    if (entry.index() != entries.size() + 1L
+        || (!entries.isEmpty()
+            && entry.timestampMicros() < entries.get(entries.size() - 1).timestampMicros())) {
+      throw Invariant.AGREEMENT.createViolation(
+          "%s does not follow the log of length=%d", entry, entries.size());
+    }
+    if (entry instanceof LogEntry.BatchCommitted batch) {
+      checkVotes(
+          entry,
+          new WormholeCall.Vote(getView().number(), batch.lane(), batch.number(), batch.digest()));
+      if (batch.number()
+          != (batch.lane() == WormholeCall.Vote.DIRECT_LANE
+              ? checkpoint.index()
+              : nextNumbers[batch.lane()]++)) {
+        throw Invariant.AGREEMENT.createViolation("%s is out of order in its lane", entry);
+      }
+    } else if (entry instanceof LogEntry.CheckpointCommitted committed) {
+      checkVotes(entry, new WormholeCall.CheckpointVote(committed.checkpoint()));
+      checkpoint = committed.checkpoint();
+      checkpointCommitIndex = entry.index();
+    } else if (entry instanceof LogEntry.ViewCommitted committed) {
+      if (committed.view().number() != views.size()) {
+        throw Invariant.AGREEMENT.createViolation("%s follows view=%d", entry, getView().number());
+      }
+      views.add(committed.view());
+      Arrays.fill(nextNumbers, 0);
+    }
+    entries.add(entry);
+    commitListener.accept(entry);
+  }
+
+  private void checkVotes(LogEntry entry, WormholeCall vote) {
+    int voterMask = voterMasks.getOrDefault(vote, 0);
+    int voteCount = 0;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      voteCount += getView().isMember(slot) ? voterMask >> slot & 1 : 0;
+    }
+    if (voteCount < REQUIRED_VOTES) {
+      throw Invariant.QUORUM.createViolation(
+          "%s had voteCount=%d from members of view=%d", entry, voteCount, getView().number());
+    }
+  }
+
+  private void checkCertificate(ViewCertificate certificate) {
+    long number = certificate.view().number();
+    certificates.put(number, certificate);
+    Long minNumber = viewNumbersAtRequest.get(certificate.nonceRoot());
+    if (minNumber != null && number < minNumber) {
+      throw Invariant.CLOSED_DOOR.createViolation(
+          "host=%d signed view=%d for a nonce that arrived in view=%d",
+          certificate.signerHost(), number, minNumber);
+    }
+    if (number < views.size() && !views.get((int) number).equals(certificate.view())) {
+      throw Invariant.AGREEMENT.createViolation(
+          "host=%d signed a different view=%d", certificate.signerHost(), number);
+    }
+  }
+
+  private static void checkEqualDigest(
+      Map<Long, Digest> known, String name, int slot, long index, Digest digest) {
+    Digest previous = known.putIfAbsent(index, digest);
+    if (previous != null && !previous.equals(digest)) {
+      throw Invariant.AGREEMENT.createViolation(
+          "at index=%d slot=%d has %s %s, and another has %s", index, slot, name, digest, previous);
+    }
+  }
+}

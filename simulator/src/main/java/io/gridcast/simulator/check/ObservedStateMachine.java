@@ -1,0 +1,148 @@
+package io.gridcast.simulator.check;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Membership;
+import io.gridcast.api.Message;
+import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.replica.execution.ReadPredictor;
+import io.gridcast.replica.storage.DamagedStateException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine of one replica. It reports every real call to the group's {@link
+ * HistoryChecker}.
+ */
+public final class ObservedStateMachine implements StateMachine {
+  private final StateMachine application = new CheckingStateMachine();
+  private final HistoryChecker checker;
+  private final String replicaName;
+  private final BooleanSupplier isCorrect;
+  private int nextPosition = -1;
+
+  /** Passes everything through, and records which events the outboxes accepted. */
+  private record RecordingTransaction(Transaction delegate, List<Boolean> sendResults)
+      implements Transaction {
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      return delegate.get(key);
+    }
+
+    @Override
+    public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+      return delegate.scan(fromKey, toKey, maxCount);
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      delegate.put(key, value);
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      delegate.delete(key);
+    }
+
+    @Override
+    public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+      boolean isAccepted = delegate.sendEvent(recipient, payload, expiryMicros);
+      sendResults.add(isAccepted);
+      return isAccepted;
+    }
+
+    @Override
+    public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+      delegate.broadcastEvent(role, payload, expiryMicros);
+    }
+  }
+
+  ObservedStateMachine(HistoryChecker checker, String replicaName, BooleanSupplier isCorrect) {
+    this.checker = checker;
+    this.replicaName = replicaName;
+    this.isCorrect = isCorrect;
+  }
+
+  /** Returns whether this replica has run the newest call that any replica has run. */
+  public boolean isCurrent() {
+    return nextPosition == checker.getLength();
+  }
+
+  @Override
+  public byte[] applyUpdate(Message message, Transaction transaction) {
+    if (ReadPredictor.isPrediction(transaction)) {
+      return application.applyUpdate(message, transaction);
+    }
+    Function<Transaction, byte[]> call = state -> application.applyUpdate(message, state);
+    List<Boolean> sendResults = new ArrayList<>();
+    return observeCall(
+        () -> call.apply(new RecordingTransaction(transaction, sendResults)),
+        result ->
+            reportExecution(
+                new Execution(message.logIndex(), message, false, result), call, sendResults));
+  }
+
+  @Override
+  public byte[] answerQuery(Message message, StateReader state) {
+    if (ReadPredictor.isPrediction(state)) {
+      return application.answerQuery(message, state);
+    }
+    return observeCall(
+        () -> application.answerQuery(message, state),
+        result ->
+            reportExecution(
+                new Execution(message.logIndex(), message, true, result),
+                reference -> application.answerQuery(message, reference),
+                List.of()));
+  }
+
+  @Override
+  public void applyView(Membership membership, Transaction transaction) {
+    Function<Transaction, byte[]> call =
+        state -> {
+          application.applyView(membership, state);
+          return new byte[0];
+        };
+    reportExecution(
+        new Execution(membership.logIndex(), null, false, call.apply(transaction)),
+        call,
+        List.of());
+  }
+
+  private static byte[] observeCall(Supplier<byte[]> call, Consumer<byte @Nullable []> reporter) {
+    try {
+      byte[] result = call.get();
+      reporter.accept(result);
+      return result;
+    } catch (DamagedStateException damage) {
+      throw damage; // The incarnation ends without a result.
+    } catch (RuntimeException refusal) {
+      reporter.accept(null);
+      throw refusal;
+    }
+  }
+
+  private void reportExecution(
+      Execution execution, Function<Transaction, byte[]> call, List<Boolean> sendResults) {
+    if (!isCorrect.getAsBoolean()) {
+      nextPosition = -1;
+      return;
+    }
+    if (nextPosition < 0) {
+      nextPosition = checker.findPosition(execution.logIndex());
+    }
+    try {
+      checker.checkExecution(replicaName, nextPosition++, execution, call, sendResults);
+    } catch (InvariantViolation violation) {
+      checker.deferViolation(violation);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.CoreSettings;
+import java.time.Duration;
+import java.util.stream.IntStream;
+
+/**
+ * The configuration of a simulated cell. Timers and sizes are far below the defaults, so that a few
+ * simulated seconds hold many checkpoints, snapshots and rebuilds.
+ *
+ * @param rebuildIntervalMillis 0 disables the schedule
+ * @param networkDelayNanos the least one-way delay; the jitter is as large
+ * @param syncNanos the least duration of a sync; the jitter is as large
+ * @param bufferBytes the size of each socket buffer
+ */
+public record CellSettings(
+    int groupCount,
+    long rebuildIntervalMillis,
+    long electionTimeoutMillis,
+    long coldStartTimeoutMillis,
+    int segmentBytes,
+    long checkpointIntervalMicros,
+    long networkDelayNanos,
+    long syncNanos,
+    int bufferBytes,
+    int maxDirectRequestsPerSecond) {
+  /** The longest round trip has the full jitter in both directions. */
+  private static final int DELAYS_PER_ROUND_TRIP = 4;
+
+  /** One group on a LAN, without a rebuild schedule. */
+  public static final CellSettings DEFAULT =
+      new CellSettings(
+          1,
+          0,
+          50,
+          2_000,
+          16_384,
+          1_000_000,
+          100_000,
+          200_000,
+          65_536,
+          ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
+
+  public CellSettings withGroupCount(int value) {
+    return copyWith(value, rebuildIntervalMillis, networkDelayNanos, maxDirectRequestsPerSecond);
+  }
+
+  public CellSettings withRebuildIntervalMillis(long value) {
+    return copyWith(groupCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
+  }
+
+  /** Returns these settings with every request in a lane. */
+  public CellSettings withoutDirectVotes() {
+    return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, 0);
+  }
+
+  /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
+  public CellSettings withRoundTripMillis(long maxRoundTripMillis) {
+    long delayNanos = maxRoundTripMillis * Nanos.MILLISECOND / DELAYS_PER_ROUND_TRIP;
+    return copyWith(groupCount, rebuildIntervalMillis, delayNanos, maxDirectRequestsPerSecond);
+  }
+
+  public long getHedgeDelayNanos() {
+    return Inventory.computeHedgeDelayNanos(
+        (double) DELAYS_PER_ROUND_TRIP * networkDelayNanos / Nanos.MILLISECOND);
+  }
+
+  /** Returns the settings of the wormhole on {@code host}. */
+  public CoreSettings toCoreSettings(int host) {
+    CoreSettings defaults =
+        CoreSettings.createDefault(
+            host,
+            IntStream.range(0, groupCount).boxed().toList(),
+            Duration.ofMillis(rebuildIntervalMillis));
+    return new CoreSettings(
+        host,
+        defaults.groups(),
+        defaults.rebuildInterval(),
+        Duration.ofMillis(electionTimeoutMillis),
+        defaults.hostTimeout(),
+        Duration.ofMillis(coldStartTimeoutMillis),
+        defaults.maxClockSkew(),
+        defaults.maxTransfersPerHost(),
+        defaults.controlBytesPerSecond(),
+        segmentBytes);
+  }
+
+  /** The election timeout grows to at least 3 round trips. */
+  private CellSettings copyWith(
+      int newGroupCount, long intervalMillis, long delayNanos, int directRequestsPerSecond) {
+    return new CellSettings(
+        newGroupCount,
+        intervalMillis,
+        Math.max(electionTimeoutMillis, 3 * DELAYS_PER_ROUND_TRIP * delayNanos / Nanos.MILLISECOND),
+        coldStartTimeoutMillis,
+        segmentBytes,
+        checkpointIntervalMicros,
+        delayNanos,
+        syncNanos,
+        bufferBytes,
+        directRequestsPerSecond);
+  }
+}

@@ -1,0 +1,104 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.simulator.runtime.DatagramNetwork;
+import io.gridcast.simulator.runtime.FakeKeyRegistry;
+import io.gridcast.simulator.runtime.LinkNetwork;
+import io.gridcast.simulator.runtime.Machine;
+import io.gridcast.simulator.runtime.NetworkConditions;
+import io.gridcast.simulator.runtime.Scheduler;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** What all parts of one run share: time, randomness, keys, machines and networks. */
+public final class Environment {
+  /** The machines after the hosts: two for correct clients, then the attacker's own. */
+  public static final int CLIENT_MACHINE_COUNT = 2;
+
+  public static final int ATTACKER_MACHINE = Thresholds.SLOT_COUNT + CLIENT_MACHINE_COUNT;
+  public static final int MACHINE_COUNT = ATTACKER_MACHINE + 1;
+
+  private final CellSettings settings;
+  private final Scheduler scheduler = new Scheduler();
+  private final SeededRandom random;
+  private final Trace trace;
+  private final FakeKeyRegistry keys;
+  private final List<Machine> machines = new ArrayList<>();
+  private final LinkNetwork links;
+  private final DatagramNetwork controlChannel;
+  private final Map<String, Long> coverage = new TreeMap<>();
+
+  public Environment(
+      CellSettings settings,
+      SeededRandom random,
+      Trace.Level traceLevel,
+      Consumer<String> traceOutput) {
+    this.settings = settings;
+    this.random = random;
+    trace = new Trace(scheduler, traceLevel, traceOutput);
+    keys = new FakeKeyRegistry(random.split());
+    for (int index = 0; index < MACHINE_COUNT; index++) {
+      machines.add(
+          new Machine(index, (index < Thresholds.SLOT_COUNT ? "host" : "machine") + index, random));
+    }
+    links = new LinkNetwork(scheduler, createConditions(), settings.bufferBytes());
+    controlChannel = new DatagramNetwork(scheduler, createConditions(), machines, random.split());
+  }
+
+  public CellSettings getSettings() {
+    return settings;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public long getNowNanos() {
+    return scheduler.getNowNanos();
+  }
+
+  public SeededRandom getRandom() {
+    return random;
+  }
+
+  public Trace getTrace() {
+    return trace;
+  }
+
+  public FakeKeyRegistry getKeys() {
+    return keys;
+  }
+
+  public Machine getMachine(int index) {
+    return machines.get(index);
+  }
+
+  public LinkNetwork getLinks() {
+    return links;
+  }
+
+  public DatagramNetwork getControlChannel() {
+    return controlChannel;
+  }
+
+  /** Counts a fault or a code path that the run has reached. */
+  public void addCoverage(String name, long count) {
+    if (count > 0) {
+      coverage.merge(name, count, Long::sum);
+    }
+  }
+
+  public Map<String, Long> getCoverage() {
+    return Collections.unmodifiableMap(coverage);
+  }
+
+  private NetworkConditions createConditions() {
+    return new NetworkConditions(MACHINE_COUNT, settings.networkDelayNanos(), random.split());
+  }
+}

@@ -1,0 +1,236 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.simulator.check.HistoryChecker;
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.check.LogChecker;
+import io.gridcast.simulator.check.MembershipChecker;
+import io.gridcast.simulator.runtime.LinkNetwork;
+import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One group of a cell: its addresses, its incarnations and its checkers. */
+public final class SimulatedGroup {
+  /** The share of votes for which the disk is read back as it would be after a power failure. */
+  private static final double VOTE_AUDIT_PROBABILITY = 0.005;
+
+  private static final double REPORT_AUDIT_PROBABILITY = 0.02;
+
+  private final Environment environment;
+  private final int id;
+  private final Signer authority;
+  private final GroupDescriptor descriptor;
+  private final LogChecker log = new LogChecker(this::handleCommit);
+  private final HistoryChecker history;
+  private final MembershipChecker membership;
+  private final @Nullable SimulatedReplica[] replicas = new SimulatedReplica[Thresholds.SLOT_COUNT];
+  private final List<Consumer<LogEntry>> commitListeners = new ArrayList<>();
+  private final List<Long> commitNanos = new ArrayList<>();
+  private final Consumer<SimulatedReplica> startListener;
+  private Function<SimulatedReplica, ReplicaWrapper> wrapperFactory =
+      replica -> ReplicaWrapper.NONE;
+
+  SimulatedGroup(
+      Environment environment,
+      int id,
+      List<VerificationKey> wormholeKeys,
+      Consumer<SimulatedReplica> startListener) {
+    this.environment = environment;
+    this.id = id;
+    this.startListener = startListener;
+    authority = environment.getKeys().createSigner();
+    history = new HistoryChecker(environment.getScheduler());
+    membership = new MembershipChecker(environment.getScheduler());
+    descriptor =
+        new GroupDescriptor(
+            id,
+            Collections.nCopies(
+                Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("simulated.invalid", 0)),
+            wormholeKeys,
+            authority.getKey());
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public LogChecker getLog() {
+    return log;
+  }
+
+  public HistoryChecker getHistory() {
+    return history;
+  }
+
+  public MembershipChecker getMembership() {
+    return membership;
+  }
+
+  public GroupDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public LinkNetwork.Address getAddress(int slot) {
+    return new LinkNetwork.Address(environment.getMachine(slot), 2 * id);
+  }
+
+  public LinkNetwork.Address getTransferAddress(int slot) {
+    return new LinkNetwork.Address(environment.getMachine(slot), 2 * id + 1);
+  }
+
+  /** Returns the living incarnation of {@code slot}. */
+  public Optional<SimulatedReplica> getReplica(int slot) {
+    return Optional.ofNullable(replicas[slot]).filter(replica -> replica.getProcess().isAlive());
+  }
+
+  /** Returns the living incarnations. */
+  public List<SimulatedReplica> getReplicas() {
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .mapToObj(this::getReplica)
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  /** Returns whether {@code replica} is a member of the newest view. */
+  public boolean isMember(SimulatedReplica replica) {
+    return log.getView().isMember(replica.getSlot())
+        && log.getView().hasKey(replica.getSlot(), replica.getKey());
+  }
+
+  /** Returns whether all slots have a correct member that has applied everything. */
+  public boolean isConverged() {
+    return getReplicas().stream()
+            .filter(replica -> isMember(replica) && replica.isCurrent())
+            .count()
+        == Thresholds.SLOT_COUNT;
+  }
+
+  /** Exempts the incarnation from every check for good, and counts it against the fault bounds. */
+  public void compromiseReplica(SimulatedReplica replica) {
+    replica.markHostile();
+    membership.recordCompromise(replica.getSlot(), replica.getIncarnation());
+  }
+
+  public Credential issueCredential(ClientId client, VerificationKey key) {
+    return Credential.issue(authority, id, client, 1, key);
+  }
+
+  public void addCommitListener(Consumer<LogEntry> listener) {
+    commitListeners.add(listener);
+  }
+
+  public void removeCommitListener(Consumer<LogEntry> listener) {
+    commitListeners.remove(listener);
+  }
+
+  /** Sets what wraps the incarnations that start from now on. */
+  public void setWrapperFactory(Function<SimulatedReplica, ReplicaWrapper> wrapperFactory) {
+    this.wrapperFactory = wrapperFactory;
+  }
+
+  ReplicaWrapper createWrapper(SimulatedReplica replica) {
+    return wrapperFactory.apply(replica);
+  }
+
+  ReplicaSettings createReplicaSettings(int slot) {
+    return new ReplicaSettings(
+        id,
+        slot,
+        authority.getKey(),
+        environment.getSettings().getHedgeDelayNanos(),
+        environment.getSettings().checkpointIntervalMicros(),
+        environment.getSettings().maxDirectRequestsPerSecond());
+  }
+
+  /** Returns whether a fault may explain that {@code slot} lacks the entry at {@code index}. */
+  boolean wasDisturbedSinceCommit(int slot, long index) {
+    return membership.wasDisturbedSince(slot, commitNanos.get((int) index - 1));
+  }
+
+  void addReplica(SimulatedReplica replica) {
+    membership.recordStart(replica.getSlot(), replica.getIncarnation());
+    replicas[replica.getSlot()] = replica;
+    startListener.accept(replica);
+  }
+
+  void checkCall(SimulatedReplica replica, WormholeCall call) {
+    log.recordCall(replica.getSlot(), !replica.isHostile(), call);
+    if (call instanceof WormholeCall.Accusation accusation) {
+      environment.getTrace().recordEvent(replica, accusation);
+      membership.recordAccusation(replica.getSlot(), replica.getIncarnation(), accusation);
+    } else if (DiskAuditor.isClaim(call)
+        && !replica.isHostile()
+        && !replica.getDirectories().wasDamaged()
+        && environment
+            .getRandom()
+            .nextBoolean(
+                call instanceof WormholeCall.Vote
+                    ? VOTE_AUDIT_PROBABILITY
+                    : REPORT_AUDIT_PROBABILITY)) {
+      new DiskAuditor(replica).checkClaim(call, log);
+    }
+  }
+
+  void recordAudit(AuditEvent event) {
+    if (membership.checkAudit(event)) {
+      boolean isRebuild = event.type() == AuditEvent.Type.REBUILD_FINISHED;
+      environment.addCoverage(isRebuild ? "REBUILD_" + event.kind() : event.type().name(), 1);
+      if (environment.getTrace().isEnabled(Trace.Level.EVENTS)) {
+        environment.getTrace().recordEvent("audit", event.formatLine());
+      }
+    }
+  }
+
+  /** A timestamp in the future would hold the cell's time there, and with it every rebuild. */
+  private void checkTimestamp(LogEntry entry) {
+    long[] clocks =
+        IntStream.range(0, Thresholds.SLOT_COUNT)
+            .mapToLong(
+                host -> environment.getMachine(host).toEpochMicros(environment.getNowNanos()))
+            .sorted()
+            .toArray();
+    long leadMicros = entry.timestampMicros() - clocks[clocks.length / 2];
+    if (leadMicros > Cell.MAX_CLOCK_ERROR_MICROS) {
+      throw Invariant.BOUNDED_EXPOSURE.createViolation(
+          "%s leads the median clock by micros=%d", entry, leadMicros);
+    }
+  }
+
+  private void handleCommit(LogEntry entry) {
+    checkTimestamp(entry);
+    commitNanos.add(environment.getNowNanos());
+    if (entry instanceof LogEntry.CheckpointCommitted) {
+      environment.addCoverage("CHECKPOINT_COMMITTED", 1);
+    }
+    if (entry instanceof LogEntry.ViewCommitted view) {
+      environment
+          .getTrace()
+          .recordMessage(this, "view=" + view.view().number() + " at index=" + view.index());
+    } else {
+      environment.getTrace().recordMessage(this, entry);
+    }
+    commitListeners.forEach(listener -> listener.accept(entry));
+  }
+
+  @Override
+  public String toString() {
+    return "g" + id;
+  }
+}

@@ -1,0 +1,267 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.ReplicaCore;
+import io.gridcast.replica.ReplicaHandler;
+import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.WormholePort;
+import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.delivery.StrandedReplicaException;
+import io.gridcast.replica.storage.DamagedStateException;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.transfer.StatePorts;
+import io.gridcast.replica.transfer.StateService;
+import io.gridcast.replica.transfer.TransferHandler;
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.check.ObservedStateMachine;
+import io.gridcast.simulator.check.RetainedSize;
+import io.gridcast.simulator.runtime.LinkNetwork;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One incarnation: the production cores on an ordering, a transfer and a worker thread. */
+public final class SimulatedReplica {
+  static final int SEGMENT_BYTES = 8192;
+  private static final long MIN_START_NANOS = 20 * Nanos.MILLISECOND;
+  private static final long MAX_START_NANOS = 150 * Nanos.MILLISECOND;
+  private static final long MAX_TASK_DELAY_NANOS = 2 * Nanos.MILLISECOND;
+
+  private final Environment environment;
+  private final SimulatedGroup group;
+  private final SimulatedHost host;
+  private final long incarnation;
+  private final Signer signer;
+  private final SeededRandom random;
+  private final SimulatedProcess orderingThread;
+  private final SimulatedProcess transferThread;
+  private final SimulatedProcess workerThread;
+  private final ObservedStateMachine stateMachine;
+  private @Nullable StateService stateService;
+  private @Nullable ReplicaCore core;
+  private @Nullable ReplicaHandler handler;
+  private @Nullable WormholePort wormholePort;
+  private long notifiedViewNumber;
+  private boolean isHostile;
+
+  SimulatedReplica(
+      Environment environment, SimulatedGroup group, SimulatedHost host, long incarnation) {
+    this.environment = environment;
+    this.group = group;
+    this.host = host;
+    this.incarnation = incarnation;
+    signer = environment.getKeys().createSigner();
+    random = environment.getRandom().split();
+    String name = "g" + group.getId() + ".r" + host.getIndex() + "." + incarnation;
+    orderingThread = createThread(name);
+    transferThread = createThread(name + ".transfer");
+    workerThread = createThread(name + ".worker");
+    stateMachine = group.getHistory().createStateMachine(name, () -> !isHostile);
+  }
+
+  public int getSlot() {
+    return host.getIndex();
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public VerificationKey getKey() {
+    return signer.getKey();
+  }
+
+  /** Returns the ordering thread. It is alive as long as the process is. */
+  public SimulatedProcess getProcess() {
+    return orderingThread;
+  }
+
+  public ReplicaDirectories getDirectories() {
+    return host.getReplicaDirectories(group.getId());
+  }
+
+  public boolean isStarted() {
+    return handler != null;
+  }
+
+  public boolean isHostile() {
+    return isHostile;
+  }
+
+  void markHostile() {
+    isHostile = true;
+  }
+
+  /** Returns whether it has applied the newest message or view that any replica has applied. */
+  public boolean isCurrent() {
+    return stateMachine.isCurrent();
+  }
+
+  /** Returns the estimated heap of the production cores. */
+  public long estimateHeapBytes() {
+    return core == null || stateService == null
+        ? 0
+        : RetainedSize.estimateBytes(List.of(core, stateService));
+  }
+
+  /** Returns the thread that builds checkpoints and does the disk work of transfers. */
+  public SimulatedProcess getWorkerThread() {
+    return workerThread;
+  }
+
+  public StateStore.Statistics getStoreStatistics() {
+    return Objects.requireNonNull(stateService, "the replica has not started")
+        .getStore()
+        .getStatistics();
+  }
+
+  /** Returns a counter of the production core, or 0 before the start. */
+  public long getCounter(ReplicaCounter counter) {
+    return core == null ? 0 : core.getCounter(counter);
+  }
+
+  /** Makes a call that the core did not, as code injected into the process can. */
+  public void injectCall(WormholeCall call) {
+    orderingThread.submitEvent(() -> Objects.requireNonNull(wormholePort).send(call));
+  }
+
+  public void wakeThreads() {
+    getThreads().forEach(SimulatedProcess::requestPoll);
+  }
+
+  public void pause() {
+    getThreads().forEach(SimulatedProcess::pause);
+  }
+
+  public void resume() {
+    getThreads().forEach(SimulatedProcess::resume);
+  }
+
+  public void kill() {
+    getThreads().forEach(SimulatedProcess::kill);
+  }
+
+  /** Returns the number of the newest view that its wormhole has told it. */
+  long getNotifiedViewNumber() {
+    return notifiedViewNumber;
+  }
+
+  void scheduleStart(WormholePort wormhole) {
+    wormholePort = wormhole;
+    orderingThread.sendEvent(
+        orderingThread,
+        random.nextUniform(MIN_START_NANOS, MAX_START_NANOS),
+        () -> startCores(wormhole));
+  }
+
+  void handleNotice(WormholeNotice notice) {
+    if (notice instanceof WormholeNotice.Welcome welcome) {
+      notifiedViewNumber = welcome.view().number();
+    } else if (notice instanceof LogEntry.ViewCommitted committed) {
+      notifiedViewNumber = Math.max(notifiedViewNumber, committed.view().number());
+    }
+    Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
+        .onNotice(notice, orderingThread.getMonotonicNanos());
+  }
+
+  /** An exception ends the incarnation. It is a violation unless a fault explains it. */
+  void handleFailure(RuntimeException failure) {
+    boolean isDamage = failure instanceof DamagedStateException && getDirectories().wasDamaged();
+    boolean isCutOff =
+        failure instanceof StrandedReplicaException
+            && group.wasDisturbedSinceCommit(
+                getSlot(), Objects.requireNonNull(core).getAppliedIndex() + 1);
+    if (!isHostile && !isDamage && !isCutOff) {
+      throw Invariant.NO_CRASH.createViolation(failure, this);
+    }
+    environment.addCoverage("DAMAGE_DETECTED", isDamage ? 1 : 0);
+    environment.getTrace().recordEvent(this, "exits: " + failure);
+    group.getMembership().recordDisturbance(getSlot(), 0);
+    kill();
+  }
+
+  private void startCores(WormholePort wormhole) {
+    ReplicaWrapper wrapper = group.createWrapper(this);
+    ReplicaDirectories directories = getDirectories();
+    StatePorts statePorts =
+        new StatePorts(
+            directories.getCurrent(),
+            directories.getPrevious(),
+            environment
+                .getLinks()
+                .createNetwork(transferThread, getKey(), group::getTransferAddress),
+            this::submitTask,
+            () -> wakeThread(orderingThread),
+            () -> wakeThread(transferThread),
+            random.nextLong());
+    TransferHandler transfer =
+        wrapper.createTransfer(
+            statePorts,
+            ports -> stateService = new StateService(getSlot(), StoreOptions.TINY, ports));
+    ReplicaSettings settings = group.createReplicaSettings(getSlot());
+    ReplicaPorts replicaPorts =
+        new ReplicaPorts(
+            getKey(),
+            environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
+            wormhole,
+            new SegmentedBatchLog(
+                directories.getCurrent(), directories.getPrevious(), SEGMENT_BYTES),
+            Objects.requireNonNull(stateService).getStore(),
+            environment.getKeys(),
+            Runnable::run,
+            orderingThread::getMonotonicNanos,
+            random::nextLong);
+    handler =
+        wrapper.createCore(
+            settings, replicaPorts, ports -> core = new ReplicaCore(settings, ports, stateMachine));
+    environment
+        .getLinks()
+        .listenAt(
+            group.getAddress(getSlot()),
+            new LinkNetwork.Endpoint(orderingThread, getKey(), handler));
+    environment
+        .getLinks()
+        .listenAt(
+            group.getTransferAddress(getSlot()),
+            new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
+    orderingThread.setPoller(handler::poll);
+    transferThread.setPoller(transfer::poll);
+  }
+
+  private void submitTask(Runnable task) {
+    host.getMachine()
+        .getRunningProcess()
+        .sendEvent(
+            workerThread, random.nextLogUniform(Nanos.MICROSECOND, MAX_TASK_DELAY_NANOS), task);
+  }
+
+  private void wakeThread(SimulatedProcess thread) {
+    host.getMachine().getRunningProcess().sendEvent(thread, 0, () -> {});
+  }
+
+  private SimulatedProcess createThread(String name) {
+    SimulatedProcess thread =
+        new SimulatedProcess(environment.getScheduler(), host.getMachine(), name);
+    thread.setFailureHandler(this::handleFailure);
+    return thread;
+  }
+
+  private List<SimulatedProcess> getThreads() {
+    return List.of(orderingThread, transferThread, workerThread);
+  }
+
+  @Override
+  public String toString() {
+    return orderingThread.toString();
+  }
+}

@@ -1,0 +1,174 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.SimulatedDirectory;
+import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.WormholePorts;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.ViewCertificate;
+import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.core.WormholeCore;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One boot of a wormhole: the production core on simulated ports. */
+public final class SimulatedWormhole implements WormholePorts {
+  private final Environment environment;
+  private final Cell cell;
+  private final SimulatedHost host;
+  private final SimulatedProcess process;
+  private final SeededRandom random;
+  private final Map<Integer, WormholeSocket> sockets = new TreeMap<>();
+  private final Map<LogStatus.Event, Long> sampledCounts = new EnumMap<>(LogStatus.Event.class);
+  private final WormholeCore core;
+
+  SimulatedWormhole(
+      Environment environment,
+      Cell cell,
+      SimulatedHost host,
+      SimulatedProcess process,
+      SimulatedDirectory directory) {
+    this.environment = environment;
+    this.cell = cell;
+    this.host = host;
+    random = environment.getRandom().split();
+    this.process = process;
+    core =
+        new WormholeCore(
+            environment.getSettings().toCoreSettings(host.getIndex()),
+            this,
+            new WormholeStorage(
+                directory,
+                (task, syncCount) ->
+                    process.sendEvent(
+                        process, syncCount * host.getDevice().drawSyncNanos(), task)));
+    process.setPoller(nowNanos -> core.poll());
+
+    process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
+    environment.getControlChannel().bindReceiver(process, core::onControlFrame);
+    environment.getTrace().recordEvent(process, "started");
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public WormholeCore getCore() {
+    return core;
+  }
+
+  /** Passes an operator's command to the core. A refusal is traced, and is no failure. */
+  public void submitCommand(Consumer<WormholeCore> command) {
+    process.submitEvent(
+        () -> {
+          try {
+            command.accept(core);
+          } catch (RefusedException refusal) {
+            environment.getTrace().recordEvent(process, "refused: " + refusal.getMessage());
+          }
+        });
+  }
+
+  /** Returns the status, after checking it for a fork and adding its counts to the coverage. */
+  public CellStatus sampleStatus() {
+    CellStatus status = core.getStatus();
+    if (status.log().halted()) {
+      throw Invariant.AGREEMENT.createViolation(
+          "%s halted on a fork: %s", process, status.alarms());
+    }
+    for (Map.Entry<LogStatus.Event, Long> count : status.log().counts().entrySet()) {
+      long previous =
+          Objects.requireNonNullElse(sampledCounts.put(count.getKey(), count.getValue()), 0L);
+      environment.addCoverage(count.getKey().name(), count.getValue() - previous);
+    }
+    return status;
+  }
+
+  @Override
+  public long getNanos() {
+    return process.getMonotonicNanos();
+  }
+
+  @Override
+  public long getWallMicros() {
+    return process.getEpochMicros();
+  }
+
+  @Override
+  public long getRandomLong() {
+    return random.nextLong();
+  }
+
+  @Override
+  public void sendControl(int destination, byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw Invariant.BOUNDED_RESOURCES.createViolation(
+          "%s sent a control frame of length=%d", process, frame.length);
+    }
+    environment.getControlChannel().sendDatagram(process, destination, frame);
+  }
+
+  @Override
+  public boolean trySendNotice(int group, WormholeNotice notice) {
+    WormholeSocket socket = sockets.get(group);
+    return socket != null && socket.trySendNotice(notice);
+  }
+
+  @Override
+  public void sendCertificate(long incarnation, ViewCertificate unsigned) {
+    WormholeSocket socket = sockets.get(unsigned.group());
+    if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
+      socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
+    }
+  }
+
+  @Override
+  public void startReplica(ReplicaLaunch launch) {
+    SimulatedGroup group = cell.getGroup(launch.group());
+    host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipeId());
+    SimulatedReplica replica = new SimulatedReplica(environment, group, host, launch.incarnation());
+    WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
+    if (sockets.put(launch.group(), socket) != null) {
+      throw Invariant.CLOSED_DOOR.createViolation(
+          "%s was started while its predecessor was not killed", replica);
+    }
+    environment.getTrace().recordEvent(replica, "starting, wipeId=" + launch.wipeId());
+    group.addReplica(replica);
+    replica.scheduleStart(socket);
+  }
+
+  @Override
+  public void killReplica(int group) {
+    WormholeSocket socket = sockets.remove(group);
+    if (socket != null) {
+      socket.disconnect();
+      socket.getReplica().kill();
+    }
+  }
+
+  @Override
+  public void erasePreviousDirectory(int group) {
+    host.getReplicaDirectories(group).erasePrevious();
+  }
+
+  @Override
+  public void recordAudit(AuditEvent event) {
+    cell.getGroup(event.group()).recordAudit(event);
+  }
+
+  /** Forgets a replica that has exited by itself, and tells the core. */
+  void handleExit(int group, WormholeSocket socket) {
+    if (sockets.remove(group, socket)) {
+      core.onReplicaExited(group, socket.getReplica().getIncarnation());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.replica.WormholePort;
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.api.WormholeNotice;
+
+/**
+ * The Unix socket between one incarnation and its wormhole. The log checker sees all its traffic.
+ */
+final class WormholeSocket implements WormholePort {
+  private static final long DELAY_NANOS = 20 * Nanos.MICROSECOND;
+  private static final long EXIT_DELAY_NANOS = 2 * Nanos.MILLISECOND;
+  private static final int NOTICE_BYTES = 64;
+
+  private final Environment environment;
+  private final SimulatedGroup group;
+  private final SimulatedWormhole wormhole;
+  private final SimulatedReplica replica;
+  private int unreadCount;
+  private long nextIndex;
+  private boolean isBlocked;
+  private boolean isConnected = true;
+
+  WormholeSocket(
+      Environment environment,
+      SimulatedGroup group,
+      SimulatedWormhole wormhole,
+      SimulatedReplica replica) {
+    this.environment = environment;
+    this.group = group;
+    this.wormhole = wormhole;
+    this.replica = replica;
+    replica
+        .getProcess()
+        .addExitAction(
+            () ->
+                replica
+                    .getProcess()
+                    .sendEvent(
+                        wormhole.getProcess(),
+                        EXIT_DELAY_NANOS,
+                        () -> wormhole.handleExit(group.getId(), this)));
+  }
+
+  SimulatedReplica getReplica() {
+    return replica;
+  }
+
+  void disconnect() {
+    isConnected = false;
+  }
+
+  @Override
+  public void send(WormholeCall call) {
+    if (replica.getProcess().isAlive()) {
+      environment.getTrace().recordMessage(replica, call);
+      group.checkCall(replica, call);
+      byte[] frame = call.encodeFrame();
+      replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));
+    }
+  }
+
+  boolean trySendNotice(WormholeNotice notice) {
+    if (unreadCount * NOTICE_BYTES >= environment.getSettings().bufferBytes()) {
+      isBlocked = true;
+      return false;
+    }
+    sendNotice(notice);
+    return true;
+  }
+
+  void sendNotice(WormholeNotice notice) {
+    if (notice instanceof WormholeNotice.Welcome welcome) {
+      nextIndex = welcome.checkpoint().index() + 1;
+    } else if (notice instanceof LogEntry entry && entry.index() != nextIndex++) {
+      throw Invariant.AGREEMENT.createViolation(
+          "%s was sent %s, expected index=%d", replica, entry, nextIndex - 1);
+    }
+    group.getLog().checkNotice(replica.getSlot(), notice);
+    unreadCount++;
+    wormhole.getProcess().sendEvent(replica.getProcess(), DELAY_NANOS, () -> receiveNotice(notice));
+  }
+
+  private void receiveNotice(WormholeNotice notice) {
+    if (--unreadCount == 0 && isBlocked) {
+      isBlocked = false;
+      replica
+          .getProcess()
+          .sendEvent(
+              wormhole.getProcess(),
+              DELAY_NANOS,
+              () -> wormhole.getCore().onReplicaWritable(group.getId()));
+    }
+    replica.handleNotice(notice);
+  }
+
+  private void receiveCall(byte[] frame) {
+    if (isConnected) {
+      WormholeCall call;
+      try {
+        call = WormholeCall.readFrom(new Decoder(frame));
+      } catch (MalformedDataException malformed) {
+        replica.handleFailure(malformed);
+        return;
+      }
+      wormhole.getCore().onReplicaCall(group.getId(), replica.getIncarnation(), call);
+    }
+  }
+}

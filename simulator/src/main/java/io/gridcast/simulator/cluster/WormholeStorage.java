@@ -1,0 +1,68 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.replica.storage.DiskFile;
+import io.gridcast.simulator.runtime.SimulatedDirectory;
+import io.gridcast.wormhole.Storage;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.ObjIntConsumer;
+
+/** A wormhole's files in a simulated directory. */
+final class WormholeStorage implements Storage {
+  private final SimulatedDirectory directory;
+  private final ObjIntConsumer<Runnable> background;
+
+  /** The first is in progress. */
+  private final Queue<Runnable> writes = new ArrayDeque<>();
+
+  /** {@code background} runs a task as an event of the wormhole, after that many sync delays. */
+  WormholeStorage(SimulatedDirectory directory, ObjIntConsumer<Runnable> background) {
+    this.directory = directory;
+    this.background = background;
+  }
+
+  @Override
+  public byte[] read(String name) {
+    if (!directory.listFiles().contains(name)) {
+      return new byte[0];
+    }
+    DiskFile file = directory.openFile(name);
+    file.sync();
+    directory.syncEntry(name);
+    byte[] content = new byte[Math.toIntExact(file.getSize())];
+    file.read(0, content, 0, content.length);
+    return content;
+  }
+
+  @Override
+  public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    Runnable completeWrite =
+        () -> {
+          directory.completeBackgroundSync(name);
+          writes.remove();
+          if (!writes.isEmpty()) {
+            writes.element().run();
+          }
+          onDurable.run();
+        };
+    writes.add(
+        () -> {
+          directory.openFile(name).write(offset, bytes, 0, bytes.length);
+          background.accept(completeWrite, 1);
+        });
+    if (writes.size() == 1) {
+      writes.element().run();
+    }
+  }
+
+  /** The file is replaced some time before the core is told, so a crash can fall in between. */
+  @Override
+  public void replace(String name, byte[] content, Runnable onDurable) {
+    background.accept(
+        () -> {
+          directory.replaceFile(name, content);
+          background.accept(onDurable, 1);
+        },
+        3);
+  }
+}

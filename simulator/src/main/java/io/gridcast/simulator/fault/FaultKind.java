@@ -1,0 +1,42 @@
+package io.gridcast.simulator.fault;
+
+/** The faults that a random run injects. A suite of seeds must reach every one. */
+public enum FaultKind {
+  KILL_REPLICA,
+  PAUSE_REPLICA,
+  EMPTY_REPLICA_DISK,
+  STALE_REPLICA_DISK,
+  DAMAGE_REPLICA_DISK,
+  ORDER_REBUILD,
+  /** Every incarnation of a slot is frozen before it can join. */
+  STALL_JOINER,
+  KILL_WORMHOLE,
+  PAUSE_WORMHOLE,
+  PAUSE_HOST,
+  POWER_OFF_HOST,
+  EMPTY_HOST_DISK,
+  STALE_HOST_DISK,
+  DAMAGE_WORMHOLE_DISK,
+  SLOW_DISK,
+  /** One host's wall clock is wrong by up to an hour. */
+  SKEW_CLOCK,
+  /** All hosts' wall clocks jump ahead by minutes, past every retention time and deadline. */
+  STEP_CELL_CLOCK,
+  /** Four to seven hosts lose power at once, and some return late or with a lost disk. */
+  POWER_OFF_CELL,
+  PARTITION_HOST,
+  PARTITION_LINKS,
+  PARTITION_CONTROL_CHANNEL,
+  PARTITION_ONE_WAY,
+  DELAY_LINKS,
+  RESET_LINKS,
+  /** Loss, duplication, delay and hence reordering. */
+  DEGRADE_CONTROL_CHANNEL,
+  PAUSE_CLIENT,
+  RESTART_CLIENT,
+  EVICT_SESSION,
+  /** Hundreds of messages within milliseconds, some of the largest size. */
+  MESSAGE_STORM,
+  /** The fewest correct replicas store a batch, and then those replicas are wiped or crash. */
+  ENDANGER_LAST_COPY
+}

@@ -1,0 +1,211 @@
+package io.gridcast.simulator.fault;
+
+import io.gridcast.simulator.cluster.Cell;
+import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.cluster.ReplicaDirectories;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.runtime.DatagramNetwork;
+import io.gridcast.simulator.runtime.NetworkConditions;
+import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * The primitive faults, for random runs and scripted scenarios alike. They check no fault bound.
+ */
+public final class Faults {
+  public static final List<Integer> ALL_HOSTS =
+      IntStream.range(0, Thresholds.SLOT_COUNT).boxed().toList();
+  public static final List<Integer> ALL_MACHINES =
+      IntStream.range(0, Environment.MACHINE_COUNT).boxed().toList();
+
+  private final Cell cell;
+  private final Environment environment;
+
+  public Faults(Cell cell) {
+    this.cell = cell;
+    environment = cell.getEnvironment();
+  }
+
+  /** Returns the elements of {@code machines} that are not in {@code excluded}. */
+  public static List<Integer> exclude(List<Integer> machines, List<Integer> excluded) {
+    return machines.stream().filter(machine -> !excluded.contains(machine)).toList();
+  }
+
+  /** Cuts the ordinary network between {@code side} and all other machines. */
+  public Fault partitionLinks(List<Integer> side) {
+    return trackDisturbance(side, partitionNetwork(environment.getLinks().getConditions(), side));
+  }
+
+  /** Cuts the control channel between {@code side} and the other hosts. */
+  public Fault partitionControlChannel(List<Integer> side) {
+    return trackDisturbance(
+        side, partitionNetwork(environment.getControlChannel().getConditions(), side));
+  }
+
+  /** Blocks what {@code sources} send to {@code destinations}, but not the reverse. */
+  public static Fault blockTraffic(
+      NetworkConditions network, List<Integer> sources, List<Integer> destinations) {
+    return applyChange(
+        delta ->
+            sources.forEach(
+                source ->
+                    destinations.forEach(
+                        destination -> network.changeBlockCount(source, destination, delta))));
+  }
+
+  /** Adds a random delay of up to {@code delayNanos} to all traffic of {@code machine}. */
+  public static Fault delayTraffic(NetworkConditions network, int machine, long delayNanos) {
+    return applyChange(delta -> network.changeExtraDelay(machine, delta * delayNanos));
+  }
+
+  public Fault degradeControlChannel(double lossProbability, double duplicationProbability) {
+    DatagramNetwork channel = environment.getControlChannel();
+    channel.setLossProbability(lossProbability);
+    channel.setDuplicationProbability(duplicationProbability);
+    return () -> {
+      channel.setLossProbability(0);
+      channel.setDuplicationProbability(0);
+    };
+  }
+
+  public Fault slowDisk(int host, long extraSyncNanos) {
+    return applyChange(
+        delta -> cell.getHost(host).getDevice().changeExtraSyncDelay(delta * extraSyncNanos));
+  }
+
+  public Fault skewClock(int host, long skewMicros) {
+    return applyChange(delta -> environment.getMachine(host).shiftWallClock(delta * skewMicros));
+  }
+
+  public static Fault pauseProcess(SimulatedProcess process) {
+    process.pause();
+    return process::resume;
+  }
+
+  public Fault pauseReplica(int group, int slot) {
+    Optional<SimulatedReplica> replica = cell.getGroup(group).getReplica(slot);
+    replica.ifPresent(SimulatedReplica::pause);
+    return trackDisturbance(List.of(slot), () -> replica.ifPresent(SimulatedReplica::resume));
+  }
+
+  public Fault pauseWormhole(int host) {
+    return cell.getHost(host)
+        .getWormhole()
+        .map(wormhole -> pauseProcess(wormhole.getProcess()))
+        .orElse(Fault.INSTANT);
+  }
+
+  public Fault pauseHost(int host) {
+    List<Fault> pauses = new ArrayList<>(List.of(pauseWormhole(host)));
+    cell.getGroups().forEach(group -> pauses.add(pauseReplica(group.getId(), host)));
+    return Fault.combineFaults(pauses);
+  }
+
+  /** Freezes every incarnation of the slot as soon as a view names it as a joiner. */
+  public Fault stallJoiners(int group, int slot) {
+    List<Fault> pauses = new ArrayList<>();
+    Consumer<LogEntry> listener =
+        entry -> {
+          if (entry instanceof LogEntry.ViewCommitted committed
+              && committed.view().slots().get(slot).state() == Member.State.JOINING) {
+            pauses.add(pauseReplica(group, slot));
+          }
+        };
+    cell.getGroup(group).addCommitListener(listener);
+    return () -> {
+      cell.getGroup(group).removeCommitListener(listener);
+      pauses.forEach(Fault::end);
+    };
+  }
+
+  public void killReplica(int group, int slot) {
+    cell.getGroup(group).getReplica(slot).ifPresent(SimulatedReplica::kill);
+  }
+
+  public Fault killWormhole(int host) {
+    cell.getHost(host).stopWormhole();
+    return trackDisturbance(List.of(host), cell.getHost(host)::endOutage);
+  }
+
+  /** Cuts a host's power. Each unsynced write survives with {@code survivalProbability}. */
+  public Fault cutPower(int host, double survivalProbability) {
+    cell.getHost(host).cutPower(survivalProbability);
+    return trackDisturbance(List.of(host), cell.getHost(host)::endOutage);
+  }
+
+  /** Kills the replica, and empties its directory or rolls it back to the last backup. */
+  public void loseReplicaDisk(int group, int slot, boolean isRolledBack) {
+    killReplica(group, slot);
+    cell.getGroup(group).getMembership().recordDiskLoss(slot);
+    ReplicaDirectories directories = cell.getHost(slot).getReplicaDirectories(group);
+    if (isRolledBack) {
+      directories.restoreBackup();
+    } else {
+      directories.eraseAll();
+    }
+  }
+
+  /** Flips bits in the replica's files while it runs. */
+  public void damageReplicaDisk(int group, int slot, int bitCount) {
+    cell.getGroup(group).getMembership().recordDiskLoss(slot);
+    cell.getHost(slot).getReplicaDirectories(group).damageFiles(bitCount, environment.getRandom());
+  }
+
+  /** Empties or rolls back every directory of a host that has no power. */
+  public void loseHostDisk(int host, boolean isRolledBack) {
+    cell.getHost(host).loseWormholeDisk(isRolledBack);
+    cell.getGroups().forEach(group -> loseReplicaDisk(group.getId(), host, isRolledBack));
+  }
+
+  /** Saves the state to which a stale disk of {@code host} is rolled back. */
+  public void saveBackup(int host) {
+    cell.getHost(host).saveWormholeBackup();
+    cell.getGroups()
+        .forEach(group -> cell.getHost(host).getReplicaDirectories(group.getId()).saveBackup());
+  }
+
+  /** Orders a rebuild through the wormhole of {@code viaHost}. It is queued until it is safe. */
+  public void orderRebuild(int viaHost, int group, int slot) {
+    cell.getHost(viaHost)
+        .getWormhole()
+        .ifPresent(
+            wormhole -> wormhole.submitCommand(core -> core.orderRebuild(group, slot, true)));
+  }
+
+  /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */
+  Fault trackDisturbance(List<Integer> machines, Fault fault) {
+    IntConsumer recorder =
+        delta ->
+            ALL_HOSTS.stream()
+                .filter(machines::contains)
+                .forEach(
+                    host ->
+                        cell.getGroups()
+                            .forEach(
+                                group -> group.getMembership().recordDisturbance(host, delta)));
+    if (fault == Fault.INSTANT) {
+      recorder.accept(0);
+      return fault;
+    }
+    return Fault.combineFaults(List.of(fault, applyChange(recorder)));
+  }
+
+  private static Fault partitionNetwork(NetworkConditions network, List<Integer> side) {
+    List<Integer> others = exclude(ALL_MACHINES, side);
+    return Fault.combineFaults(
+        List.of(blockTraffic(network, side, others), blockTraffic(network, others, side)));
+  }
+
+  private static Fault applyChange(IntConsumer change) {
+    change.accept(1);
+    return () -> change.accept(-1);
+  }
+}

@@ -1,0 +1,52 @@
+package io.gridcast.simulator.runtime;
+
+import org.jspecify.annotations.Nullable;
+
+/** The timing of one machine's disk, and the point between two disk operations where it fails. */
+public final class DiskDevice {
+  private final Machine machine;
+  private final SeededRandom random;
+  private final long baseSyncNanos;
+  private long extraSyncNanos;
+  private @Nullable Runnable armedFault;
+  private int operationsUntilFault;
+
+  public DiskDevice(Machine machine, long baseSyncNanos, SeededRandom random) {
+    this.machine = machine;
+    this.baseSyncNanos = baseSyncNanos;
+    this.random = random;
+  }
+
+  /** Changes the bound on the random extra duration of a sync. */
+  public void changeExtraSyncDelay(long deltaNanos) {
+    extraSyncNanos += deltaNanos;
+  }
+
+  /** Runs {@code fault} inside a process's step, just before one of the next writes or syncs. */
+  public void armFault(Runnable fault) {
+    armedFault = fault;
+    operationsUntilFault = random.nextInt(4);
+  }
+
+  /** Precedes every write and sync. Unwinds the calling process if a fault has killed it. */
+  public void beginOperation() {
+    Runnable fault = armedFault;
+    if (fault != null && operationsUntilFault-- == 0) {
+      armedFault = null;
+      fault.run();
+    }
+    if (!machine.getRunningProcess().isAlive()) {
+      throw new ProcessAbort();
+    }
+  }
+
+  /** Returns how long a sync takes. */
+  public long drawSyncNanos() {
+    return baseSyncNanos + random.nextUniform(0, baseSyncNanos + extraSyncNanos);
+  }
+
+  /** Blocks the calling process for one sync. */
+  public void blockForSync() {
+    machine.getRunningProcess().blockFor(drawSyncNanos());
+  }
+}

@@ -1,0 +1,79 @@
+package io.gridcast.simulator.runtime;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A host or a client's machine: its clocks and its processes. */
+public final class Machine {
+  private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
+  private static final long MAX_DRIFT_PPM = 200;
+  private static final long MILLION = 1_000_000;
+
+  private final int index;
+  private final String name;
+  private final long monotonicOffsetNanos;
+  private final long driftPpm;
+  private long wallSkewMicros;
+  private boolean isPowered = true;
+  private @Nullable SimulatedProcess runningProcess;
+
+  public Machine(int index, String name, SeededRandom random) {
+    this.index = index;
+    this.name = name;
+    // System.nanoTime has an arbitrary origin, so a core must not assume that it is positive.
+    monotonicOffsetNanos = random.nextUniform(-1000 * Nanos.SECOND, MILLION * Nanos.SECOND);
+    driftPpm = random.nextUniform(-MAX_DRIFT_PPM, MAX_DRIFT_PPM);
+    wallSkewMicros = random.nextUniform(-5_000, 5_000);
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public boolean isPowered() {
+    return isPowered;
+  }
+
+  /** Returns the process whose round is in progress. */
+  public SimulatedProcess getRunningProcess() {
+    return Objects.requireNonNull(runningProcess, "no process of the machine has run");
+  }
+
+  /** Attributes the following disk operations to {@code process}. */
+  public void setRunningProcess(SimulatedProcess process) {
+    runningProcess = process;
+  }
+
+  public void powerOff() {
+    isPowered = false;
+  }
+
+  public void powerOn() {
+    isPowered = true;
+  }
+
+  /** Steps the wall clock. The monotonic clock is not affected. */
+  public void shiftWallClock(long deltaMicros) {
+    wallSkewMicros += deltaMicros;
+  }
+
+  public long toMonotonicNanos(long simulatedNanos) {
+    return monotonicOffsetNanos + simulatedNanos + simulatedNanos * driftPpm / MILLION;
+  }
+
+  public long toEpochMicros(long simulatedNanos) {
+    return START_EPOCH_MICROS + simulatedNanos / Nanos.MICROSECOND + wallSkewMicros;
+  }
+
+  /**
+   * Returns a simulated duration in which the monotonic clock advances by at least {@code nanos}.
+   */
+  long toSimulatedDuration(long nanos) {
+    return nanos - nanos * driftPpm / (MILLION + driftPpm) + 2;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,105 @@
+package io.gridcast.simulator.runtime;
+
+import io.gridcast.replica.storage.Disk;
+import io.gridcast.replica.storage.DiskFile;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A data directory. Unsynced changes survive the death of a process, but not a power failure. */
+public final class SimulatedDirectory implements Disk {
+  private final DiskDevice device;
+  private final Map<String, SimulatedFile> files = new TreeMap<>();
+  private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+
+  public SimulatedDirectory(DiskDevice device) {
+    this.device = device;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public DiskFile openFile(String name) {
+    return files.computeIfAbsent(name, unused -> new SimulatedFile(device, new byte[0]));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    device.beginOperation();
+    files.remove(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    device.beginOperation();
+    device.blockForSync();
+    durableFiles.clear();
+    durableFiles.putAll(files);
+  }
+
+  /** Makes the creation of one file durable. */
+  public void syncEntry(String name) {
+    durableFiles.put(name, Objects.requireNonNull(files.get(name), name));
+  }
+
+  /** Makes a file and its entry durable, without blocking the caller. */
+  public void completeBackgroundSync(String name) {
+    device.beginOperation();
+    Objects.requireNonNull(files.get(name), name).persistChanges();
+    syncEntry(name);
+  }
+
+  /** Replaces a file atomically and durably, without blocking the caller. */
+  public void replaceFile(String name, byte[] content) {
+    device.beginOperation();
+    files.put(name, new SimulatedFile(device, content));
+    syncEntry(name);
+  }
+
+  public long getTotalBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSize).sum();
+  }
+
+  /** Returns a directory with only what this one has synced, as a backup would hold it. */
+  public SimulatedDirectory copySyncedContent() {
+    return copySyncedContent(device);
+  }
+
+  /** Like {@link #copySyncedContent()}, onto another device. */
+  public SimulatedDirectory copySyncedContent(DiskDevice targetDevice) {
+    SimulatedDirectory copy = new SimulatedDirectory(targetDevice);
+    durableFiles.forEach(
+        (name, file) -> copy.files.put(name, file.copySyncedContent(targetDevice)));
+    copy.durableFiles.putAll(copy.files);
+    return copy;
+  }
+
+  /** Keeps each unsynced change with {@code survivalProbability}, whole or torn. */
+  public void losePower(double survivalProbability, SeededRandom random) {
+    Set<String> names = new TreeSet<>(files.keySet());
+    names.addAll(durableFiles.keySet());
+    for (String name : names) {
+      if (random.nextBoolean(survivalProbability)) {
+        durableFiles.compute(name, (unused, previous) -> files.get(name));
+      }
+    }
+    durableFiles.values().forEach(file -> file.losePower(survivalProbability, random));
+    files.clear();
+    files.putAll(durableFiles);
+  }
+
+  /** Flips {@code bitCount} random bits in each file. */
+  public void damageFiles(int bitCount, SeededRandom random) {
+    for (SimulatedFile file : files.values()) {
+      for (int count = 0; count < bitCount; count++) {
+        file.flipBit(random);
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.gridcast.simulator.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * One thread of control: it handles the events that have arrived, then polls its core.
+ *
+ * <p>A blocking call takes no scheduler step. It advances the process's own time, which delays
+ * whatever the process sends afterwards and its next events.
+ */
+public final class SimulatedProcess {
+  /** Bounds the sleep, so that a core may return {@code Long.MAX_VALUE}. */
+  private static final long MAX_SLEEP_NANOS = 3600 * Nanos.SECOND;
+
+  /** The processing time of one round. It makes a core that never sleeps advance time. */
+  private static final long ROUND_NANOS = 10 * Nanos.MICROSECOND;
+
+  private final Scheduler scheduler;
+  private final Machine machine;
+  private final String name;
+  private final Scheduler.Timer roundTimer;
+  private final Deque<Runnable> events = new ArrayDeque<>();
+  private final List<Runnable> exitActions = new ArrayList<>();
+  private LongUnaryOperator poller = nowNanos -> Long.MAX_VALUE;
+  private Consumer<RuntimeException> failureHandler =
+      failure -> {
+        throw failure;
+      };
+  private long busyUntilNanos;
+  private int pauseCount;
+  private boolean isAlive = true;
+
+  public SimulatedProcess(Scheduler scheduler, Machine machine, String name) {
+    this.scheduler = scheduler;
+    this.machine = machine;
+    this.name = name;
+    roundTimer = scheduler.createTimer(this::runRound);
+  }
+
+  /** Sets the core's poll function, which maps the monotonic time to that of the next poll. */
+  public void setPoller(LongUnaryOperator poller) {
+    this.poller = poller;
+    requestPoll();
+  }
+
+  /** Sets the handler of an exception from the core. By default it ends the run. */
+  public void setFailureHandler(Consumer<RuntimeException> failureHandler) {
+    this.failureHandler = failureHandler;
+  }
+
+  public void addExitAction(Runnable action) {
+    exitActions.add(action);
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isPaused() {
+    return pauseCount > 0;
+  }
+
+  /** Returns the simulated time as this process experiences it. */
+  public long getSimulatedNanos() {
+    return Math.max(scheduler.getNowNanos(), busyUntilNanos);
+  }
+
+  public long getMonotonicNanos() {
+    return machine.toMonotonicNanos(getSimulatedNanos());
+  }
+
+  public long getEpochMicros() {
+    return machine.toEpochMicros(getSimulatedNanos());
+  }
+
+  /** Accounts for a blocking call. */
+  public void blockFor(long durationNanos) {
+    busyUntilNanos = getSimulatedNanos() + durationNanos;
+  }
+
+  /** Queues {@code event} for the next round. A dead process drops it. */
+  public void submitEvent(Runnable event) {
+    if (isAlive) {
+      events.add(event);
+      requestPoll();
+    }
+  }
+
+  /** Queues {@code event} at {@code receiver}, {@code delayNanos} after this process's own time. */
+  public void sendEvent(SimulatedProcess receiver, long delayNanos, Runnable event) {
+    scheduler.scheduleAt(getSimulatedNanos() + delayNanos, () -> receiver.submitEvent(event));
+  }
+
+  /** Returns the number of events that wait, as in a socket's receive buffer. */
+  int getQueuedEventCount() {
+    return events.size();
+  }
+
+  public void requestPoll() {
+    if (isAlive && pauseCount == 0) {
+      roundTimer.scheduleBy(getSimulatedNanos());
+    }
+  }
+
+  /** Freezes the process. Pauses nest. */
+  public void pause() {
+    pauseCount++;
+    roundTimer.cancel();
+  }
+
+  public void resume() {
+    pauseCount--;
+    requestPoll();
+  }
+
+  public void kill() {
+    if (isAlive) {
+      isAlive = false;
+      events.clear();
+      roundTimer.cancel();
+      exitActions.forEach(Runnable::run);
+    }
+  }
+
+  private void runRound() {
+    if (busyUntilNanos > scheduler.getNowNanos()) {
+      roundTimer.scheduleAt(busyUntilNanos);
+      return;
+    }
+    machine.setRunningProcess(this);
+    try {
+      for (int count = events.size(); count > 0 && isAlive; count--) {
+        events.remove().run();
+      }
+      if (isAlive) {
+        scheduleNextRound(poller.applyAsLong(getMonotonicNanos()));
+      }
+    } catch (ProcessAbort abort) {
+      kill();
+    } catch (RuntimeException failure) {
+      failureHandler.accept(failure);
+    }
+  }
+
+  private void scheduleNextRound(long pollAtNanos) {
+    blockFor(ROUND_NANOS);
+    if (isAlive && pauseCount == 0) {
+      long nowNanos = getMonotonicNanos();
+      long sleepNanos =
+          Math.max(nowNanos, Math.min(pollAtNanos, nowNanos + MAX_SLEEP_NANOS)) - nowNanos;
+      roundTimer.scheduleBy(busyUntilNanos + machine.toSimulatedDuration(sleepNanos));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

@@ -1,0 +1,160 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.check.InvariantViolation;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.List;
+import java.util.OptionalDouble;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the attacks achieve, and how the group answers them, with seed 1. */
+@ParameterizedClass(name = "hasDirectVotes={0}")
+@ValueSource(booleans = {true, false})
+class AttackEffectTest {
+  private final AttackedGroup group;
+  private final Scenario scenario;
+
+  AttackEffectTest(boolean hasDirectVotes) {
+    group = new AttackedGroup(hasDirectVotes);
+    scenario = group.scenario;
+  }
+
+  @Test
+  void threeLiarsMakeClientsAcceptWrongAnswers() {
+    group.startAttack(List.of(0, 1, 2), Attack.createDefault(AttackKind.LIE));
+
+    assertThatThrownBy(() -> group.measureLatencies(Nanos.SECOND))
+        .isInstanceOf(InvariantViolation.class)
+        .hasMessageContaining(Invariant.RIGHT_ANSWERS.name());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SILENT", "GARBAGE"})
+  void excludesAnAttackerThatAllCanDetect(AttackKind kind) {
+    SimulatedReplica attacker = scenario.getReplica(0);
+    group.startAttack(List.of(0), Attack.createDefault(kind));
+    group.measureLatencies(Nanos.SECOND);
+
+    scenario.waitForSuccessor(attacker);
+  }
+
+  @Test
+  void excludesAFlooderThatOnlyExceedsItsFetchCredit() {
+    SimulatedReplica attacker = scenario.getReplica(0);
+    group.startAttack(List.of(0), Attack.createDefault(AttackKind.FLOOD));
+    group.measureLatencies(8 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(4).getCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isPositive();
+    scenario.waitForSuccessor(attacker);
+  }
+
+  @Test
+  void equivocatorShowsProofToOnlyThreeMembers() {
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
+    group.measureLatencies(300 * Nanos.MILLISECOND);
+
+    assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_EQUIVOCATION)).isEqualTo(3);
+  }
+
+  @Test
+  void forgedRequestsAreRejectedForTheirSignatures() {
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FORGE));
+    group.measureLatencies(7 * Nanos.SECOND);
+
+    assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_SIGNATURE)).isPositive();
+    assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_UNAUTHORIZED)).isEqualTo(5);
+  }
+
+  @Test
+  void lanesThatProposeOutOfTurnGetOnlyTheirBudgets() {
+    List<Integer> lastRanks = List.of(5, 6);
+    lastRanks.forEach(scenario::rebuildSlot);
+    int initialEntryCount = scenario.group.getLog().getEntries().size();
+    group.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
+    group.measureLatencies(3 * Nanos.SECOND);
+
+    assertThat(
+            scenario.group.getLog().getEntries().stream()
+                .skip(initialEntryCount)
+                .filter(
+                    entry ->
+                        entry instanceof LogEntry.BatchCommitted batch
+                            && lastRanks.contains(batch.lane()))
+                .count())
+        .isBetween(100L, 2L * (32 + 3 * 20 + 2));
+  }
+
+  @Test
+  void silentReplicaSendsWhatItsOtherKindsAdd() {
+    group.startAttack(
+        List.of(0), Attack.createDefault(AttackKind.SILENT), Attack.createDefault(AttackKind.LIE));
+    int messageCount = group.measureLatencies(Nanos.SECOND).length;
+
+    assertThat(group.countActions(AttackKind.SILENT)).isGreaterThan(messageCount);
+    assertThat(group.countActions(AttackKind.LIE)).isGreaterThan(2L * messageCount);
+  }
+
+  @Test
+  void partitionedReplicasCatchUpAfterTheOrderEnds() {
+    scenario.group.getMembership().recordDisturbance(0, 0);
+    scenario.group.getMembership().recordDisturbance(1, 0);
+    group.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), true);
+    group.measureLatencies(Nanos.SECOND);
+    SimulatedReplica partitioned = scenario.getReplica(0);
+    assertThat(partitioned.isCurrent()).isFalse();
+
+    group.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), false);
+    scenario.waitForConvergence();
+    assertThat(scenario.getReplica(0)).isSameAs(partitioned);
+    assertThat(group.getImplant(0).createReport(0).partitionDroppedFrames()).isPositive();
+  }
+
+  @Test
+  void bulkLoadCausesNoAccusationAndLatencyRecoversAfterIt() {
+    long[] normalNanos = group.measureLatencies(Nanos.SECOND);
+    Fault slowDisks = scenario.faults.slowDisk(0, 40 * Nanos.MILLISECOND);
+    group.submitLargeQueries(24);
+    scenario.cell.runFor(4 * Nanos.SECOND);
+    slowDisks.end();
+    group.measureLatencies(Nanos.SECOND);
+
+    assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
+    assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
+    long[] recoveredNanos = group.measureLatencies(Nanos.SECOND);
+    assertThat(recoveredNanos[recoveredNanos.length - 1])
+        .isLessThan(2 * normalNanos[normalNanos.length - 1]);
+  }
+
+  @Test
+  void lateProposerIsBypassedAndNotAccusedWhetherOrNotTheGroupIsBusy() {
+    group.startAttack(List.of(0), new Attack(AttackKind.SLOW, OptionalDouble.of(300), 0));
+    for (int round = 0; round < 24; round++) {
+      group.submitLargeQueries(1);
+      scenario.cell.runFor(Nanos.SECOND / 3);
+    }
+
+    long[] latencies = group.measureLatencies(8 * Nanos.SECOND);
+
+    assertThat(latencies[latencies.length - 1]).isLessThan(10 * Nanos.MILLISECOND);
+    assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
+  }
+
+  private long countCorrectMembersWith(ReplicaCounter counter) {
+    return scenario.group.getReplicas().stream()
+        .filter(replica -> !replica.isHostile() && replica.getCounter(counter) > 0)
+        .count();
+  }
+}

@@ -1,0 +1,175 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Shows that the simulator catches the removal of each safety mechanism. */
+class BrokenVariantTest {
+  private static final int MAX_SEED = 300;
+
+  @TempDir Path outputDirectory;
+
+  @Test
+  void randomSeedsCatchQuorumOfThree() throws IOException {
+    assertSeedsCatch(
+        "QUORUM",
+        "io.gridcast.wormhole.core.GroupTally",
+        "(tally), candidate) >= Thresholds.QUORUM",
+        "(tally), candidate) >= 3");
+  }
+
+  @Test
+  void randomSeedsCatchVoteWithoutSync() throws IOException {
+    assertSeedsCatch(
+        "DURABILITY", "io.gridcast.replica.ordering.Voter", "ports.batchLog().sync();", "");
+  }
+
+  @Test
+  void randomSeedsCatchTalliesThatOutliveTheirView() throws IOException {
+    assertSeedsCatch(
+        "QUORUM",
+        "io.gridcast.wormhole.core.GroupTally",
+        "Arrays.fill(undecidedNumbers, 0);",
+        """
+        Arrays.fill(undecidedNumbers, 0);
+        Arrays.stream(votes).flatMap(Arrays::stream).forEach(tally ->
+            Arrays.asList(tally).replaceAll(vote ->
+                vote == null || vote.viewNumber() != viewNumber - 1
+                    ? null : new Vote(viewNumber, vote.lane(), vote.number(), vote.digest())));
+        """);
+  }
+
+  @Test
+  void scenarioCatchesRestartWithoutBootIdRule() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.log.LogNode",
+            "  boolean voter;",
+            "  boolean voter = true;");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    PowerFailureScenarioTest.class,
+                    "hostWithRolledBackDiskCompletesNoQuorumThatMissedACommit"))
+        .hasMessageStartingWith("AGREEMENT");
+  }
+
+  @Test
+  void scenarioCatchesClientWithoutLease() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.client.Lease",
+            "expiryNanos = nonce.createdAtNanos + Budgets.LEASE_NANOS;",
+            "expiryNanos = nonce.createdAtNanos + 1000 * Budgets.LEASE_NANOS;");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RebuildScenarioTest.class,
+                    "clientThatHearsOnlyFromOldIncarnationsAcceptsNothing"))
+        .hasMessageStartingWith("RIGHT_ANSWERS");
+  }
+
+  @Test
+  void scenarioCatchesRebuildWithoutPredecessorDirectory() throws IOException {
+    assertScenarioDoesNotConverge(
+        "wipeDoesNotDestroyTheLastCopyOfABatch",
+        "io.gridcast.replica.batchlog.SegmentedBatchLog",
+        "if (predecessorDisk == null) {",
+        "if (true) {");
+  }
+
+  @Test
+  void scenarioCatchesRestoreWithoutPredecessorState() throws IOException {
+    assertScenarioDoesNotConverge(
+        "wipeDoesNotDestroyTheLastCopyOfACheckpoint",
+        "io.gridcast.replica.transfer.PredecessorSource",
+        "disk.listFiles().contains(NodeFile.FILE_NAME)",
+        "false");
+  }
+
+  @Test
+  void scenarioCatchesTruncationOfBatchesWithOpenVotes() throws IOException {
+    assertScenarioDoesNotConverge(
+        "votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint",
+        "io.gridcast.replica.delivery.DeliveryQueue",
+        " || isOpenVote.test(digest)",
+        "");
+  }
+
+  @Test
+  void scenarioCatchesTruncationOfBatchesWithOpenDirectVotes() throws IOException {
+    assertScenarioDoesNotConverge(
+        "votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint",
+        "io.gridcast.replica.ordering.DirectVoter",
+        "return votedDigests.contains(digest);",
+        "return false;");
+  }
+
+  @Test
+  void scenarioCatchesConvictionOfALyingSourcesSuccessor() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory, "io.gridcast.replica.ReplicaCore", "convictFaultySources(); //", "//");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RebuildScenarioTest.class, "joinerDoesNotAccuseTheSuccessorOfALyingSource"))
+        .hasMessageContaining("accusations");
+  }
+
+  @Test
+  void scenarioCatchesJoinerThatWaitsForALostCheckpoint() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.delivery.DeliveryQueue",
+            "throw new StrandedReplicaException(\"checkpoint\", index);",
+            "");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RebuildScenarioTest.class, "joinerRestartsWhenNoMemberKeepsItsCheckpoint"))
+        .hasMessageContaining("admission before the join timeout");
+  }
+
+  @Test
+  void patchThatNoLongerAppliesFailsTheTest() {
+    assertThatThrownBy(
+            () ->
+                new BrokenVariant(outputDirectory, "io.gridcast.client.Lease", "no such text", ""))
+        .hasMessageContaining("the patch must apply");
+  }
+
+  /** Runs inside a variant. These seeds pass on the unpatched product. */
+  void runSeedsUntilOneFails() {
+    for (long seed = 1; seed <= MAX_SEED; seed++) {
+      SimulationResult result = Simulation.runSeed(seed);
+      if (result.failure() != null) {
+        System.out.println(result.formatSummary());
+        throw new AssertionError(result.formatSummary());
+      }
+    }
+  }
+
+  private void assertScenarioDoesNotConverge(
+      String testName, String className, String original, String replacement) throws IOException {
+    BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
+
+    assertThatThrownBy(() -> variant.runTest(RebuildScenarioTest.class, testName))
+        .hasMessageStartingWith("CONVERGENCE")
+        .hasMessageContaining("waiting for convergence");
+  }
+
+  private void assertSeedsCatch(
+      String invariant, String className, String original, String replacement) throws IOException {
+    BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
+    assertThatThrownBy(() -> variant.runTest(BrokenVariantTest.class, "runSeedsUntilOneFails"))
+        .hasMessageContaining("FAILED " + invariant);
+  }
+}

@@ -1,0 +1,110 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.core.WormholeCore;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PowerFailureScenarioTest {
+  @Test
+  void acknowledgedMessagesSurvivePowerFailureOfAllHostsWithTwoEmptyDisks() {
+    Scenario scenario = new Scenario();
+    scenario.runTraffic(200, 1500 * Nanos.MILLISECOND);
+    List<Fault> outages = cutPower(scenario, Faults.ALL_HOSTS);
+    List.of(0, 1).forEach(host -> scenario.faults.loseHostDisk(host, false));
+    outages.forEach(Fault::end);
+
+    scenario.sendMessages(50);
+    scenario.waitForConvergence();
+
+    assertThat(scenario.getCoverage("COLD_START_WITH_EMPTY_DISKS")).isOne();
+  }
+
+  @Test
+  void sixHostsStartAfterTheTimeoutAlthoughTwoDisksAreStale() {
+    Scenario scenario = new Scenario();
+    List.of(1, 2).forEach(scenario.faults::saveBackup);
+    scenario.runTraffic(200, 1500 * Nanos.MILLISECOND);
+    List<Fault> outages = cutPower(scenario, Faults.ALL_HOSTS);
+    List.of(1, 2).forEach(host -> scenario.faults.loseHostDisk(host, true));
+    outages.subList(1, 7).forEach(Fault::end);
+
+    scenario.sendMessages(50);
+    outages.get(0).end();
+    scenario.waitForConvergence();
+
+    assertThat(scenario.getCoverage("COLD_START_SIX_HOSTS")).isOne();
+  }
+
+  @Test
+  void fiveHostsStartOnlyOnAnOperatorsCommand() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(50);
+    List<Fault> outages = cutPower(scenario, Faults.ALL_HOSTS);
+    int entryCount = scenario.group.getLog().getEntries().size();
+    outages.subList(0, 5).forEach(Fault::end);
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
+
+    scenario
+        .cell
+        .getHost(0)
+        .getWormhole()
+        .orElseThrow()
+        .submitCommand(WormholeCore::forceColdStart);
+    scenario.sendMessages(50);
+    outages.subList(5, 7).forEach(Fault::end);
+    scenario.waitForConvergence();
+
+    assertThat(scenario.getCoverage("COLD_START_FORCED")).isOne();
+  }
+
+  @Test
+  void hostWithRolledBackDiskCompletesNoQuorumThatMissedACommit() {
+    Scenario scenario = new Scenario();
+    scenario.faults.saveBackup(3);
+    Fault firstPartition = scenario.faults.partitionControlChannel(List.of(4, 5, 6));
+    scenario.sendMessages(50);
+    int entryCount = scenario.group.getLog().getEntries().size();
+
+    Fault outage = scenario.faults.cutPower(3, 0);
+    scenario.faults.loseHostDisk(3, true);
+    Fault secondPartition = scenario.faults.partitionControlChannel(List.of(0, 1, 2));
+    firstPartition.end();
+    outage.end();
+    scenario.runTraffic(20, 5 * Nanos.SECOND);
+
+    assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
+    secondPartition.end();
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void hostThatGetsASecondSnapshotWhileItWritesTheFirstBecomesAVoter() {
+    Scenario scenario = new Scenario();
+    int host = (scenario.cell.findCoordinator().orElseThrow().getIndex() + 1) % 7;
+    Fault outage = scenario.faults.cutPower(host, 0);
+    scenario.runTraffic(200, 8 * Nanos.SECOND);
+    outage.end();
+    scenario.cell.runFor(Nanos.MICROSECOND);
+    Fault slowWrite = scenario.faults.slowDisk(host, 10 * Nanos.SECOND);
+    scenario.cell.runFor(500 * Nanos.MILLISECOND);
+    slowWrite.end();
+
+    // The coordinator gives the first snapshot up, and then sends a newer one.
+    Fault partition = scenario.faults.partitionControlChannel(List.of(host));
+    scenario.runTraffic(200, 3500 * Nanos.MILLISECOND);
+    partition.end();
+
+    scenario.waitUntil("a voter", scenario.cell.getHost(host)::isVoter);
+    assertThat(scenario.getCoverage("SNAPSHOT_INSTALLED")).isGreaterThanOrEqualTo(2);
+  }
+
+  private static List<Fault> cutPower(Scenario scenario, List<Integer> hosts) {
+    return hosts.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
+  }
+}

@@ -1,0 +1,444 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.client.Operations;
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.simulator.attack.Impostors;
+import io.gridcast.simulator.check.LogChecker;
+import io.gridcast.simulator.check.MembershipChecker;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SimulatedLink;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class RebuildScenarioTest {
+  private static final long INTERVAL_MILLIS = 1500;
+  private static final CellSettings SCHEDULED =
+      CellSettings.DEFAULT.withRebuildIntervalMillis(INTERVAL_MILLIS);
+
+  /** Seven intervals and the deadline, which is a third of one. */
+  private static final long EXPOSURE_BOUND_NANOS =
+      (7 * INTERVAL_MILLIS + INTERVAL_MILLIS / 3) * Nanos.MILLISECOND;
+
+  @Test
+  void threeRebuildsOfEverySlotUnderLoadLoseNothingAndRepeatNothing() {
+    Scenario scenario = new Scenario(SCHEDULED);
+    RawClient client = scenario.createRawClient();
+    SignedRequest oldRequest = scenario.signUpdate(client, 1, 0, 0);
+    client.sendRequest(Faults.ALL_HOSTS, oldRequest);
+    scenario.workload.setRate(60);
+
+    scenario.waitUntil(
+        "three rounds",
+        () ->
+            Faults.ALL_HOSTS.stream()
+                .allMatch(
+                    slot -> scenario.group.getMembership().getFinishedRebuildCount(slot) >= 3));
+    int replyCount = client.getReplies().size();
+    client.sendRequest(Faults.ALL_HOSTS, oldRequest);
+    // Each result is a hash chain over every message since the first, which the checker recomputes.
+    scenario.sendMessages(50);
+    scenario.waitForConvergence();
+
+    scenario.assertTimely();
+    assertThat(scenario.group.getHistory().getAcknowledgedCount()).isGreaterThan(1500);
+    assertThat(client.getReplies()).hasSizeGreaterThanOrEqualTo(replyCount + Thresholds.QUORUM);
+    assertThat(client.getReplies().stream().map(ReplicaFrame.Reply::logIndex).distinct())
+        .hasSize(1);
+  }
+
+  @Test
+  void otherSlotsAreRebuiltOnTimeWithOneHostDeadForGood() {
+    Scenario scenario = new Scenario(SCHEDULED);
+    scenario.faults.cutPower(2, 0);
+
+    assertOthersRebuiltOnTime(scenario, 2);
+  }
+
+  @Test
+  void otherSlotsAreRebuiltOnTimeWithJoinerThatNeverFinishes() {
+    Scenario scenario = new Scenario(SCHEDULED);
+    scenario.faults.stallJoiners(0, 2);
+
+    assertOthersRebuiltOnTime(scenario, 2);
+    assertThat(scenario.group.getMembership().getFinishedRebuildCount(2)).isZero();
+  }
+
+  @Test
+  void coordinatorThatResumesWithAWrongClockDoesNotStopTheSchedule() {
+    Scenario scenario = new Scenario(SCHEDULED);
+    int coordinator = scenario.cell.findCoordinator().orElseThrow().getIndex();
+    List<Fault> pauses = Faults.ALL_HOSTS.stream().map(scenario.faults::pauseHost).toList();
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    scenario.faults.skewClock(coordinator, TimeUnit.HOURS.toMicros(1));
+    long rebuildCount = scenario.getCoverage("REBUILD_PLANNED");
+
+    pauses.forEach(Fault::end);
+    scenario.runTraffic(20, 4 * INTERVAL_MILLIS * Nanos.MILLISECOND);
+
+    assertThat(scenario.getCoverage("REBUILD_PLANNED")).isGreaterThanOrEqualTo(rebuildCount + 3);
+  }
+
+  @Test
+  void hostileVotersCannotGetALaneThatTheyStarveExcluded() {
+    Scenario scenario = new Scenario();
+    List.of(5, 6).forEach(host -> scenario.faults.cutPower(host, 0));
+    List<SimulatedReplica> hostiles =
+        List.of(scenario.compromiseReplica(3), scenario.compromiseReplica(4));
+    scenario.faults.partitionLinks(List.of(3, 4));
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    RawClient client = scenario.createRawClient();
+    Operation operation = Operations.createLocate(StreamId.OUTBOX);
+    client.sendRequest(List.of(0), client.signRequest(1, 1, 0, operation));
+    scenario.cell.runFor(3 * Nanos.SECOND);
+    SignedRequest favoured = client.signRequest(2, 1, 2, operation);
+    Digest digest = Digest.compute(new Batch(List.of(favoured)).encode());
+
+    client.sendRequest(List.of(2), favoured);
+    for (SimulatedReplica hostile : hostiles) {
+      hostile.injectCall(
+          new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, 0, digest));
+      hostile.injectCall(new WormholeCall.Accusation(0, 1, AccusationReason.EQUIVOCATING));
+    }
+    scenario.cell.runFor(3 * Nanos.SECOND);
+
+    assertThat(scenario.countCommits(digest)).isOne();
+    CellStatus status = scenario.cell.getHost(0).getWormhole().orElseThrow().sampleStatus();
+    assertThat(status.groups().get(0).slots().get(0).suspicion()).isEmpty();
+  }
+
+  @Test
+  void wipeDoesNotDestroyTheLastCopyOfABatch() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
+    RawClient client = scenario.createRawClient();
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 0));
+    scenario.sendMessages(10);
+    SignedRequest request = scenario.signUpdate(client, 2, 2, 0);
+    Digest digest = Digest.compute(new Batch(List.of(request)).encode());
+    List<Fault> partitions = new ArrayList<>();
+    scenario.group.addCommitListener(
+        entry -> {
+          if (entry instanceof LogEntry.RebuildAnnounced && partitions.isEmpty()) {
+            partitions.add(scenario.faults.partitionLinks(List.of(4, 5, 6)));
+            client.sendRequest(List.of(2), request);
+          }
+        });
+    SimulatedReplica lastHolder = scenario.getReplica(2);
+    scenario.faults.orderRebuild(2, 0, 2);
+    scenario.waitUntil("the wipe", () -> !lastHolder.getProcess().isAlive());
+    assertThat(scenario.countCommits(digest)).isOne();
+
+    // Two of the four voters were hostile and stored nothing, and one loses its disk.
+    List.of(0, 1, 3).forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
+    scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
+    partitions.forEach(Fault::end);
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void wipeDoesNotDestroyTheLastCopyOfACheckpoint() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(10);
+    List<Integer> laggards = List.of(4, 5, 6);
+    List<Fault> pauses =
+        laggards.stream().map(slot -> scenario.faults.pauseReplica(0, slot)).toList();
+    SimulatedReplica lastHolder = scenario.getReplica(2);
+    scenario.faults.orderRebuild(2, 0, 2);
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    Fault partition = scenario.faults.partitionLinks(laggards);
+
+    // The wipe waits for the laggards' reports, while the other four commit checkpoints.
+    scenario.runTraffic(50, 3200 * Nanos.MILLISECOND);
+    assertThat(lastHolder.getProcess().isAlive()).isTrue();
+    pauses.forEach(Fault::end);
+    scenario.waitUntil("the wipe", () -> !lastHolder.getProcess().isAlive());
+    List.of(0, 1, 3).forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
+    partition.end();
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
+    List<Integer> voters = List.of(1, 2, 3);
+    SimulatedReplica hostile = scenario.compromiseReplica(4);
+    RawClient client = scenario.createRawClient();
+    // Each of these requests fills a segment, so no committed batch shares that of the second.
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 10_000));
+    scenario.cell.runFor(Nanos.SECOND);
+    SignedRequest request = scenario.signUpdate(client, 2, 2, 10_000);
+    Digest digest = Digest.compute(new Batch(List.of(request)).encode());
+    Fault block =
+        Faults.blockTraffic(
+            scenario.environment.getLinks().getConditions(), List.of(2), List.of(0, 4, 5, 6));
+    client.sendRequest(List.of(2), request);
+    scenario.cell.runFor(10 * Nanos.MILLISECOND); // No other batch may enter its segment first.
+    long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
+    scenario.runTraffic(50, 1500 * Nanos.MILLISECOND);
+    assertThat(scenario.getCoverage("CHECKPOINT_COMMITTED")).isGreaterThan(checkpointCount);
+    assertThat(scenario.countCommits(digest)).isZero();
+
+    // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    long batchNumber =
+        scenario.group.getLog().getEntries().stream()
+            .filter(entry -> entry instanceof LogEntry.BatchCommitted batch && batch.lane() == 2)
+            .count();
+    hostile.injectCall(
+        new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, batchNumber, digest));
+    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
+    voters.forEach(slot -> scenario.faults.killReplica(0, slot));
+    scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
+    scenario.faults.killReplica(0, 4);
+    block.end();
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint() {
+    Scenario scenario = new Scenario();
+    List<Integer> voters = List.of(1, 2, 3);
+    List<Integer> others = List.of(0, 4, 5, 6);
+    SimulatedReplica hostile = scenario.compromiseReplica(4);
+    RawClient client = scenario.createRawClient();
+    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 0, 10_000)); // Fills a segment.
+    scenario.cell.runFor(Nanos.SECOND);
+
+    // The voters learn of a checkpoint, but lack the batch before it, so they truncate later.
+    Fault block =
+        Faults.blockTraffic(scenario.environment.getLinks().getConditions(), others, voters);
+    long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
+    client.sendRequest(others, scenario.signUpdate(client, 2, 0, 10_000));
+    scenario.waitUntil(
+        "the checkpoint", () -> scenario.getCoverage("CHECKPOINT_COMMITTED") > checkpointCount);
+    scenario.cell.runFor(5 * Nanos.MILLISECOND);
+
+    // These direct votes fill a segment that holds no committed batch.
+    ClientId senderId = ClientId.ofSubstation(51);
+    scenario.group.getHistory().addHostileClient(senderId);
+    RawClient sender = RawClient.createWithNewKey(scenario.environment, scenario.group, senderId);
+    List<SignedRequest> requests = new ArrayList<>();
+    for (int session = 1; session <= Limits.SESSION_WINDOW; session++) {
+      requests.add(
+          sender.signRequest(session, 1, 0, new Operation(Operation.Kind.QUERY, new byte[3000])));
+    }
+    requests.forEach(request -> sender.sendRequest(voters, request));
+    Digest digest = Digest.compute(new Batch(List.of(requests.get(0))).encode());
+    scenario.cell.runFor(60 * Nanos.MILLISECOND);
+    block.end();
+    scenario.waitUntil(
+        "a lane's commit", () -> sender.getReplies().size() == voters.size() * requests.size());
+    assertThat(scenario.countCommits(digest)).isZero();
+
+    // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
+    voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    LogChecker log = scenario.group.getLog();
+    hostile.injectCall(
+        new WormholeCall.Vote(
+            log.getView().number(),
+            WormholeCall.Vote.DIRECT_LANE,
+            log.getCheckpoint().index(),
+            digest));
+    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
+    voters.forEach(slot -> scenario.faults.killReplica(0, slot));
+    scenario.faults.killReplica(0, 4);
+
+    scenario.waitForConvergence();
+  }
+
+  @Test
+  void joinerDoesNotAccuseTheSuccessorOfALyingSource() {
+    AttackedGroup group = new AttackedGroup(true);
+    Scenario scenario = group.scenario;
+    scenario.sendMessages(400);
+    group.startAttack(List.of(0), Attack.createDefault(AttackKind.CORRUPT_STATE));
+    SimulatedReplica predecessor = scenario.getReplica(3);
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    scenario.waitForSuccessor(predecessor);
+    assertThat(group.countActions(AttackKind.CORRUPT_STATE)).isPositive();
+
+    SimulatedReplica liar = scenario.getReplica(0);
+    scenario.faults.killReplica(0, 0);
+    scenario.waitForSuccessor(liar);
+    long accusationCount = scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS);
+    scenario.cell.runFor(3 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.REJECTED_STATE)).isPositive();
+    assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS))
+        .as("accusations")
+        .isEqualTo(accusationCount);
+  }
+
+  @Test
+  void joinerRestartsWhenNoMemberKeepsItsCheckpoint() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(400);
+    Fault stall = scenario.faults.stallJoiners(0, 3);
+    long incarnation = scenario.getReplica(3).getIncarnation();
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    // Each of the two join timeouts doubles the next.
+    for (int count = 1; count <= 3; count++) {
+      long expectedIncarnation = incarnation + count;
+      scenario.waitUntil(
+          "the joiner",
+          () -> {
+            Member member = scenario.group.getLog().getView().slots().get(3);
+            return member.state() == Member.State.JOINING
+                && member.incarnation() >= expectedIncarnation;
+          });
+    }
+    SimulatedReplica joiner = scenario.getReplica(3);
+    scenario.runTraffic(50, 3 * Nanos.SECOND);
+    for (int slot : List.of(0, 1, 2, 4, 5, 6)) {
+      SimulatedReplica member = scenario.getReplica(slot);
+      scenario.faults.loseReplicaDisk(0, slot, false);
+      scenario.waitForSuccessor(member);
+    }
+    stall.end();
+
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(joiner.getProcess().isAlive()).isTrue();
+    assertThat(scenario.group.isMember(joiner)).isFalse();
+    scenario.cell.runFor(15 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getView().isMember(3))
+        .as("admission before the join timeout")
+        .isTrue();
+  }
+
+  @Test
+  void clientThatHearsOnlyFromOldIncarnationsAcceptsNothing() {
+    Scenario scenario = new Scenario();
+    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    SimulatedClient victim = scenario.workload.getClients().get(0);
+    scenario.sendMessages(20);
+    scenario.group.getReplicas().forEach(impostors::stealKey);
+    Fault pause = Faults.pauseProcess(victim.getProcess());
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    Fault interception = impostors.interceptClient(victim);
+    scenario.cell.runFor(Budgets.LEASE_NANOS);
+    pause.end();
+    int resultCount = victim.getResultCount();
+
+    scenario.workload.submitMessage(victim);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    victim.restartProcess();
+    scenario.workload.submitMessage(victim);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+
+    assertThat(impostors.getForgedFrameCount()).isPositive();
+    assertThat(victim.getResultCount()).isEqualTo(resultCount);
+    assertThat(victim.getStatus().leased()).isFalse();
+    interception.end();
+    scenario.waitUntil("a lease from the real members", () -> victim.getStatus().leased());
+  }
+
+  @Test
+  void membersNeitherAnswerNorServeStateToOldKeys() {
+    Scenario scenario = new Scenario();
+    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    List<SimulatedLink> answeredLinks = new ArrayList<>();
+    scenario.cell.addFrameObserver(
+        (link, frame) -> {
+          if (link.getRemoteProcess().getMachine().getIndex() == Environment.ATTACKER_MACHINE) {
+            answeredLinks.add(link);
+          }
+        });
+    impostors.stealKey(scenario.getReplica(6));
+    impostors.contactMembers();
+    scenario.cell.runFor(3 * Nanos.SECOND);
+    assertThat(answeredLinks)
+        .as("answers to a member's key")
+        .extracting(link -> link.getAddress().port())
+        .contains(0, 1);
+    scenario.rebuildSlot(6);
+    answeredLinks.clear();
+
+    impostors.contactMembers();
+    scenario.cell.runFor(5 * Nanos.SECOND);
+
+    assertThat(answeredLinks).isEmpty();
+  }
+
+  @Test
+  void memberCutOffFromTheLogStopsServingOldKeysAfterItsLease() {
+    Scenario scenario = new Scenario();
+    Impostors impostors = new Impostors(scenario.environment, scenario.group);
+    Set<Integer> servingPorts = new HashSet<>();
+    scenario.cell.addFrameObserver(
+        (link, frame) -> {
+          int port = link.getAddress().port();
+          if (link.getRemoteProcess().getMachine().getIndex() == Environment.ATTACKER_MACHINE
+              && (port == 1
+                  || Decoder.decode(frame, PeerFrame::readFrom) instanceof PeerFrame.Fetched)) {
+            servingPorts.add(port);
+          }
+        });
+    scenario.sendMessages(20);
+    impostors.stealKey(scenario.getReplica(6));
+    SimulatedReplica staleMember = scenario.getReplica(0);
+    scenario.faults.partitionControlChannel(List.of(0));
+    long expiryNanos = scenario.environment.getScheduler().getNowNanos() + Budgets.LEASE_NANOS;
+    scenario.rebuildSlot(6);
+    impostors.contactMembers();
+    scenario.cell.runFor(Nanos.SECOND);
+    assertThat(servingPorts).as("ports that serve within the lease").containsOnly(0, 1);
+
+    scenario.cell.runFor(expiryNanos - scenario.environment.getScheduler().getNowNanos());
+    servingPorts.clear();
+    impostors.contactMembers();
+    scenario.cell.runFor(5 * Nanos.SECOND);
+
+    assertThat(scenario.getReplica(0)).as("the cut-off member still runs").isSameAs(staleMember);
+    assertThat(servingPorts).isEmpty();
+  }
+
+  private static void assertOthersRebuiltOnTime(Scenario scenario, int failedSlot) {
+    List<Integer> others = Faults.exclude(Faults.ALL_HOSTS, List.of(failedSlot));
+    MembershipChecker membership = scenario.group.getMembership();
+    scenario.workload.setRate(20);
+    scenario.waitUntil(
+        "three rounds",
+        () -> {
+          others.forEach(slot -> membership.checkExposure(slot, EXPOSURE_BOUND_NANOS));
+          return others.stream().allMatch(slot -> membership.getFinishedRebuildCount(slot) >= 3);
+        });
+    scenario.workload.setRate(0);
+    scenario.assertTimely();
+    assertThat(scenario.getCoverage("OVERDUE")).isPositive();
+  }
+}

@@ -1,0 +1,80 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.replica.storage.Disk;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class ResourceScenarioTest {
+  @Test
+  void heapAndDiskStopGrowingUnderSteadyLoad() {
+    Scenario scenario = new Scenario();
+    runPastRetentionTime(scenario, 8);
+    long heapBytes = scenario.getReplica(3).estimateHeapBytes();
+    long batchLogBytes = getBatchLogBytes(scenario);
+
+    runPastRetentionTime(scenario, 16);
+
+    assertThat(scenario.getReplica(3).estimateHeapBytes()).isLessThan(heapBytes * 3 / 2);
+    assertThat(getBatchLogBytes(scenario)).isPositive().isLessThan(batchLogBytes * 3 / 2);
+  }
+
+  @Test
+  void floodOfCallsDoesNotScaleTheControlChannelsLoad() {
+    long bytesAtLowRate = measureControlBytes(10);
+    long bytesAtHighRate = measureControlBytes(100);
+
+    assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4);
+  }
+
+  /** Each round ends with a step of the clocks, which makes the round's batches obsolete. */
+  private static void runPastRetentionTime(Scenario scenario, int roundCount) {
+    for (int round = 0; round < roundCount; round++) {
+      scenario.runTraffic(100, 2 * Nanos.SECOND);
+      Faults.ALL_HOSTS.forEach(
+          host -> scenario.faults.skewClock(host, TimeUnit.MINUTES.toMicros(1)));
+    }
+    scenario.waitForConvergence();
+  }
+
+  private static long getBatchLogBytes(Scenario scenario) {
+    Disk disk = scenario.getReplica(3).getDirectories().getCurrent();
+    return disk.listFiles().stream()
+        .filter(name -> name.startsWith("batches-"))
+        .mapToLong(name -> disk.openFile(name).getSize())
+        .sum();
+  }
+
+  /** Returns the bytes of one second in which 2 members make that many calls each millisecond. */
+  private static long measureControlBytes(int callsPerMillisecond) {
+    Scenario scenario = new Scenario();
+    List<SimulatedReplica> hostiles =
+        List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
+    SeededRandom random = scenario.environment.getRandom().split();
+    long view = scenario.group.getLog().getView().number();
+    long initialBytes = scenario.environment.getControlChannel().getSentBytes();
+    for (int call = 0; call < 1000 * callsPerMillisecond; call++) {
+      Digest digest = new Digest(call, 0, 0, 0);
+      WormholeCall flood =
+          random.chooseElement(
+              List.of(
+                  new WormholeCall.Vote(view, random.nextInt(7), random.nextInt(8), digest),
+                  new WormholeCall.CheckpointVote(new Checkpoint(random.nextInt(16), digest)),
+                  new WormholeCall.Accusation(random.nextInt(5), 1, AccusationReason.SLOW),
+                  new WormholeCall.CertificateRequest(digest)));
+      hostiles.forEach(hostile -> hostile.injectCall(flood));
+      scenario.cell.runFor(Nanos.MILLISECOND / callsPerMillisecond);
+    }
+    return scenario.environment.getControlChannel().getSentBytes() - initialBytes;
+  }
+}

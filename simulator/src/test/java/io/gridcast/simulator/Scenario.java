@@ -1,0 +1,159 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.simulator.check.HistoryChecker;
+import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.Cell;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.Environment;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.cluster.Workload;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.function.BooleanSupplier;
+
+/** A scripted run. Every invariant of a random run is checked while it runs. */
+final class Scenario {
+  static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
+  private static final long SEED = 1;
+  private static final long TIMEOUT_NANOS = 120 * Nanos.SECOND;
+
+  final Environment environment;
+  final Cell cell;
+  final Faults faults;
+  final SimulatedGroup group;
+  final Workload workload;
+
+  /** Boots a cell, and waits until all slots are members and all clients have a lease. */
+  Scenario(CellSettings settings) {
+    Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
+    environment =
+        new Environment(settings, new SeededRandom(SEED), traceLevel, System.out::println);
+    cell = new Cell(environment);
+    faults = new Faults(cell);
+    group = cell.getGroup(0);
+    workload = new Workload(cell);
+    waitForConvergence();
+    waitUntil(
+        "leases",
+        () -> workload.getClients().stream().allMatch(client -> client.getStatus().leased()));
+  }
+
+  Scenario() {
+    this(CellSettings.DEFAULT);
+  }
+
+  SimulatedReplica getReplica(int slot) {
+    return group.getReplica(slot).orElseThrow();
+  }
+
+  /** Marks the incarnation in {@code slot} as the attacker's, and returns it. */
+  SimulatedReplica compromiseReplica(int slot) {
+    group.compromiseReplica(getReplica(slot));
+    return getReplica(slot);
+  }
+
+  void waitUntil(String description, BooleanSupplier condition) {
+    if (!cell.runUntil(condition, TIMEOUT_NANOS)) {
+      throw Invariant.CONVERGENCE.createViolation(
+          "seed=%d timed out waiting for %s%s", SEED, description, cell.describeState());
+    }
+  }
+
+  /** Stops the traffic, and waits until all slots are members with the same history. */
+  void waitForConvergence() {
+    workload.setRate(0);
+    waitUntil(
+        "convergence",
+        () -> cell.getGroups().stream().allMatch(SimulatedGroup::isConverged) && workload.isIdle());
+  }
+
+  /** Sends {@code messageCount} messages at 200 a second, and waits for their outcomes. */
+  void sendMessages(int messageCount) {
+    long durationNanos = 5 * Nanos.MILLISECOND * messageCount;
+    workload.submitBurst(messageCount, durationNanos);
+    cell.runFor(durationNanos);
+    waitUntil(
+        "outcomes",
+        () -> workload.getClients().stream().noneMatch(SimulatedClient::hasPendingMessages));
+  }
+
+  void runTraffic(int messagesPerSecond, long durationNanos) {
+    workload.setRate(messagesPerSecond);
+    cell.runFor(durationNanos);
+    workload.setRate(0);
+  }
+
+  /** Orders a rebuild, and waits until the successor is a member. */
+  void rebuildSlot(int slot) {
+    int initialCount = group.getMembership().getFinishedRebuildCount(slot);
+    faults.orderRebuild(slot, 0, slot);
+    waitUntil(
+        "the rebuild of slot=" + slot,
+        () -> group.getMembership().getFinishedRebuildCount(slot) > initialCount);
+  }
+
+  /** Waits until an incarnation after {@code predecessor} is a member in its slot. */
+  void waitForSuccessor(SimulatedReplica predecessor) {
+    waitUntil(
+        "the successor of " + predecessor,
+        () ->
+            group
+                .getReplica(predecessor.getSlot())
+                .filter(replica -> replica != predecessor && group.isMember(replica))
+                .isPresent());
+  }
+
+  long getCoverage(String name) {
+    return environment.getCoverage().getOrDefault(name, 0L);
+  }
+
+  /** Asserts that every message so far has succeeded within the deadline. */
+  void assertTimely() {
+    cell.runFor(DEADLINE_NANOS);
+    assertThat(workload.getClients()).noneMatch(SimulatedClient::hasPendingMessages);
+    assertThat(group.getHistory().getAcknowledgedCount()).isPositive();
+    assertThat(workload.getFailureCount()).isZero();
+    assertThat(workload.getMaxLatencyNanos()).isLessThanOrEqualTo(DEADLINE_NANOS);
+  }
+
+  /** Returns how many entries have committed {@code digest}. */
+  long countCommits(Digest digest) {
+    return group.getLog().getEntries().stream()
+        .filter(
+            entry ->
+                entry instanceof LogEntry.BatchCommitted batch && batch.digest().equals(digest))
+        .count();
+  }
+
+  /** Creates a client whose requests the test sends itself, with the integrity check in force. */
+  RawClient createRawClient() {
+    return RawClient.createWithNewKey(environment, group, ClientId.ofSubstation(50));
+  }
+
+  /** Signs an update of the client from {@link #createRawClient}, in session 1. */
+  SignedRequest signUpdate(RawClient client, long sequence, int preferredSlot, int paddingBytes) {
+    HistoryChecker.Submission submission =
+        group
+            .getHistory()
+            .createSubmission(
+                new HistoryChecker.Sender(ClientId.ofSubstation(50), 1),
+                Operation.Kind.UPDATE,
+                TestMessage.Action.PUT,
+                1,
+                new byte[paddingBytes]);
+    return client.signRequest(1, sequence, preferredSlot, submission.getOperation());
+  }
+}

@@ -1,0 +1,53 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.simulator.runtime.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+  private static final int SEED_COUNT = Integer.getInteger("gridcast.seeds", 120);
+
+  @Test
+  void quickSuitePassesAndReachesEveryFaultAndPath() {
+    List<String> failures = new ArrayList<>();
+
+    SimulationSuite suite =
+        SimulationSuite.runSeeds(
+            1,
+            SEED_COUNT,
+            Math.min(4, Runtime.getRuntime().availableProcessors()),
+            result -> {
+              if (result.failure() != null
+                  || result.acknowledgedCount() < Simulation.MIN_MESSAGE_COUNT) {
+                failures.add(result.formatSummary());
+              }
+            });
+
+    assertThat(failures).isEmpty();
+    assertThat(suite.findUnreachedPaths()).isEmpty();
+  }
+
+  @Test
+  void seedReplaysIdenticallyWithAndWithoutTrace() {
+    for (long seed = 1; seed <= 4; seed++) {
+      List<String> firstTrace = new ArrayList<>();
+      List<String> secondTrace = new ArrayList<>();
+
+      SimulationResult untraced = Simulation.runSeed(seed);
+
+      assertThat(Simulation.runSeed(seed, Trace.Level.MESSAGES, firstTrace::add))
+          .isEqualTo(untraced);
+      assertThat(Simulation.runSeed(seed, Trace.Level.MESSAGES, secondTrace::add))
+          .isEqualTo(untraced);
+      assertThat(firstTrace).as("seed=" + seed).hasSizeGreaterThan(1000).isEqualTo(secondTrace);
+    }
+  }
+
+  @Test
+  void suiteReportsPathsThatNoSeedReached() {
+    assertThat(SimulationSuite.runSeeds(1, 1, 1, result -> {}).findUnreachedPaths()).isNotEmpty();
+  }
+}

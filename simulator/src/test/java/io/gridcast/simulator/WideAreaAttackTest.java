@@ -1,0 +1,46 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.runtime.Nanos;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Attack mixes with round trips of 10 to 20 ms, in simulated time with seed 1. */
+class WideAreaAttackTest {
+  private static final CellSettings SETTINGS = CellSettings.DEFAULT.withRoundTripMillis(20);
+
+  @ParameterizedTest
+  @CsvSource({"SLOW,CENSOR", "EQUIVOCATE,LIE"})
+  void keepsTheMedianAndMeetsTheDeadline(AttackKind first, AttackKind second) {
+    AttackedGroup group = new AttackedGroup(SETTINGS);
+    long[] normalNanos = group.measureLatencies(2 * Nanos.SECOND);
+    group.startAttack(
+        AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
+
+    long[] attackedNanos = group.measureLatencies(20 * Nanos.SECOND);
+
+    assertThat(group.countActions(first)).isPositive();
+    assertThat(attackedNanos[attackedNanos.length / 2])
+        .isLessThan(normalNanos[normalNanos.length / 2] * 5 / 4);
+    assertThat(attackedNanos[attackedNanos.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  @Test
+  void meetsTheDeadlineWhenABurstMovesToTheLanesOfSlowProposers() {
+    AttackedGroup group = new AttackedGroup(SETTINGS, 14);
+    group.startAttack(
+        AttackedGroup.HOSTILE_SLOTS,
+        Attack.createDefault(AttackKind.SLOW),
+        Attack.createDefault(AttackKind.CENSOR));
+    group.measureBurst(63, 15 * Nanos.SECOND);
+
+    long[] burstNanos = group.measureBurst(630, 8 * Nanos.SECOND).updateNanos();
+
+    assertThat(burstNanos[burstNanos.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+}
