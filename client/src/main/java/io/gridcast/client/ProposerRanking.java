@@ -109,7 +109,7 @@ final class ProposerRanking {
       evidenceFromNanos = nowNanos;
       if (judgeOtherLane(sentOrder, lane, latencyNanos)) {
         otherLaneMask = 0;
-        endTrial();
+        finishProbe();
         return;
       }
     }
@@ -125,14 +125,14 @@ final class ProposerRanking {
     if (lane == proposer) {
       baseline.addSample(latencyNanos);
     }
-    judgeDrift(proposer, latencyNanos);
-    endTrial();
+    evaluateLatencyDrift(proposer, latencyNanos);
+    finishProbe();
   }
 
   /**
    * The baseline follows a gradual rise. As in a trial, f + 1 proposers in a row acquit each other.
    */
-  private void judgeDrift(int proposer, long latencyNanos) {
+  private void evaluateLatencyDrift(int proposer, long latencyNanos) {
     LatencyDrift.Verdict verdict = drift.addSample(latencyNanos);
     if (verdict == LatencyDrift.Verdict.NORMAL) {
       driftingProposerCount = 0;
@@ -185,14 +185,14 @@ final class ProposerRanking {
       order = settledOrder;
       baseline.reset(latencyNanos);
       drift.setFloor(latencyNanos);
-      endTrial();
+      finishProbe();
     } else if (slowRequestCount % SLOW_REQUESTS_PER_TRIAL == 0) {
       order = order.demoteSlot(proposer);
       otherLaneMask = 0;
     }
   }
 
-  private void endTrial() {
+  private void finishProbe() {
     settledOrder = order;
     slowRequestCount = 0;
   }

@@ -196,7 +196,7 @@ public final class ReplicaCore implements ReplicaHandler {
     if (!view.hasKey(context.getSlot(), ports.key())) {
       throw new IllegalStateException("view=" + view.number() + " has removed this incarnation");
     }
-    convictFaultySources(); // Afterwards their slots may hold other incarnations.
+    markFaultySources(); // Afterwards their slots may hold other incarnations.
     boolean wasMember = context.isMember();
     context.setView(view);
     ports.stateStore().updateView(view);
@@ -219,7 +219,7 @@ public final class ReplicaCore implements ReplicaHandler {
     clients.removeIdleAccounts(nowNanos);
     pool.removeStale(nowNanos);
     if (delivery != null) {
-      convictFaultySources();
+      markFaultySources();
       peers.runTick(nowNanos);
       voter.accuseStuckLanes(nowNanos);
       proposer.reconsiderRequests(nowNanos);
@@ -230,9 +230,9 @@ public final class ReplicaCore implements ReplicaHandler {
     }
   }
 
-  private void convictFaultySources() {
+  private void markFaultySources() {
     for (int slot; (slot = ports.stateStore().pollFaultySlot()) >= 0; ) {
-      peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
+      peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
     }
   }
 

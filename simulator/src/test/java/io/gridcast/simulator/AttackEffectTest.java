@@ -119,7 +119,7 @@ class AttackEffectTest {
     group.giveOrder(AttackedGroup.HOSTILE_SLOTS, List.of(), false);
     scenario.waitForConvergence();
     assertThat(scenario.getReplica(0)).isSameAs(partitioned);
-    assertThat(group.getImplant(0).createReport(0).partitionDroppedFrames()).isPositive();
+    assertThat(group.getHostileReplica(0).createReport(0).partitionDroppedFrames()).isPositive();
   }
 
   @Test

@@ -43,7 +43,7 @@ final class AttackedGroup {
   private static final int CLIENT_COUNT = 6;
 
   final Scenario scenario;
-  private final Map<SimulatedReplica, HostileReplica> implants = new LinkedHashMap<>();
+  private final Map<SimulatedReplica, HostileReplica> hostileReplicas = new LinkedHashMap<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final SplittableRandom random = new SplittableRandom(SEED);
 
@@ -57,7 +57,7 @@ final class AttackedGroup {
 
   AttackedGroup(CellSettings settings, int clientCount) {
     scenario = new Scenario(settings);
-    scenario.group.setWrapperFactory(this::createImplant);
+    scenario.group.setWrapperFactory(this::createHostileWrapper);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
     }
@@ -81,7 +81,7 @@ final class AttackedGroup {
   void giveOrder(List<Integer> slots, List<Attack> attacks, boolean isPartitioned) {
     for (int slot : slots) {
       SimulatedReplica replica = scenario.getReplica(slot);
-      getImplant(slot)
+      getHostileReplica(slot)
           .setOrder(
               new AttackOrder(
                   replica.getIncarnation(),
@@ -94,8 +94,8 @@ final class AttackedGroup {
     }
   }
 
-  HostileReplica getImplant(int slot) {
-    return Objects.requireNonNull(implants.get(scenario.getReplica(slot)));
+  HostileReplica getHostileReplica(int slot) {
+    return Objects.requireNonNull(hostileReplicas.get(scenario.getReplica(slot)));
   }
 
   HostileClient startHostileClient(int index, HostileClient.Tactic tactic) {
@@ -123,8 +123,9 @@ final class AttackedGroup {
   }
 
   long countActions(AttackKind kind) {
-    return implants.values().stream()
-        .mapToLong(implant -> implant.createReport(0).actionCounts().getOrDefault(kind, 0L))
+    return hostileReplicas.values().stream()
+        .mapToLong(
+            hostileReplica -> hostileReplica.createReport(0).actionCounts().getOrDefault(kind, 0L))
         .sum();
   }
 
@@ -199,9 +200,9 @@ final class AttackedGroup {
         updates.build().sorted().toArray(), commands.build().sorted().toArray());
   }
 
-  private ReplicaWrapper createImplant(SimulatedReplica replica) {
-    HostileReplica implant = new HostileReplica();
-    implants.put(replica, implant);
-    return new HostileWrapper(implant);
+  private ReplicaWrapper createHostileWrapper(SimulatedReplica replica) {
+    HostileReplica hostileReplica = new HostileReplica();
+    hostileReplicas.put(replica, hostileReplica);
+    return new HostileWrapper(hostileReplica);
   }
 }

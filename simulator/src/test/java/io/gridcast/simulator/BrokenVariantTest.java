@@ -112,10 +112,10 @@ class BrokenVariantTest {
   }
 
   @Test
-  void scenarioCatchesConvictionOfALyingSourcesSuccessor() throws IOException {
+  void scenarioCatchesAccusationOfALyingSourcesSuccessor() throws IOException {
     BrokenVariant variant =
         new BrokenVariant(
-            outputDirectory, "io.gridcast.replica.ReplicaCore", "convictFaultySources(); //", "//");
+            outputDirectory, "io.gridcast.replica.ReplicaCore", "markFaultySources(); //", "//");
     assertThatThrownBy(
             () ->
                 variant.runTest(
@@ -129,7 +129,7 @@ class BrokenVariantTest {
         new BrokenVariant(
             outputDirectory,
             "io.gridcast.replica.delivery.DeliveryQueue",
-            "throw new StrandedReplicaException(\"checkpoint\", index);",
+            "throw new LogUnavailableException(\"checkpoint\", index);",
             "");
     assertThatThrownBy(
             () ->

@@ -240,11 +240,11 @@ public final class Clients {
       return;
     }
     sender.session = request.session();
-    Sessions.Standing standing = executor.getSessions().getStanding(request);
-    if (standing == Sessions.Standing.EVICTED) {
+    Sessions.SequenceStatus status = executor.getSessions().getSequenceStatus(request);
+    if (status == Sessions.SequenceStatus.EVICTED) {
       sender.account.frameBudget.take(EVICTED_REQUEST_COST, nowNanos);
     }
-    if (standing == Sessions.Standing.CONSUMED) {
+    if (status == Sessions.SequenceStatus.CONSUMED) {
       byte[] reply = executor.getSessions().findReply(signed);
       if (reply != null) {
         sender.account.byteBudget.take(reply.length, nowNanos);

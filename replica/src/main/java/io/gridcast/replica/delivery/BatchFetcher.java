@@ -95,13 +95,13 @@ public final class BatchFetcher {
     if (unansweredCounts[slot] > 0) {
       unansweredCounts[slot]--;
     } else {
-      peers.chargeWaste(slot, fetched.batch().length, nowNanos);
+      peers.chargeUnproductiveFrame(slot, fetched.batch().length, nowNanos);
     }
     if (!searches.containsKey(fetched.digest())) {
       return;
     }
     if (!Digest.compute(fetched.batch()).equals(fetched.digest())) {
-      peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
+      peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
       return;
     }
     Search search = Objects.requireNonNull(storeBatch(fetched.digest(), fetched.batch()));
@@ -113,7 +113,7 @@ public final class BatchFetcher {
 
   public void serveFetch(int slot, Digest digest, long nowNanos) {
     if (!peers.mayServeFetch(slot, nowNanos)) {
-      peers.chargeWaste(slot, 0, nowNanos);
+      peers.chargeUnproductiveFrame(slot, 0, nowNanos);
       return;
     }
     byte[] batch = context.isViewLeased(nowNanos) ? batchLog.read(digest) : null;

@@ -190,7 +190,7 @@ public final class DeliveryQueue {
     fetchIndex = index;
     if (stalledFetchTickCount > MAX_STALLED_FETCH_TICKS
         && index <= checkpoints.getOlderCommittedIndex()) {
-      throw new StrandedReplicaException("batch", index);
+      throw new LogUnavailableException("batch", index);
     }
   }
 
@@ -206,7 +206,7 @@ public final class DeliveryQueue {
     long index = welcome.checkpoint().index();
     if (stalledRestoreTickCount > MAX_STALLED_RESTORE_TICKS
         && index < checkpoints.getOlderCommittedIndex()) {
-      throw new StrandedReplicaException("checkpoint", index);
+      throw new LogUnavailableException("checkpoint", index);
     }
   }
 

@@ -150,15 +150,16 @@ public final class Executor {
   private void applyRequest(
       SignedRequest signed, LogEntry.BatchCommitted entry, Listener listener) {
     Request request = signed.request();
-    Sessions.Standing standing = sessions.getStanding(request);
-    if (standing == Sessions.Standing.CONSUMED || standing == Sessions.Standing.EARLY) {
+    Sessions.SequenceStatus sequenceStatus = sessions.getSequenceStatus(request);
+    if (sequenceStatus == Sessions.SequenceStatus.CONSUMED
+        || sequenceStatus == Sessions.SequenceStatus.EARLY) {
       return;
     }
     List<Outcome> outcomes = new ArrayList<>(request.operations().size());
     ReplicaFrame.Status status;
-    if (standing == Sessions.Standing.REVOKED) {
+    if (sequenceStatus == Sessions.SequenceStatus.REVOKED) {
       status = ReplicaFrame.Status.REVOKED;
-    } else if (standing == Sessions.Standing.EVICTED) {
+    } else if (sequenceStatus == Sessions.SequenceStatus.EVICTED) {
       status = ReplicaFrame.Status.SESSION_EVICTED;
       outcomes.add(new Outcome(false, sessions.describeEviction(request)));
     } else if (entry.timestampMicros() > request.expiryMicros()) {
@@ -179,7 +180,7 @@ public final class Executor {
                 status,
                 outcomes)
             .encode();
-    if (standing == Sessions.Standing.NEXT) {
+    if (sequenceStatus == Sessions.SequenceStatus.NEXT) {
       sessions.consumeSequence(request, entry.index(), reply);
     }
     listener.onReply(signed, reply);

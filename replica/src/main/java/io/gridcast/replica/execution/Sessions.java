@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Sessions {
   /** What committing a request would do now. */
-  public enum Standing {
+  public enum SequenceStatus {
     /** It would apply. */
     NEXT,
     /** Nothing yet: an earlier request of its session has not applied. */
@@ -51,20 +51,20 @@ public final class Sessions {
     this.store = store;
   }
 
-  public Standing getStanding(Request request) {
+  public SequenceStatus getSequenceStatus(Request request) {
     ClientRecord record = loadRecord(request.getClient());
     ClientRecord.Session session = record.findSession(request);
     long nextSequence = session == null ? 1 : session.nextSequence;
     if (request.sequence() < nextSequence) {
-      return Standing.CONSUMED;
+      return SequenceStatus.CONSUMED;
     }
     if (request.credential().generation() < record.minGeneration) {
-      return Standing.REVOKED;
+      return SequenceStatus.REVOKED;
     }
     if (session == null && request.session() <= record.getFloor(request)) {
-      return Standing.EVICTED;
+      return SequenceStatus.EVICTED;
     }
-    return request.sequence() == nextSequence ? Standing.NEXT : Standing.EARLY;
+    return request.sequence() == nextSequence ? SequenceStatus.NEXT : SequenceStatus.EARLY;
   }
 
   public boolean isRevoked(Credential credential) {
@@ -91,7 +91,7 @@ public final class Sessions {
         : null;
   }
 
-  /** Uses the sequence number of {@code request}, whose standing must be {@code NEXT}. */
+  /** Uses the sequence number of {@code request}, whose status must be {@code NEXT}. */
   void consumeSequence(Request request, long logIndex, byte[] reply) {
     ClientId client = request.getClient();
     ClientRecord record = loadRecordForUpdate(client);

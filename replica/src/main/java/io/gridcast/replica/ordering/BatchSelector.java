@@ -176,10 +176,10 @@ final class BatchSelector {
       }
       hasPredecessor |= own.hasPosition(request, request.sequence() - 1);
     }
-    Sessions.Standing standing = sessions.getStanding(request);
-    return standing == Sessions.Standing.EARLY
+    Sessions.SequenceStatus status = sessions.getSequenceStatus(request);
+    return status == Sessions.SequenceStatus.EARLY
         ? hasPredecessor
-        : standing != Sessions.Standing.CONSUMED;
+        : status != Sessions.SequenceStatus.CONSUMED;
   }
 
   private boolean selectEntry(RequestPool.Entry entry, long nowNanos) {

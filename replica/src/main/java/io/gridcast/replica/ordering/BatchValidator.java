@@ -111,12 +111,12 @@ final class BatchValidator {
   }
 
   void chargeRequest(SignedRequest signed, Sighting sighting, int lane, long nowNanos) {
-    boolean isNew = !sighting.isCharged && sessions.getStanding(signed.request()).canApply();
+    boolean isNew = !sighting.isCharged && sessions.getSequenceStatus(signed.request()).canApply();
     sighting.isCharged = true;
     pool.getBudgets().chargeRequest(signed, lane, isNew, nowNanos);
   }
 
   private boolean isConsumed(SignedRequest signed) {
-    return sessions.getStanding(signed.request()) == Sessions.Standing.CONSUMED;
+    return sessions.getSequenceStatus(signed.request()) == Sessions.SequenceStatus.CONSUMED;
   }
 }

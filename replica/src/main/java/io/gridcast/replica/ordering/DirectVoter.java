@@ -220,7 +220,7 @@ public final class DirectVoter {
     return context.getSettings().maxDirectRequestsPerSecond() > 0
         && entry.signed.getEncodedSize() <= MAX_PRIORITY_BYTES
         && isWithinLimits(request.getClient(), nowNanos)
-        && sessions.getStanding(request).canApply();
+        && sessions.getSequenceStatus(request).canApply();
   }
 
   /** Appends the batches that are due, and adds their votes, which must follow a sync. */
@@ -264,9 +264,9 @@ public final class DirectVoter {
         || !isWithinLimits(request.getClient(), nowNanos)) {
       return false;
     }
-    Sessions.Standing standing = sessions.getStanding(request);
-    return standing == Sessions.Standing.NEXT
-        || (standing == Sessions.Standing.EARLY
+    Sessions.SequenceStatus status = sessions.getSequenceStatus(request);
+    return status == Sessions.SequenceStatus.NEXT
+        || (status == Sessions.SequenceStatus.EARLY
             && followsDirectRequest(request, pending, nowNanos));
   }
 
@@ -286,7 +286,8 @@ public final class DirectVoter {
       if (earlier.hasPosition(request, request.sequence() - 1)) {
         boolean hasOvertaken =
             earlier.sighting.hasCommittedDirectly
-                && sessions.getStanding(earlier.signed.request()) == Sessions.Standing.EARLY;
+                && sessions.getSequenceStatus(earlier.signed.request())
+                    == Sessions.SequenceStatus.EARLY;
         return earlier.sighting.isDirect && !hasOvertaken && earlier.proposeFromNanos > nowNanos;
       }
     }

@@ -80,13 +80,13 @@ public final class Voter {
         return true;
       }
       if (known != null && !Arrays.equals(known.getBytes(), proposal.batch())) {
-        peers.convict(slot, AccusationReason.EQUIVOCATING, ReplicaCounter.REJECTED_EQUIVOCATION);
+        peers.markFaulty(slot, AccusationReason.EQUIVOCATING, ReplicaCounter.REJECTED_EQUIVOCATION);
       }
       if (isFirstCopy) {
         return false; // A backlog that is read late is not a flood.
       }
     }
-    peers.chargeWaste(slot, proposal.batch().length, nowNanos);
+    peers.chargeUnproductiveFrame(slot, proposal.batch().length, nowNanos);
     context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
     return false;
   }
@@ -102,7 +102,7 @@ public final class Voter {
     lane.nextVoteNumber = Math.max(lane.nextVoteNumber, lane.nextNumber);
     ProposedBatch batch = lane.batches.remove(entry.number());
     if (batch != null && !batch.getDigest().equals(entry.digest())) {
-      peers.convict(
+      peers.markFaulty(
           entry.lane(), AccusationReason.EQUIVOCATING, ReplicaCounter.REJECTED_EQUIVOCATION);
       return null;
     }
@@ -143,11 +143,11 @@ public final class Voter {
   public void castVotes(long nowNanos) {
     for (int slot = 0; slot < lanes.length; slot++) {
       lanes[slot].isBlocked = false;
-      if (!lanes[slot].batches.isEmpty() && !peers.isConvicted(slot)) {
+      if (!lanes[slot].batches.isEmpty() && !peers.isFaulty(slot)) {
         try {
           acceptBatches(slot, nowNanos);
         } catch (MalformedDataException e) {
-          peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+          peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
         }
       }
     }
@@ -175,7 +175,7 @@ public final class Voter {
     int presentCount = 0;
 
     for (int slot = 0; slot < lanes.length; slot++) {
-      boolean isPresent = (presentSlots & 1 << slot) != 0 || peers.isConvicted(slot);
+      boolean isPresent = (presentSlots & 1 << slot) != 0 || peers.isFaulty(slot);
       presentCount += isPresent && context.getView().isMember(slot) ? 1 : 0;
     }
     if (presentCount < Thresholds.QUORUM + Thresholds.MAX_HOSTILE || isStuck(context.getSlot())) {
@@ -236,9 +236,9 @@ public final class Voter {
     }
     int staleBytes = validator.acceptBatch(batch, slot, nowNanos);
     if (staleBytes < 0) {
-      peers.convict(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
+      peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
     } else if (staleBytes > 0) {
-      peers.chargeWaste(slot, staleBytes, nowNanos);
+      peers.chargeUnproductiveFrame(slot, staleBytes, nowNanos);
     }
 
     return staleBytes >= 0;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Pings the peers and accuses those that time out, flood or are convicted. It counts ticks, not
+ * Pings the peers and accuses those that time out, flood or are marked faulty. It counts ticks, not
  * time, so a pause of this replica adds at most one to any count.
  *
  * <p>A late answer is no reason to accuse: an overloaded host causes it too, and a rebuild would
@@ -48,7 +48,7 @@ final class FailureDetector {
 
   boolean isResponsive(Peer peer, long nowNanos) {
     return peer.isOpen
-        && peer.conviction == null
+        && peer.faultReason == null
         && !peer.isThrottled
         && peer.slowTickCount <= 1
         && !isOverdue(peer, nowNanos);
@@ -69,8 +69,8 @@ final class FailureDetector {
       if (!hearsQuorum || !context.getView().isMember(peer.slot)) {
         peer.slowTickCount = Math.min(peer.slowTickCount, 1);
       }
-      if (peer.conviction != null) {
-        accuse(peer, peer.conviction);
+      if (peer.faultReason != null) {
+        accuse(peer, peer.faultReason);
       } else if (peer.floodTickCount >= FLOOD_TICKS) {
         accuse(peer, AccusationReason.FLOODING);
       } else if (Math.min(peer.slowTickCount, peer.silentTickCount)
@@ -92,7 +92,7 @@ final class FailureDetector {
 
   /** Returns whether {@code peer} has done more than fail to answer. */
   static boolean isMisbehaving(Peer peer) {
-    return peer.conviction != null || peer.wasThrottledInTick || peer.floodTickCount > 0;
+    return peer.faultReason != null || peer.wasThrottledInTick || peer.floodTickCount > 0;
   }
 
   void sendPing(Peer peer, long nowNanos) {

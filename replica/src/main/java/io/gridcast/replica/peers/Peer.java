@@ -51,7 +51,7 @@ final class Peer {
   int extendedTimeoutTicks;
 
   /** Set once it has done what no correct replica does. */
-  @Nullable AccusationReason conviction;
+  @Nullable AccusationReason faultReason;
 
   Peer(int slot, Member member, long nowNanos) {
     this.slot = slot;

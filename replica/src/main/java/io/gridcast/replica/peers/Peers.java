@@ -163,17 +163,17 @@ public final class Peers implements LinkListener {
     return peers.stream().allMatch(peer -> peer.isOpen);
   }
 
-  public boolean isConvicted(int slot) {
+  public boolean isFaulty(int slot) {
     Peer peer = findPeer(slot);
-    return peer != null && peer.conviction != null;
+    return peer != null && peer.faultReason != null;
   }
 
   /** Records that {@code slot} did what no correct replica does. It is accused until it is gone. */
-  public void convict(int slot, AccusationReason reason, ReplicaCounter counter) {
+  public void markFaulty(int slot, AccusationReason reason, ReplicaCounter counter) {
     context.getCounters().increment(counter);
     Peer peer = findPeer(slot);
-    if (peer != null && peer.conviction == null) {
-      peer.conviction = reason;
+    if (peer != null && peer.faultReason == null) {
+      peer.faultReason = reason;
       detector.accuse(peer, reason);
     }
   }
@@ -188,7 +188,7 @@ public final class Peers implements LinkListener {
   /**
    * Charges {@code slot} for a frame that achieved nothing, and throttles it when it is in debt.
    */
-  public void chargeWaste(int slot, int byteCount, long nowNanos) {
+  public void chargeUnproductiveFrame(int slot, int byteCount, long nowNanos) {
     Peer peer = findPeer(slot);
     if (peer == null || peer.link == null) {
       return;
@@ -218,7 +218,7 @@ public final class Peers implements LinkListener {
       peer.fetchBudget.take(byteCount + FRAME_COST_MICROS * BYTES_PER_MICRO, nowNanos);
       if (context.getView().isMember(slot) && peer.fetchCredit-- <= 0) {
         peer.fetchCredit = 0;
-        chargeWaste(slot, READ_COST_MICROS * BYTES_PER_MICRO, nowNanos);
+        chargeUnproductiveFrame(slot, READ_COST_MICROS * BYTES_PER_MICRO, nowNanos);
       }
     }
   }
@@ -253,8 +253,8 @@ public final class Peers implements LinkListener {
     try {
       frame = Decoder.decode(bytes, PeerFrame::readFrom);
     } catch (MalformedDataException e) {
-      convict(peer.slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
-      chargeWaste(peer.slot, bytes.length, nowNanos);
+      markFaulty(peer.slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+      chargeUnproductiveFrame(peer.slot, bytes.length, nowNanos);
       return;
     }
     if (frame instanceof PeerFrame.Proposal proposal) {
@@ -264,7 +264,7 @@ public final class Peers implements LinkListener {
     } else if (frame instanceof PeerFrame.Fetched fetched) {
       listener.onFetched(peer.slot, fetched, nowNanos);
     } else {
-      chargeWaste(peer.slot, 0, nowNanos);
+      chargeUnproductiveFrame(peer.slot, 0, nowNanos);
       if (frame instanceof PeerFrame.Ping ping && link.getQueuedBytes() < 2 * MAX_QUEUED_BYTES) {
         link.send(new PeerFrame.Pong(ping.token()).encode());
       } else if (frame instanceof PeerFrame.Pong pong) {

@@ -162,13 +162,13 @@ class ExecutorTest {
         .isEqualTo(Status.APPLIED);
     executor.sealCheckpoint();
     Sessions restored = new Sessions(store);
-    assertThat(restored.getStanding(createUpdate(7, 1).request()))
-        .isEqualTo(Sessions.Standing.CONSUMED);
-    assertThat(restored.getStanding(createUpdate(8, 1).request()))
-        .isEqualTo(Sessions.Standing.NEXT);
+    assertThat(restored.getSequenceStatus(createUpdate(7, 1).request()))
+        .isEqualTo(Sessions.SequenceStatus.CONSUMED);
+    assertThat(restored.getSequenceStatus(createUpdate(8, 1).request()))
+        .isEqualTo(Sessions.SequenceStatus.NEXT);
     generation = 1;
-    assertThat(restored.getStanding(createUpdate(7, 1).request()))
-        .isEqualTo(Sessions.Standing.EVICTED);
+    assertThat(restored.getSequenceStatus(createUpdate(7, 1).request()))
+        .isEqualTo(Sessions.SequenceStatus.EVICTED);
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class AttackSchedule {
   private final SimulatedGroup group;
   private final SeededRandom random;
   private final Impostors impostors;
-  private final Map<SimulatedReplica, HostileReplica> implants = new LinkedHashMap<>();
+  private final Map<SimulatedReplica, HostileReplica> hostileReplicas = new LinkedHashMap<>();
   private final Scheduler.Timer moveTimer;
   private final long meanGapNanos;
   private List<Integer> targetSlots = List.of();
@@ -56,7 +56,7 @@ public final class AttackSchedule {
     impostors = new Impostors(environment, group);
     moveTimer = environment.getScheduler().createTimer(this::makeMove);
     meanGapNanos = random.nextLogUniform(100 * Nanos.MILLISECOND, Nanos.SECOND);
-    group.setWrapperFactory(this::createImplant);
+    group.setWrapperFactory(this::createHostileWrapper);
   }
 
   /** Starts to attack {@code slots}, and to intercept the connections of {@code clients}. */
@@ -100,7 +100,7 @@ public final class AttackSchedule {
     long seed = random.nextLong();
     for (SimulatedReplica hostile : findHostileReplicas()) {
       environment.getTrace().recordEvent("ATTACK", hostile + " runs " + attacks);
-      getImplant(hostile)
+      getHostileReplica(hostile)
           .setOrder(
               new AttackOrder(
                   hostile.getIncarnation(),
@@ -118,11 +118,11 @@ public final class AttackSchedule {
     return findHostileReplicas().stream().mapToLong(replica -> countActions(replica, kind)).sum();
   }
 
-  private ReplicaWrapper createImplant(SimulatedReplica replica) {
-    HostileReplica implant = new HostileReplica();
-    implants.keySet().removeIf(other -> !other.getProcess().isAlive());
-    implants.put(replica, implant);
-    return new HostileWrapper(implant);
+  private ReplicaWrapper createHostileWrapper(SimulatedReplica replica) {
+    HostileReplica hostileReplica = new HostileReplica();
+    hostileReplicas.keySet().removeIf(other -> !other.getProcess().isAlive());
+    hostileReplicas.put(replica, hostileReplica);
+    return new HostileWrapper(hostileReplica);
   }
 
   private void makeMove() {
@@ -209,14 +209,15 @@ public final class AttackSchedule {
   }
 
   private long countActions(SimulatedReplica replica, AttackKind kind) {
-    return getImplant(replica)
+    return getHostileReplica(replica)
         .createReport(replica.getIncarnation())
         .actionCounts()
         .getOrDefault(kind, 0L);
   }
 
-  private HostileReplica getImplant(SimulatedReplica replica) {
-    return Objects.requireNonNull(implants.get(replica), "the replica started before the schedule");
+  private HostileReplica getHostileReplica(SimulatedReplica replica) {
+    return Objects.requireNonNull(
+        hostileReplicas.get(replica), "the replica started before the schedule");
   }
 
   private List<SimulatedReplica> findHostileReplicas() {

@@ -18,7 +18,7 @@ public enum Invariant {
   /** With only hostile members and rebuilds, a message completes within 200 ms. */
   TIMELINESS,
   /** Nothing is accepted from, or served to, an old incarnation. */
-  CLOSED_DOOR,
+  OLD_KEY_REJECTED,
   /** No slot goes without a rebuild for longer than the exposure bound. */
   BOUNDED_EXPOSURE,
   /** Queues, heaps, disks and the control channel's load stay within limits. */

@@ -153,7 +153,7 @@ public final class LogChecker {
     certificates.put(number, certificate);
     Long minNumber = viewNumbersAtRequest.get(certificate.nonceRoot());
     if (minNumber != null && number < minNumber) {
-      throw Invariant.CLOSED_DOOR.createViolation(
+      throw Invariant.OLD_KEY_REJECTED.createViolation(
           "host=%d signed view=%d for a nonce that arrived in view=%d",
           certificate.signerHost(), number, minNumber);
     }

@@ -65,7 +65,7 @@ public final class MembershipChecker {
 
   public void recordStart(int slot, long incarnation) {
     if (incarnation <= slots.get(slot).startedIncarnation) {
-      throw Invariant.CLOSED_DOOR.createViolation(
+      throw Invariant.OLD_KEY_REJECTED.createViolation(
           "slot=%d started incarnation=%d twice", slot, incarnation);
     }
     slots.get(slot).startedIncarnation = incarnation;

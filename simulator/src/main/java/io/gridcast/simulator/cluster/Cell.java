@@ -218,7 +218,7 @@ public final class Cell {
         .findExpiredRemoval(receiver.getSlot(), receiver.getIncarnation())
         .filter(removal -> sender.replica.getNotifiedViewNumber() >= removal.viewNumber())
         .isPresent()) {
-      throw Invariant.CLOSED_DOOR.createViolation(
+      throw Invariant.OLD_KEY_REJECTED.createViolation(
           "%s answered the key of the removed %s", sender.replica, receiver);
     }
   }

@@ -7,7 +7,7 @@ import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
-import io.gridcast.replica.delivery.StrandedReplicaException;
+import io.gridcast.replica.delivery.LogUnavailableException;
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
@@ -178,7 +178,7 @@ public final class SimulatedReplica {
   void handleFailure(RuntimeException failure) {
     boolean isDamage = failure instanceof DamagedStateException && getDirectories().wasDamaged();
     boolean isCutOff =
-        failure instanceof StrandedReplicaException
+        failure instanceof LogUnavailableException
             && group.wasDisturbedSinceCommit(
                 getSlot(), Objects.requireNonNull(core).getAppliedIndex() + 1);
     if (!isHostile && !isDamage && !isCutOff) {

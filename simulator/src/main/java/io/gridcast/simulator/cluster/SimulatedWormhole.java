@@ -138,7 +138,7 @@ public final class SimulatedWormhole implements WormholePorts {
     SimulatedReplica replica = new SimulatedReplica(environment, group, host, launch.incarnation());
     WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
     if (sockets.put(launch.group(), socket) != null) {
-      throw Invariant.CLOSED_DOOR.createViolation(
+      throw Invariant.OLD_KEY_REJECTED.createViolation(
           "%s was started while its predecessor was not killed", replica);
     }
     environment.getTrace().recordEvent(replica, "starting, wipeId=" + launch.wipeId());

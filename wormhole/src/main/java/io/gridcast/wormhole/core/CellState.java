@@ -200,7 +200,7 @@ final class CellState {
       slot.joinTimeoutCount = 0;
       slot.rebuildKind = RebuildKind.NONE;
       slot.overdue = false;
-      releasePosition(group, admit.slot());
+      releasePermitOfSlot(group, admit.slot());
     }
   }
 
@@ -232,7 +232,7 @@ final class CellState {
         && !group.view.isMember(mark.slot())
         && slot.downAtMicros == mark.downAtMicros()) {
       slot.overdue = true;
-      releasePosition(group, mark.slot());
+      releasePermitOfSlot(group, mark.slot());
       recordAudit(AuditEvent.Type.OVERDUE, group, mark.slot(), slot.rebuildKind, "DEADLINE");
     }
   }
@@ -280,8 +280,8 @@ final class CellState {
     slot.skippedAtMicros = 0;
     slot.ordered &= rebuild.kind() != RebuildKind.ORDERED;
     group.lastTurnMicros = Math.max(group.lastTurnMicros, wipe.turnMicros());
-    group.freePosition(nowMicros);
-    if (wipe.keepsPosition()) {
+    group.releaseRebuildPermit(nowMicros);
+    if (wipe.keepsPermit()) {
       slot.downAtMicros = nowMicros;
       slot.overdue = false;
       group.rebuild =
@@ -296,7 +296,7 @@ final class CellState {
 
   private void skipRebuild(GroupState group, Rebuild rebuild) {
     group.slots[rebuild.slot()].skippedAtMicros = nowMicros;
-    group.freePosition(nowMicros);
+    group.releaseRebuildPermit(nowMicros);
     recordAudit(
         AuditEvent.Type.REBUILD_SKIPPED, group, rebuild.slot(), rebuild.kind(), "TOO_FEW_REPORTS");
   }
@@ -306,9 +306,9 @@ final class CellState {
         .filter(rebuild -> !rebuild.wiped() && rebuild.announceIndex() == announceIndex);
   }
 
-  private void releasePosition(GroupState group, int slot) {
+  private void releasePermitOfSlot(GroupState group, int slot) {
     if (group.rebuild != null && group.rebuild.wiped() && group.rebuild.slot() == slot) {
-      group.freePosition(nowMicros);
+      group.releaseRebuildPermit(nowMicros);
     }
   }
 

@@ -104,7 +104,7 @@ sealed interface Command extends Encodable {
   }
 
   /**
-   * Takes the group's free rebuild position.
+   * Takes the group's free rebuild permit.
    *
    * @param groupRefillMicros when the group's budget for reactive rebuilds is full again
    * @param cellRefillMicros the same for the cell's budget
@@ -123,10 +123,9 @@ sealed interface Command extends Encodable {
    * Removes the announced slot, after reports from members of view {@code viewNumber}.
    *
    * @param turnMicros the planned turn that this uses up, or 0
-   * @param keepsPosition false if the host is unreachable, and wipes when it returns
+   * @param keepsPermit false if the host is unreachable, and wipes when it returns
    */
-  record Wipe(
-      int group, long viewNumber, long announceIndex, long turnMicros, boolean keepsPosition)
+  record Wipe(int group, long viewNumber, long announceIndex, long turnMicros, boolean keepsPermit)
       implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
@@ -136,7 +135,7 @@ sealed interface Command extends Encodable {
           .putLong(viewNumber)
           .putLong(announceIndex)
           .putLong(turnMicros)
-          .putBoolean(keepsPosition);
+          .putBoolean(keepsPermit);
     }
   }
 

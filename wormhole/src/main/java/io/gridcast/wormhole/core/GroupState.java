@@ -24,7 +24,7 @@ final class GroupState implements Encodable {
   private static final int ENTRIES_PER_DOUBLING = 128;
   private static final int MAX_DOUBLING_COUNT = 32;
 
-  /** The holder of the group's one rebuild position. It is {@code wiped} once it left the view. */
+  /** The holder of the group's one rebuild permit. It is {@code wiped} once it left the view. */
   record Rebuild(
       int slot, RebuildKind kind, long announceIndex, long announcedAtMicros, boolean wiped)
       implements Encodable {
@@ -54,10 +54,10 @@ final class GroupState implements Encodable {
   /** Planned turns up to this time are used up. */
   long lastTurnMicros;
 
-  /** When the last finished or abandoned rebuild took the position, and when it freed it. */
-  long positionTakenAtMicros;
+  /** When the last finished or abandoned rebuild took the permit, and when it freed it. */
+  long permitAcquiredAtMicros;
 
-  long positionFreedAtMicros;
+  long permitReleasedAtMicros;
 
   /** When the budget for reactive rebuilds is full again. */
   long reactiveRefillMicros;
@@ -88,9 +88,9 @@ final class GroupState implements Encodable {
     return shift <= 0 ? 0 : TimeUnit.SECONDS.toMicros(1) << shift;
   }
 
-  void freePosition(long nowMicros) {
-    positionTakenAtMicros = Objects.requireNonNull(rebuild).announcedAtMicros();
-    positionFreedAtMicros = nowMicros;
+  void releaseRebuildPermit(long nowMicros) {
+    permitAcquiredAtMicros = Objects.requireNonNull(rebuild).announcedAtMicros();
+    permitReleasedAtMicros = nowMicros;
     rebuild = null;
   }
 
@@ -132,8 +132,8 @@ final class GroupState implements Encodable {
     group.checkpoint = Checkpoint.readFrom(decoder);
     group.history = EntryHistory.readFrom(decoder);
     group.lastTurnMicros = decoder.getLong();
-    group.positionTakenAtMicros = decoder.getLong();
-    group.positionFreedAtMicros = decoder.getLong();
+    group.permitAcquiredAtMicros = decoder.getLong();
+    group.permitReleasedAtMicros = decoder.getLong();
     group.reactiveRefillMicros = decoder.getLong();
     if (decoder.getBoolean()) {
       group.rebuild =
@@ -157,8 +157,8 @@ final class GroupState implements Encodable {
         .put(checkpoint)
         .put(history)
         .putLong(lastTurnMicros)
-        .putLong(positionTakenAtMicros)
-        .putLong(positionFreedAtMicros)
+        .putLong(permitAcquiredAtMicros)
+        .putLong(permitReleasedAtMicros)
         .putLong(reactiveRefillMicros)
         .putBoolean(rebuild != null);
     if (rebuild != null) {

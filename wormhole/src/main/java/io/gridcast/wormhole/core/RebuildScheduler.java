@@ -55,7 +55,7 @@ final class RebuildScheduler {
 
   /**
    * Over a cell, suspects get as many rebuilds as the schedule makes. Each start costs its host
-   * seconds of CPU, so an attacker who is convicted in every group could otherwise overload it.
+   * seconds of CPU, so an attacker who is detected in every group could otherwise overload it.
    */
   private final long cellTokenMicros;
 
@@ -166,7 +166,7 @@ final class RebuildScheduler {
     }
     if (getTally.apply(group).countSynced(group, rebuild.slot(), rebuild.announceIndex())
         >= Thresholds.QUORUM) {
-      // An unreachable host wipes on its return, so its slot uses neither position nor turn.
+      // An unreachable host wipes on its return, so its slot uses neither permit nor turn.
       boolean reachable = log.isReachable(rebuild.slot());
       boolean usesTurn = reachable && rebuild.kind() == RebuildKind.PLANNED;
       long turnMicros = usesTurn ? Math.max(nowMicros, group.getNextTurnMicros(settings)) : 0;
@@ -179,8 +179,8 @@ final class RebuildScheduler {
   }
 
   /**
-   * Returns whether the group's position is reserved for its planned turn. An unplanned rebuild
-   * that could last into the turn brings the turn forward instead, and so never postpones it.
+   * Returns whether the group's permit is reserved for its planned turn. An unplanned rebuild that
+   * could last into the turn brings the turn forward instead, and so never postpones it.
    */
   private boolean tryPlannedTurn(GroupState group) {
     long turnMicros = group.getNextTurnMicros(settings);
@@ -232,8 +232,8 @@ final class RebuildScheduler {
    * attackers would keep the group in a transfer, beside the erasure of the last directory.
    */
   private boolean isReactiveRebuildAllowed(GroupState group) {
-    long lastDurationMicros = group.positionFreedAtMicros - group.positionTakenAtMicros;
-    return nowMicros - group.positionFreedAtMicros
+    long lastDurationMicros = group.permitReleasedAtMicros - group.permitAcquiredAtMicros;
+    return nowMicros - group.permitReleasedAtMicros
             >= Math.min(deadlineMicros, 2 * lastDurationMicros)
         && group.reactiveRefillMicros - nowMicros <= (GROUP_REACTIVE_BURST - 1) * groupTokenMicros
         && cellRefillMicros - nowMicros <= (CELL_REACTIVE_BURST - 1) * cellTokenMicros;
