@@ -9,6 +9,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
@@ -155,7 +156,7 @@ class LeaseTest {
     ScriptedReplica forger = fixture.getReplica(1);
     View forgedView = fixture.group.view.replaceSlot(0, fixture.group.view.slots().get(1));
     ViewCertificate forged =
-        new ViewCertificate(0, forgedView, 1, 1, Digest.ZERO, 0, new byte[0])
+        new ViewCertificate(HistoryId.UPGRADED, 0, forgedView, 1, 1, Digest.ZERO, 0, new byte[0])
             .signWith(forger.identity);
     for (int count = 0; count < 10_000; count++) {
       forger.injectFrame(new ReplicaFrame.ViewUpdate(forged));
@@ -174,7 +175,8 @@ class LeaseTest {
         .getReplica(1)
         .injectFrame(
             new ReplicaFrame.ViewUpdate(
-                new ViewCertificate(1, otherView, 1, 1, Digest.ZERO, 0, new byte[0])
+                new ViewCertificate(
+                        HistoryId.UPGRADED, 1, otherView, 1, 1, Digest.ZERO, 0, new byte[0])
                     .signWith(fixture.group.wormhole)));
     fixture.runFor(MILLI);
 

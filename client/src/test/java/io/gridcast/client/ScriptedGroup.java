@@ -13,6 +13,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
@@ -85,7 +86,8 @@ final class ScriptedGroup {
   }
 
   ViewCertificate certifyView(Digest nonceRoot) {
-    return new ViewCertificate(0, view, logIndex, getCellMicros(), nonceRoot, 0, new byte[0])
+    return new ViewCertificate(
+            HistoryId.UPGRADED, 0, view, logIndex, getCellMicros(), nonceRoot, 0, new byte[0])
         .signWith(wormhole);
   }
 

@@ -33,6 +33,7 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -224,7 +225,8 @@ final class ReplicaScript implements Network {
                   slot == OWN_SLOT ? Member.State.JOINING : Member.State.MEMBER, 1, getKey(slot)));
     }
     pollReplica();
-    core.onNotice(new WormholeNotice.Welcome(view, 1, Checkpoint.INITIAL), nowNanos);
+    core.onNotice(
+        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, 1, Checkpoint.INITIAL), nowNanos);
     core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), view), nowNanos);
     pollReplica();
     commitView();

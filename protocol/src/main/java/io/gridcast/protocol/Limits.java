@@ -3,7 +3,7 @@ package io.gridcast.protocol;
 /** The size and count limits of the protocol between clients and replicas. */
 public final class Limits {
   /** The version in the first frame of every ordinary link. */
-  public static final int PROTOCOL_VERSION = 1;
+  public static final int PROTOCOL_VERSION = 2;
 
   /** The largest frame on a link that has not yet said who it is. */
   public static final int MAX_HELLO_BYTES = 512;

@@ -25,6 +25,7 @@ import io.gridcast.replica.transfer.StatePorts;
 import io.gridcast.replica.transfer.StateService;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -113,7 +114,9 @@ class DeliveryTest {
                 () -> 0),
             new Application());
     View view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
-    core.onNotice(new WormholeNotice.Welcome(view, Long.MAX_VALUE, Checkpoint.INITIAL), nowNanos);
+    core.onNotice(
+        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, Long.MAX_VALUE, Checkpoint.INITIAL),
+        nowNanos);
     runUntilIdle();
   }
 

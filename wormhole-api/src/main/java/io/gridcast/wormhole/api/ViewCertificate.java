@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
  * @param timestampMicros the cell's agreed time of the round
  */
 public record ViewCertificate(
+    HistoryId historyId,
     int group,
     View view,
     long logIndex,
@@ -18,7 +19,7 @@ public record ViewCertificate(
     int signerHost,
     byte[] signature)
     implements Encodable {
-  private static final byte[] CONTEXT = "gridcast view 1".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] CONTEXT = "gridcast view 2".getBytes(StandardCharsets.US_ASCII);
 
   /** Returns the bytes that {@code signature} covers. */
   public byte[] getSignedBytes() {
@@ -27,6 +28,7 @@ public record ViewCertificate(
 
   public ViewCertificate signWith(Signer signer) {
     return new ViewCertificate(
+        historyId,
         group,
         view,
         logIndex,
@@ -38,6 +40,7 @@ public record ViewCertificate(
 
   public static ViewCertificate readFrom(Decoder decoder) {
     return new ViewCertificate(
+        HistoryId.readFrom(decoder),
         decoder.getInt(),
         View.readFrom(decoder),
         decoder.getCounter(),
@@ -54,6 +57,7 @@ public record ViewCertificate(
 
   private Encoder writeFields(Encoder encoder) {
     return encoder
+        .put(historyId)
         .putInt(group)
         .put(view)
         .putLong(logIndex)

@@ -13,10 +13,11 @@ public sealed interface WormholeNotice extends Encodable
    * @param viewIndex the log position of that view
    * @param checkpoint the last checkpoint committed before that view
    */
-  record Welcome(View view, long viewIndex, Checkpoint checkpoint) implements WormholeNotice {
+  record Welcome(HistoryId historyId, View view, long viewIndex, Checkpoint checkpoint)
+      implements WormholeNotice {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).put(view).putLong(viewIndex).put(checkpoint);
+      encoder.putByte(0).put(historyId).put(view).putLong(viewIndex).put(checkpoint);
     }
   }
 
@@ -32,7 +33,11 @@ public sealed interface WormholeNotice extends Encodable
     int type = decoder.getByte();
     return switch (type) {
       case 0 ->
-          new Welcome(View.readFrom(decoder), decoder.getCounter(), Checkpoint.readFrom(decoder));
+          new Welcome(
+              HistoryId.readFrom(decoder),
+              View.readFrom(decoder),
+              decoder.getCounter(),
+              Checkpoint.readFrom(decoder));
       case 1 -> new Certificate(ViewCertificate.readFrom(decoder));
       case 2 ->
           new LogEntry.BatchCommitted(

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
@@ -155,7 +156,9 @@ final class ReplicaSession {
           context
               .ports()
               .trySendNotice(
-                  group.id, new WormholeNotice.Welcome(view, slot.joinIndex, slot.joinCheckpoint));
+                  group.id,
+                  new WormholeNotice.Welcome(
+                      HistoryId.UPGRADED, view, slot.joinIndex, slot.joinCheckpoint));
       nextIndex = writable ? slot.joinCheckpoint.index() + 1 : 0;
     }
     while (writable && nextIndex <= group.history.getLastIndex()) {
@@ -190,6 +193,7 @@ final class ReplicaSession {
           .sendCertificate(
               incarnation,
               new ViewCertificate(
+                  HistoryId.UPGRADED,
                   group.id,
                   group.view,
                   group.history.getLastIndex(),

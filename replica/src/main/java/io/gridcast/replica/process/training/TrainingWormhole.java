@@ -4,6 +4,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -77,7 +78,8 @@ final class TrainingWormhole {
       throws IOException {
     if (call instanceof WormholeCall.Hello hello) {
       commitView(slot, new Member(Member.State.JOINING, 1, hello.key()));
-      sendNotice(socket, new WormholeNotice.Welcome(view, log.size(), checkpoint));
+      sendNotice(
+          socket, new WormholeNotice.Welcome(HistoryId.UPGRADED, view, log.size(), checkpoint));
       for (LogEntry entry : log.subList((int) checkpoint.index(), log.size())) {
         sendNotice(socket, entry);
       }
@@ -87,7 +89,14 @@ final class TrainingWormhole {
     } else if (call instanceof WormholeCall.CertificateRequest request) {
       ViewCertificate certificate =
           new ViewCertificate(
-              0, view, log.size(), getTimestampMicros(), request.nonceRoot(), slot, new byte[0]);
+              HistoryId.UPGRADED,
+              0,
+              view,
+              log.size(),
+              getTimestampMicros(),
+              request.nonceRoot(),
+              slot,
+              new byte[0]);
       sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
