@@ -19,6 +19,7 @@
     <module>grid</module>
     <module>deployment</module>
     <module>monitoring</module>
+    <module>upgrade</module>
     <module>hostile</module>
     <module>simulator</module>
     <module>bench</module>

@@ -1,0 +1,25 @@
+package io.gridcast.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.ImageStore;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReleasedBundlesTest {
+  @TempDir Path directory;
+
+  @Test
+  void opensTheAdministratorsDirectory() throws Exception {
+    Path fleet = ReleaseFixture.unpackInto(directory).resolve("fleet");
+
+    Deployment deployment = Deployment.open(fleet);
+
+    assertThat(deployment.getInventory().groupCount()).isEqualTo(2);
+    assertThat(deployment.getHostBundle("north-1").wormholeKeys()).hasSize(7);
+    new ImageStore(fleet.resolve("images"))
+        .verifyImage(deployment.getHostBundle("north-1").image());
+  }
+}
