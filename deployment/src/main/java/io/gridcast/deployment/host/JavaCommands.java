@@ -2,6 +2,7 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.replica.process.JvmProfile;
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.File;
 import java.nio.file.Path;
@@ -16,10 +17,13 @@ final class JavaCommands {
   private JavaCommands() {}
 
   static List<String> createWormholeCommand(LaunchOptions options, Path configFile) {
-    String jar = ImageStore.locateClass(WormholeConfig.class.getName()).toString();
+    String classPath =
+        ImageStore.locateClass(WormholeConfig.class.getName())
+            + File.pathSeparator
+            + ImageStore.locateClass(WormholeCall.class.getName());
     List<String> command = createCommand(options);
     command.addAll(JvmProfile.getWormholeFlags());
-    command.addAll(List.of("-cp", appendExtraClassPath(jar, options)));
+    command.addAll(List.of("-cp", appendExtraClassPath(classPath, options)));
     command.addAll(
         List.of(options.wormholeMainClass(), "--exit-on-stdin-eof", configFile.toString()));
     return command;
