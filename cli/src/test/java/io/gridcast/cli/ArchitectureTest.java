@@ -1,7 +1,9 @@
 package io.gridcast.cli;
 
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -84,6 +86,24 @@ class ArchitectureTest {
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
         .callMethod(Instant.class, "now")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void durationsIncludeSuspendedTime() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            "io.gridcast.wormhole..",
+            "io.gridcast.protocol..",
+            "io.gridcast.replica..",
+            "io.gridcast.client..",
+            "io.gridcast.grid..")
+        .and()
+        .doNotHaveSimpleName("BootClock")
+        .should()
+        .accessTargetWhere(target(name("nanoTime")))
+        .because("BootClock.getNanos() also runs while the machine is suspended")
         .check(PRODUCT);
   }
 

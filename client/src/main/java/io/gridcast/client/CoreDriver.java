@@ -7,6 +7,7 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.wormhole.api.BootClock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +47,7 @@ final class CoreDriver {
       ClientSettings settings,
       SecureRandom random,
       Executor callbackExecutor) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     this.callbackExecutor = callbackExecutor;
     handle = loop.createHandle();
     network = new TlsNetwork(handle, new TlsContext(identity), access.descriptor().addresses());
@@ -140,7 +141,7 @@ final class CoreDriver {
     } finally {
       long deadlineNanos;
       do {
-        deadlineNanos = core.poll(System.nanoTime());
+        deadlineNanos = core.poll(BootClock.getNanos());
       } while (deadlineNanos != Long.MAX_VALUE);
       status = core.getStatus(Long.MAX_VALUE);
       network.close();
@@ -170,7 +171,7 @@ final class CoreDriver {
       return Long.MAX_VALUE;
     }
     // The clock is read again so that no message was submitted after the core's present.
-    long nowNanos = runTasks() ? System.nanoTime() : wakeNanos;
+    long nowNanos = runTasks() ? BootClock.getNanos() : wakeNanos;
     long deadlineNanos = core.poll(nowNanos);
     isPacing = core.isPacing();
     status = core.getStatus(nowNanos);

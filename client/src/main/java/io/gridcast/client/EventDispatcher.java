@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -79,13 +80,14 @@ final class EventDispatcher implements Subscription, EventListener {
 
   @Override
   public void onEvent(Event event) {
-    long queuedAtNanos = System.nanoTime();
+    long queuedAtNanos = BootClock.getNanos();
     long queuedAtMicros = driver.getCore().getLatestCellMicros(queuedAtNanos);
     addEventCall(
         event,
         () -> {
           // The event may have waited behind a slow call.
-          if (queuedAtMicros + (System.nanoTime() - queuedAtNanos) / 1000 >= event.expiryMicros()) {
+          if (queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000
+              >= event.expiryMicros()) {
             listener.onExpired(event);
           } else {
             listener.onEvent(event);

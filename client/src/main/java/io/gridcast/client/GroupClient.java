@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.BootClock;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -153,7 +154,8 @@ public final class GroupClient implements AutoCloseable {
 
   private CompletableFuture<Result> submit(Operation operation, SendOptions options) {
     FutureCompleter completer = new FutureCompleter(operation);
-    PendingMessage message = new PendingMessage(operation, options, System.nanoTime(), completer);
+    PendingMessage message =
+        new PendingMessage(operation, options, BootClock.getNanos(), completer);
     OverloadedException refusal = driver.getBudget().tryReserve(operation);
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);

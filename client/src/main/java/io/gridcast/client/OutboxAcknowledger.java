@@ -1,5 +1,7 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.BootClock;
+
 /** Acknowledges handled outbox events, with one message in flight. Loop thread only. */
 final class OutboxAcknowledger implements ResultListener {
   private final ClientCore core;
@@ -20,7 +22,7 @@ final class OutboxAcknowledger implements ResultListener {
           new PendingMessage(
               Operations.createAcknowledge(sentSequence),
               SendOptions.DEFAULT,
-              System.nanoTime(),
+              BootClock.getNanos(),
               this));
     }
   }

@@ -10,6 +10,7 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import java.io.IOException;
@@ -31,7 +32,7 @@ import org.junit.jupiter.api.Timeout;
 class GroupClientTest {
   private final EventLoop groupLoop = EventLoop.start("scripted-group");
   private final CoreHandle groupHandle = groupLoop.createHandle();
-  private final ScriptedGroup group = new ScriptedGroup(new Scheduler(System.nanoTime()));
+  private final ScriptedGroup group = new ScriptedGroup(new Scheduler(BootClock.getNanos()));
   private final ClientRuntime runtime = ClientRuntime.start(2);
   private ClientBundle bundle;
 
@@ -223,7 +224,7 @@ class GroupClientTest {
   private <T> T callGroup(Supplier<T> action) {
     return CompletableFuture.supplyAsync(
             () -> {
-              group.scheduler.nowNanos = System.nanoTime();
+              group.scheduler.nowNanos = BootClock.getNanos();
               groupHandle.wake();
               return action.get();
             },

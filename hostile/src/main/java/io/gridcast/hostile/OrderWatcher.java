@@ -2,6 +2,7 @@ package io.gridcast.hostile;
 
 import io.gridcast.replica.process.ReplicaLaunch;
 import io.gridcast.replica.process.ReplicaProcess;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.StandardWatchEventKinds;
@@ -24,7 +25,7 @@ final class OrderWatcher implements Runnable {
   private AttackOrder order = AttackOrder.NONE;
   private @Nullable AttackReport writtenReport;
   private long orderedAtNanos;
-  private long nextReportNanos = System.nanoTime();
+  private long nextReportNanos = BootClock.getNanos();
 
   OrderWatcher(ReplicaProcess process, HostileReplica replica) {
     this.process = process;
@@ -51,7 +52,7 @@ final class OrderWatcher implements Runnable {
   private void waitForChange(@Nullable WatchService watchService) throws InterruptedException {
     boolean isOrderNew =
         !order.isDormant()
-            && System.nanoTime() - orderedAtNanos
+            && BootClock.getNanos() - orderedAtNanos
                 < TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
     if (watchService == null || isOrderNew) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
@@ -87,7 +88,7 @@ final class OrderWatcher implements Runnable {
       return;
     }
     order = newOrder;
-    orderedAtNanos = System.nanoTime();
+    orderedAtNanos = BootClock.getNanos();
     if (order.hasKind(AttackKind.STOLEN_KEYS)) {
       new StolenKeys(launch.slot(), launch.incarnation(), process.getIdentity().formatPrivateKey())
           .write(launch.directory());
@@ -105,11 +106,12 @@ final class OrderWatcher implements Runnable {
     AttackReport report = replica.createReport(launch.incarnation());
     if (!report.equals(writtenReport)
         && (order.isDormant()
-            || System.nanoTime() - nextReportNanos >= 0
+            || BootClock.getNanos() - nextReportNanos >= 0
             || countKinds(report) != countKinds(writtenReport))) {
       OrderChannel.writeReport(launch.directory(), report);
       writtenReport = report;
-      nextReportNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REPORT_INTERVAL_MILLIS);
+      nextReportNanos =
+          BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(REPORT_INTERVAL_MILLIS);
     }
   }
 

@@ -9,6 +9,7 @@ import io.gridcast.deployment.host.Isolation;
 import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -81,9 +82,9 @@ class HostileReplicaMainTest {
   }
 
   private static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    long deadlineNanos = BootClock.getNanos() + TIMEOUT.toNanos();
     while (!condition.call()) {
-      assertThat(System.nanoTime() - deadlineNanos).as("timeout=%s", TIMEOUT).isNegative();
+      assertThat(BootClock.getNanos() - deadlineNanos).as("timeout=%s", TIMEOUT).isNegative();
       Thread.sleep(20);
     }
   }

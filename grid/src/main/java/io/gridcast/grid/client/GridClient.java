@@ -14,6 +14,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.BootClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,13 +96,13 @@ public final class GridClient {
    * are submitted before its future completes may overtake it.
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
-    long callNanos = System.nanoTime();
+    long callNanos = BootClock.getNanos();
     return submitQuery(new GridQuery.ReadCommand(command.substation(), 0))
         .thenCompose(
             read -> {
               // The read was timestamped before now, so this is no later than the time of the call.
               long callMicros =
-                  read.position().timestampMicros() - (System.nanoTime() - callNanos) / 1000;
+                  read.position().timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
               return submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
             })
         .thenApply(Committed::value);

@@ -6,6 +6,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Instant;
@@ -23,7 +24,7 @@ final class CommandExchange {
   private long sendNanos;
   private boolean confirmed;
 
-  /** {@code expiryNanos} is on {@link System#nanoTime}, and no later than the agreed expiry. */
+  /** {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry. */
   CommandExchange(GridEvent.CommandIssued issued, long expiryNanos, GatewaySettings settings) {
     this.issued = issued;
     this.expiryNanos = expiryNanos;
@@ -44,7 +45,7 @@ final class CommandExchange {
       sendCommand(link);
       return;
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     if (nowNanos - expiryNanos >= 0 && !link.isAcknowledged(frameNumber)) {
       // The reset stops TCP from retransmitting the command after its expiry.
       throw new SocketTimeoutException(
@@ -115,7 +116,7 @@ final class CommandExchange {
       completeWith(Status.FAILED, "not sent: " + e.getMessage());
       return;
     }
-    sendNanos = System.nanoTime(); // Nothing queues between this check and the socket.
+    sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
     if (sendNanos - expiryNanos >= 0) {
       completeWith(Status.EXPIRED, "");
     } else if (link.canSendAsdu()) {

@@ -8,6 +8,7 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.wormhole.api.BootClock;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -70,7 +71,7 @@ final class CommandExecutor {
   private @Nullable CommandResult claimAndSend(GridEvent.CommandIssued issued)
       throws InterruptedException {
     long number = issued.commandNumber();
-    long claimNanos = System.nanoTime();
+    long claimNanos = BootClock.getNanos();
     CommandClaim.Receipt claim =
         callUntilAnswered(() -> group.submitUpdate(new CommandClaim(number)));
     return switch (claim.status()) {

@@ -3,6 +3,7 @@ package io.gridcast.grid.gateway;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
@@ -131,7 +132,7 @@ public final class Gateway implements AutoCloseable {
     String address = settings.outstation().getHostString() + ":" + settings.outstation().getPort();
     long delayMillis = MIN_RECONNECT_DELAY_MILLIS;
     while (!termination.isDone()) {
-      long startNanos = System.nanoTime();
+      long startNanos = BootClock.getNanos();
       try {
         connectAndServe(publisher, address);
       } catch (IOException e) {
@@ -141,7 +142,7 @@ public final class Gateway implements AutoCloseable {
         }
       }
       if (startedConnection != null
-          && System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
+          && BootClock.getNanos() - startNanos > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
         delayMillis = MIN_RECONNECT_DELAY_MILLIS;
       }
       startedConnection = null;

@@ -7,6 +7,7 @@ import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.StandardSocketOptions;
@@ -73,7 +74,7 @@ final class OutstationConnection {
       // Closing then resets the connection, which discards a command that is still unsent.
       channel.setOption(StandardSocketOptions.SO_LINGER, 0);
       SelectionKey key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-      link.startDataTransfer(System.nanoTime());
+      link.startDataTransfer(BootClock.getNanos());
       while (!Thread.currentThread().isInterrupted()) {
         selector.select(unused -> {}, TIMER_RESOLUTION_MILLIS);
         boolean wasStarted = link.isStarted();
@@ -111,7 +112,7 @@ final class OutstationConnection {
     int byteCount = channel.read(input.compact());
     input.flip();
     while (uncommittedFrames.size() < MAX_UNCOMMITTED_FRAMES) {
-      Asdu asdu = link.receiveAsdu(input, System.nanoTime());
+      Asdu asdu = link.receiveAsdu(input, BootClock.getNanos());
       if (asdu == null) {
         break;
       }
@@ -123,7 +124,7 @@ final class OutstationConnection {
     }
     advanceExchange();
     sendDueInterrogation();
-    link.advanceTime(System.nanoTime());
+    link.advanceTime(BootClock.getNanos());
     return uncommittedFrames.size() < MAX_UNCOMMITTED_FRAMES;
   }
 
@@ -182,7 +183,7 @@ final class OutstationConnection {
   }
 
   private void sendDueInterrogation() throws IOException {
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     long intervalNanos = settings.interrogationInterval().toNanos();
     boolean due =
         interrogationRequired

@@ -1,6 +1,7 @@
 package io.gridcast.protocol.transport;
 
 import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
@@ -60,7 +61,7 @@ final class Acceptor implements ChannelHandler {
     this.handle = handshaker.getLoop().createHandle();
     this.handshakeBudget =
         new TokenBucket(
-            limits.handshakesPerSecond(), limits.maxUnauthenticated(), System.nanoTime());
+            limits.handshakesPerSecond(), limits.maxUnauthenticated(), BootClock.getNanos());
   }
 
   void start() {
@@ -83,7 +84,7 @@ final class Acceptor implements ChannelHandler {
               restrictedSources = budgets;
               for (InetSocketAddress host : hosts) {
                 TokenBucket budget =
-                    new TokenBucket(RESTRICTED_CONNECTIONS_PER_SECOND, 1, System.nanoTime());
+                    new TokenBucket(RESTRICTED_CONNECTIONS_PER_SECOND, 1, BootClock.getNanos());
                 handshaker
                     .getResolver()
                     .resolveHost(
@@ -118,7 +119,7 @@ final class Acceptor implements ChannelHandler {
     } catch (IOException e) {
       // Usually out of descriptors. The socket stays ready, so retrying at once would spin.
       key.interestOps(0);
-      resumeAcceptingAtNanos = System.nanoTime() + ACCEPT_RETRY_NANOS;
+      resumeAcceptingAtNanos = BootClock.getNanos() + ACCEPT_RETRY_NANOS;
     }
   }
 
@@ -135,7 +136,7 @@ final class Acceptor implements ChannelHandler {
     try {
       InetAddress source = ((InetSocketAddress) socket.getRemoteAddress()).getAddress();
       TokenBucket budget = restrictedSources.get(source);
-      if (budget != null && !budget.tryTake(1, System.nanoTime())) {
+      if (budget != null && !budget.tryTake(1, BootClock.getNanos())) {
         socket.setOption(StandardSocketOptions.SO_LINGER, 0); // A reset leaves no TIME_WAIT.
         socket.close();
         return;
@@ -185,7 +186,7 @@ final class Acceptor implements ChannelHandler {
     private final SocketChannel socket;
     private final InetAddress source;
     private final SelectionKey key;
-    private final long deadlineNanos = System.nanoTime() + limits.handshakeTimeout().toNanos();
+    private final long deadlineNanos = BootClock.getNanos() + limits.handshakeTimeout().toNanos();
     private @Nullable Handshake handshake;
 
     IncomingConnection(SocketChannel socket, InetAddress source) throws IOException {

@@ -1,5 +1,6 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.wormhole.api.BootClock;
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ public final class CoreHandle implements AutoCloseable {
   void poll() {
     pollRequested = false;
     if (core != null) {
-      long nextDeadlineNanos = core.poll(System.nanoTime());
+      long nextDeadlineNanos = core.poll(BootClock.getNanos());
       setDeadline(core == null ? Long.MAX_VALUE : nextDeadlineNanos); // The poll may close it.
     }
   }

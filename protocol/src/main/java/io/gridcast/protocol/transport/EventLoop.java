@@ -1,5 +1,6 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
@@ -152,7 +153,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     for (int count = 0; count < MAX_TASKS_PER_ROUND && !tasks.isEmpty(); count++) {
       tasks.remove().run();
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     while (!timers.isEmpty() && timers.first().getDeadlineNanos() <= nowNanos) {
       CoreHandle handle = timers.first();
       handle.setDeadline(Long.MAX_VALUE);
@@ -173,7 +174,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private void serveChannels() {
     try {
-      long nowNanos = System.nanoTime();
+      long nowNanos = BootClock.getNanos();
       long deadlineNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.first().getDeadlineNanos();
       if (deadlineNanos <= nowNanos || !tasks.isEmpty() || !readyCores.isEmpty()) {
         selector.selectNow(keyDispatcher);

@@ -2,6 +2,7 @@ package io.gridcast.protocol.transport;
 
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -135,7 +136,7 @@ final class TlsLink implements Link, ChannelHandler {
     scheduleFlush();
     scheduleRead(); // Frames may have arrived with the end of the handshake.
     network.requestPoll();
-    listener.onOpen(this, System.nanoTime());
+    listener.onOpen(this, BootClock.getNanos());
   }
 
   /** Closes the link and tells its listener. Never called from inside a call of the listener's. */
@@ -143,7 +144,7 @@ final class TlsLink implements Link, ChannelHandler {
     if (!closed) {
       close();
       network.requestPoll();
-      listener.onClose(this, System.nanoTime());
+      listener.onClose(this, BootClock.getNanos());
     }
   }
 
@@ -244,7 +245,7 @@ final class TlsLink implements Link, ChannelHandler {
         byte[] frame = reader.readFrame(plaintext);
         if (frame != null) {
           network.requestPoll();
-          listener.onFrame(this, frame, System.nanoTime());
+          listener.onFrame(this, frame, BootClock.getNanos());
         }
       } else {
         plaintext = channel.unwrapRecord(scratch);

@@ -4,6 +4,7 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -194,7 +195,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     }
     TlsLink link = new TlsLink(this, scheduler, listener);
     links.add(link);
-    helloDeadlines.put(link, System.nanoTime() + limits.helloTimeout().toNanos());
+    helloDeadlines.put(link, BootClock.getNanos() + limits.helloTimeout().toNanos());
     link.open(channel, remoteKey);
   }
 
@@ -204,7 +205,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
 
     /** The random phase keeps the networks of one loop from all checking in the same round. */
     private long nextIntervalNanos =
-        System.nanoTime() + ThreadLocalRandom.current().nextLong(intervalNanos);
+        BootClock.getNanos() + ThreadLocalRandom.current().nextLong(intervalNanos);
 
     @Override
     public long poll(long nowNanos) {

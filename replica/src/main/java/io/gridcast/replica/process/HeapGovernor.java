@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +54,7 @@ final class HeapGovernor {
         () -> runtime.totalMemory() - runtime.freeMemory(),
         runtime::gc,
         0.7 + 0.1 * slot,
-        System.nanoTime());
+        BootClock.getNanos());
   }
 
   void updateView(View view, int ownSlot) {

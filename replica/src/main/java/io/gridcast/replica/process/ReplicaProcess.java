@@ -16,6 +16,7 @@ import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.transfer.StateRuntime;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -97,7 +98,7 @@ public final class ReplicaProcess {
             stateStore,
             new Ed25519Verifier(),
             new SpareThread(),
-            System::nanoTime,
+            BootClock::getNanos,
             random::nextLong);
     ReplicaHandler core =
         assembly.createHandler(config.createSettings(launch.slot()), ports, stateMachine);
@@ -115,7 +116,7 @@ public final class ReplicaProcess {
   }
 
   private void deliverNotice(WormholeNotice notice) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
     } else if (notice instanceof LogEntry.ViewCommitted change) {

@@ -1,5 +1,6 @@
 package io.gridcast.replica.storage;
 
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -124,9 +125,9 @@ final class FileSystemFile implements DiskFile {
 
   @Override
   public long syncAndYield(long maxPauseNanos) {
-    long startNanos = System.nanoTime();
+    long startNanos = BootClock.getNanos();
     sync();
-    long latencyNanos = System.nanoTime() - startNanos;
+    long latencyNanos = BootClock.getNanos() - startNanos;
     LockSupport.parkNanos(Math.min(maxPauseNanos, YIELD_FACTOR * latencyNanos));
     return latencyNanos;
   }

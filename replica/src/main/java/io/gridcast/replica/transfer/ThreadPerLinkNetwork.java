@@ -7,6 +7,7 @@ import io.gridcast.protocol.link.Network;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -147,7 +148,7 @@ final class ThreadPerLinkNetwork implements Network, AutoCloseable {
     @Override
     public void onOpen(Link link, long nowNanos) {
       proxy.remoteKey = link.getRemoteKey();
-      proxy.postEvent(() -> proxy.listener.onOpen(proxy, System.nanoTime()));
+      proxy.postEvent(() -> proxy.listener.onOpen(proxy, BootClock.getNanos()));
     }
 
     @Override
@@ -163,7 +164,7 @@ final class ThreadPerLinkNetwork implements Network, AutoCloseable {
             if (full) {
               proxy.loop.execute(() -> link.setReading(ownerReading));
             }
-            proxy.listener.onFrame(proxy, frame, System.nanoTime());
+            proxy.listener.onFrame(proxy, frame, BootClock.getNanos());
           });
     }
 
@@ -172,7 +173,7 @@ final class ThreadPerLinkNetwork implements Network, AutoCloseable {
       proxy.postEvent(
           () -> {
             proxy.close();
-            proxy.listener.onClose(proxy, System.nanoTime());
+            proxy.listener.onClose(proxy, BootClock.getNanos());
           });
     }
   }

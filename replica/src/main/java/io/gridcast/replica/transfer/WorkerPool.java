@@ -1,5 +1,6 @@
 package io.gridcast.replica.transfer;
 
+import io.gridcast.wormhole.api.BootClock;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -45,11 +46,11 @@ final class WorkerPool implements Executor {
 
   /** Returns null if the calling thread should end. */
   private synchronized @Nullable Runnable takeTask() {
-    long deadlineNanos = System.nanoTime() + IDLE_TIMEOUT_NANOS;
+    long deadlineNanos = BootClock.getNanos() + IDLE_TIMEOUT_NANOS;
     idleCount++;
     try {
-      while (tasks.isEmpty() && deadlineNanos - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      while (tasks.isEmpty() && deadlineNanos - BootClock.getNanos() > 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - BootClock.getNanos());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -35,7 +36,7 @@ final class ControlChannel {
   private long sentFrameCount;
   private long rejectedFrameCount;
   private long peakBytesPerSecond;
-  private long secondStartNanos = System.nanoTime();
+  private long secondStartNanos = BootClock.getNanos();
   private long secondStartBytes;
 
   ControlChannel(WormholeConfig config, byte[] key, ControlFilter filter) throws IOException {
@@ -43,7 +44,7 @@ final class ControlChannel {
     this.filter = filter;
     authenticator = new FrameAuthenticator(config.core().host(), key);
     Arrays.setAll(
-        challengeBudgets, host -> new TokenBucket(CHALLENGES_PER_SECOND, 2, System.nanoTime()));
+        challengeBudgets, host -> new TokenBucket(CHALLENGES_PER_SECOND, 2, BootClock.getNanos()));
     InetSocketAddress address = config.controlAddresses().get(config.core().host());
     channel =
         DatagramChannel.open(
@@ -76,7 +77,7 @@ final class ControlChannel {
     } catch (IOException e) {
       return; // An unreachable network is a lost frame, which the protocol repairs.
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     if (nowNanos - secondStartNanos >= SECOND_NANOS) {
       secondStartNanos = nowNanos;
       secondStartBytes = sentBytes;
@@ -106,7 +107,7 @@ final class ControlChannel {
       FrameAuthenticator.Opened opened = authenticator.openDatagram(datagram);
       if (opened == null || !opened.fresh()) {
         rejectedFrameCount++;
-        if (opened != null && challengeBudgets[opened.sender()].tryTake(1, System.nanoTime())) {
+        if (opened != null && challengeBudgets[opened.sender()].tryTake(1, BootClock.getNanos())) {
           sendFrame(opened.sender(), new byte[0]);
         }
       } else if (opened.frame().length > 0 && filter.allows(opened.sender())) {

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
@@ -51,7 +52,7 @@ final class EventLoop implements Executor {
   private final Queue<Sync> syncs = new ArrayDeque<>();
   private LongSupplier poller = () -> Long.MAX_VALUE;
   private Runnable periodicTask = () -> {};
-  private long periodicAtNanos = System.nanoTime();
+  private long periodicAtNanos = BootClock.getNanos();
   private boolean selecting;
   private boolean syncing;
 
@@ -132,7 +133,7 @@ final class EventLoop implements Executor {
     lock.lock();
     try {
       while (true) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = BootClock.getNanos();
         if (selecting && nowNanos >= periodicAtNanos) {
           periodicAtNanos = nowNanos + PERIODIC_NANOS;
           lock.unlock();
@@ -153,7 +154,7 @@ final class EventLoop implements Executor {
   }
 
   private void runSync(Sync sync) {
-    long startNanos = System.nanoTime();
+    long startNanos = BootClock.getNanos();
     takeoverAtNanos = startNanos + (lastSyncSlow ? 0 : SLOW_SYNC_NANOS);
     if (lastSyncSlow && !selecting) {
       standby.signal();
@@ -161,7 +162,7 @@ final class EventLoop implements Executor {
     syncing = true;
     lock.unlock();
     sync.blockingTask().run();
-    long syncNanos = System.nanoTime() - startNanos;
+    long syncNanos = BootClock.getNanos() - startNanos;
     lock.lock();
     syncing = false;
     lastSyncSlow = syncNanos > SLOW_SYNC_NANOS;
@@ -171,7 +172,7 @@ final class EventLoop implements Executor {
   }
 
   private void selectEvents() throws IOException {
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     long waitNanos = Math.min(deadlineNanos, nowNanos + MAX_WAIT_NANOS) - nowNanos;
     selecting = true;
     lock.unlock();
@@ -182,7 +183,7 @@ final class EventLoop implements Executor {
     }
     lock.lock();
     selecting = false;
-    nowNanos = System.nanoTime();
+    nowNanos = BootClock.getNanos();
     if (nowNanos > deadlineNanos) {
       maxLatenessNanos = Math.max(maxLatenessNanos, nowNanos - deadlineNanos);
       lateCount += nowNanos - deadlineNanos > 10 * MILLISECOND_NANOS ? 1 : 0;

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.TokenBucket;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,13 +36,13 @@ final class ProcessTree {
   /** Copies the output at a limited rate, and returns when the process has closed it. */
   void captureOutput(BoundedFile file) {
     TokenBucket budget =
-        new TokenBucket(OUTPUT_BYTES_PER_SECOND, OUTPUT_BYTES_PER_SECOND, System.nanoTime());
+        new TokenBucket(OUTPUT_BYTES_PER_SECOND, OUTPUT_BYTES_PER_SECOND, BootClock.getNanos());
     byte[] buffer = new byte[8192];
     try (InputStream output = root.getInputStream()) {
       for (int count = output.read(buffer); count >= 0; count = output.read(buffer)) {
         file.appendBytes(Arrays.copyOf(buffer, count));
-        budget.take(Math.max(count, 256), System.nanoTime());
-        LockSupport.parkNanos(budget.getWaitNanos(0, System.nanoTime()));
+        budget.take(Math.max(count, 256), BootClock.getNanos());
+        LockSupport.parkNanos(budget.getWaitNanos(0, BootClock.getNanos()));
       }
     } catch (IOException e) {
       file.appendLine("wormhole: the output of incarnation=" + incarnation + " ended: " + e);
@@ -71,10 +72,10 @@ final class ProcessTree {
 
   /** Waits until the killed processes have released their files and ports. */
   synchronized void awaitExit() throws IOException {
-    long deadlineNanos = System.nanoTime() + EXIT_TIMEOUT_NANOS;
+    long deadlineNanos = BootClock.getNanos() + EXIT_TIMEOUT_NANOS;
     for (ProcessHandle process : killed) {
       while (process.isAlive() && !isZombie(process)) {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (BootClock.getNanos() - deadlineNanos > 0) {
           throw new IOException("pid=" + process.pid() + " is still running after SIGKILL");
         }
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -38,7 +39,7 @@ final class ReplicaSocket {
   private final WormholeCore core;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
-      new TokenBucket(CALLS_PER_SECOND, CALL_BURST, System.nanoTime());
+      new TokenBucket(CALLS_PER_SECOND, CALL_BURST, BootClock.getNanos());
   private final ByteBuffer input = ByteBuffer.allocate(CALLS_PER_READ * WormholeCall.FRAME_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(OUTPUT_BYTES);
   private @Nullable SelectionKey key;
@@ -136,7 +137,7 @@ final class ReplicaSocket {
 
   /** Returns false if the connection ended or carried a malformed frame. */
   private boolean readCalls(SocketChannel channel) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = BootClock.getNanos();
     try {
       if (channel.read(input) < 0) {
         return false;

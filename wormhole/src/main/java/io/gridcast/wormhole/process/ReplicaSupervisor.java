@@ -2,6 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -52,7 +53,7 @@ final class ReplicaSupervisor {
   void startReplica(ReplicaLaunch launch, ReplicaSocket socket, WormholeCore core) {
     BoundedFile output =
         new BoundedFile(config.getReplicaOutputFile(launch.group()), MAX_OUTPUT_FILE_BYTES);
-    long orderedAtNanos = System.nanoTime();
+    long orderedAtNanos = BootClock.getNanos();
     Runnable reportExit =
         () -> loop.execute(() -> core.onReplicaExited(launch.group(), launch.incarnation()));
     worker.execute(
@@ -148,7 +149,7 @@ final class ReplicaSupervisor {
   /** One check serves all starts that were ordered before it began, as after a mass failure. */
   private void verifyImageSince(Digest image, long orderedAtNanos) {
     if (!image.equals(verifiedImage) || verifiedAtNanos - orderedAtNanos <= 0) {
-      long startNanos = System.nanoTime();
+      long startNanos = BootClock.getNanos();
       verifiedImage = Digest.ZERO;
       verifyImage(config, image);
       verifiedImage = image;

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.process;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -80,7 +81,7 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public long getNanos() {
-    return System.nanoTime();
+    return BootClock.getNanos();
   }
 
   @Override

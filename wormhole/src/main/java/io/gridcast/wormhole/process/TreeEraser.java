@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
@@ -117,9 +118,9 @@ final class TreeEraser {
         for (long size = file.size() - stepBytes;
             size > 0 && remainingStepCount > 0;
             size -= stepBytes) {
-          long startNanos = System.nanoTime();
+          long startNanos = BootClock.getNanos();
           file.truncate(size);
-          pauseAfterStep(Math.max(MIN_STEP_NANOS, System.nanoTime() - startNanos));
+          pauseAfterStep(Math.max(MIN_STEP_NANOS, BootClock.getNanos() - startNanos));
         }
       }
     }
@@ -127,9 +128,9 @@ final class TreeEraser {
   }
 
   private void deletePath(Path path) throws IOException {
-    long startNanos = System.nanoTime();
+    long startNanos = BootClock.getNanos();
     Files.delete(path);
-    pauseAfterStep(System.nanoTime() - startNanos);
+    pauseAfterStep(BootClock.getNanos() - startNanos);
   }
 
   /** A long pause is computed again as it goes, since a joiner fills gigabytes meanwhile. */

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
@@ -135,9 +136,11 @@ final class CommitBenchmark {
   /** Sends Poisson arrivals, and returns their sorted latencies. A full lane skips an arrival. */
   private List<Long> runLoad(int rate, int seconds) throws IOException {
     latencyMicros.clear();
-    long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
-    long arrivalNanos = rate == 0 ? endNanos : System.nanoTime();
-    for (long nowNanos = System.nanoTime(); nowNanos < endNanos; nowNanos = System.nanoTime()) {
+    long endNanos = BootClock.getNanos() + TimeUnit.SECONDS.toNanos(seconds);
+    long arrivalNanos = rate == 0 ? endNanos : BootClock.getNanos();
+    for (long nowNanos = BootClock.getNanos();
+        nowNanos < endNanos;
+        nowNanos = BootClock.getNanos()) {
       if (nowNanos >= arrivalNanos) {
         arrivalNanos += (long) (random.nextExponential() * 1e9 / rate);
         Group group = groups.get(random.nextInt(groups.size()));
@@ -180,7 +183,7 @@ final class CommitBenchmark {
       sendCall(socket, new WormholeCall.Synced(entry.index()));
     } else if (notice instanceof LogEntry.BatchCommitted entry) {
       if (group.deliveryCounts.merge(entry.number(), 1, Integer::sum) == Thresholds.QUORUM) {
-        latencyMicros.add((System.nanoTime() - entry.digest().word0()) / 1000);
+        latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000);
         group.committedCount++;
       }
       if (entry.index() % Budgets.CHECKPOINT_INTERVAL_ENTRIES == 0) {

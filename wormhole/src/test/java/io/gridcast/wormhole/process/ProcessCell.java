@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ImageDigest;
@@ -73,9 +74,11 @@ final class ProcessCell implements AutoCloseable {
 
   /** Polls {@code condition}. An unreachable wormhole counts as false. */
   static void waitUntil(Callable<Boolean> condition) throws Exception {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+    long deadlineNanos = BootClock.getNanos() + TimeUnit.MINUTES.toNanos(2);
     while (!evaluateCondition(condition)) {
-      assertThat(deadlineNanos - System.nanoTime()).as("time left for the condition").isPositive();
+      assertThat(deadlineNanos - BootClock.getNanos())
+          .as("time left for the condition")
+          .isPositive();
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
     }
   }

@@ -1,6 +1,7 @@
 package io.gridcast.replica.process.training;
 
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
@@ -40,7 +41,7 @@ final class TrainingWormhole {
   private final Map<WormholeCall, Set<Integer>> votersByVote = new HashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
   private final long[] nextNumbersByLane = new long[WormholeCall.Vote.DIRECT_LANE + 1];
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = BootClock.getNanos();
   private View view = View.INITIAL;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
 
@@ -139,7 +140,7 @@ final class TrainingWormhole {
   }
 
   private long getTimestampMicros() {
-    return TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+    return TimeUnit.NANOSECONDS.toMicros(BootClock.getNanos() - startNanos);
   }
 
   private static void sendNotice(SocketChannel socket, WormholeNotice notice) throws IOException {
