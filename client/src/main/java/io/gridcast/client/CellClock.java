@@ -1,23 +1,45 @@
 package io.gridcast.client;
 
+import io.gridcast.api.Expiry;
+import io.gridcast.wormhole.api.Budgets;
+
 /**
  * Bounds the cell's agreed time in terms of the local monotonic clock. Each sample is an agreed
  * timestamp that was taken between two local instants, so a replica that delays a frame can only
  * loosen that sample's bounds.
  */
 final class CellClock {
-  /** The bounds widen by 200 parts per million, for the drift between the two clocks. */
-  private static final long NANOS_PER_DRIFT_MICRO = 5_000_000;
+  /** The bounds widen by the cell's slew, and by 200 parts per million for the clocks' drift. */
+  private static final long NANOS_PER_DRIFT_MICRO =
+      1_000_000_000 / (Budgets.MAX_CLOCK_SLEW_PPM + 200);
 
   private boolean hasSample;
   private long sampledAtNanos;
   private long earliestMicros;
   private long latestMicros;
+  private long epochMicros;
+
+  long getEpochMicros() {
+    return epochMicros;
+  }
+
+  /** Discards the bounds, which say nothing about the time in another epoch. */
+  void beginEpoch(long newEpochMicros) {
+    epochMicros = newEpochMicros;
+    hasSample = false;
+  }
+
+  boolean mayHaveExpired(long issuedMicros, long expiryMicros, long nowNanos) {
+    return Expiry.hasPassed(issuedMicros, expiryMicros, getLatestMicros(nowNanos), epochMicros);
+  }
 
   void addSample(long timestampMicros, long askedAtNanos, long nowNanos) {
+    if (timestampMicros < epochMicros) {
+      return;
+    }
     long earliest = timestampMicros;
     long latest = timestampMicros + (nowNanos - askedAtNanos) / 1000 + 1;
-    // Disjoint bounds mean that the cell's clock was stepped, so the old ones are dropped.
+    // Disjoint bounds mean that a machine was frozen, so the old ones are dropped.
     if (hasSample
         && earliest <= getLatestMicros(nowNanos)
         && latest >= getEarliestMicros(nowNanos)) {

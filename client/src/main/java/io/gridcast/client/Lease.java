@@ -90,7 +90,7 @@ final class Lease {
   void acceptGrant(ReplicaFrame.LeaseGrant grant, long nowNanos) {
     ViewCertificate certificate = grant.certificate();
     Nonce nonce = findNonce(grant.nonce());
-    if (nonce == null) {
+    if (nonce == null || certificate.epochMicros() < clock.getEpochMicros()) {
       acceptView(certificate);
       return;
     }
@@ -139,6 +139,10 @@ final class Lease {
         || !verifier.verify(signerKey, certificate.getSignedBytes(), certificate.signature())) {
       throw new MalformedDataException(
           "invalid certificate for view=" + certificate.view().number());
+    }
+    if (certificate.epochMicros() > clock.getEpochMicros()) {
+      clock.beginEpoch(certificate.epochMicros());
+      expiryNanos = Long.MIN_VALUE;
     }
     committedIndex = Math.max(committedIndex, certificate.logIndex());
     certifiedMicros = Math.max(certifiedMicros, certificate.timestampMicros());

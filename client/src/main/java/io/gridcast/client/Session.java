@@ -76,6 +76,7 @@ final class Session {
         id,
         nextSequence++,
         clock.getEarliestMicros(expiryNanos),
+        clock.getEpochMicros(),
         urgent,
         order,
         operations);

@@ -131,7 +131,7 @@ final class StreamFollower {
     View view = decodeView(event);
     if (view != null) {
       listener.onView(event, view);
-    } else if (clock.getLatestMicros(nowNanos) > event.expiryMicros()) {
+    } else if (clock.mayHaveExpired(event.timestampMicros(), event.expiryMicros(), nowNanos)) {
       listener.onExpired(event);
     } else {
       listener.onEvent(event);

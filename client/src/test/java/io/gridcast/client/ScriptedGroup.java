@@ -49,6 +49,7 @@ final class ScriptedGroup {
   final List<Event> events = new ArrayList<>();
 
   View view = View.INITIAL;
+  long epochMicros;
   LongSupplier commitNanos = () -> 2 * MILLI;
   boolean isCommitting = true;
   boolean isSigning = true;
@@ -87,7 +88,15 @@ final class ScriptedGroup {
 
   ViewCertificate certifyView(Digest nonceRoot) {
     return new ViewCertificate(
-            HistoryId.UPGRADED, 0, view, logIndex, getCellMicros(), nonceRoot, 0, new byte[0])
+            HistoryId.UPGRADED,
+            0,
+            view,
+            logIndex,
+            getCellMicros(),
+            epochMicros,
+            nonceRoot,
+            0,
+            new byte[0])
         .signWith(wormhole);
   }
 

@@ -99,6 +99,19 @@ class SubscriptionTest {
   }
 
   @Test
+  void expiresTheEventsOfAnEarlierEpoch() {
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 600_000_000, new byte[0]);
+    group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, new byte[0]);
+    fixture.runFor(SECOND);
+    group.epochMicros = group.getCellMicros();
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 600_000_000, new byte[0]);
+    fixture.runFor(10 * SECOND);
+    subscribe(StreamStart.at(1));
+
+    assertThat(recorder.calls).containsExactly("start 1", "expired 1", "event 2", "event 3");
+  }
+
+  @Test
   void neverDeliversAfterExpiryWhenMembersDelayTheLease() {
     CoreFixture delayed = new CoreFixture();
     Arrays.stream(delayed.group.replicas).forEach(replica -> replica.sendDelayNanos = 3 * SECOND);

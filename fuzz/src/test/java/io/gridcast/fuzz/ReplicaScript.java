@@ -227,7 +227,7 @@ final class ReplicaScript implements Network {
     pollReplica();
     core.onNotice(
         new WormholeNotice.Welcome(HistoryId.UPGRADED, view, 1, Checkpoint.INITIAL), nowNanos);
-    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), view), nowNanos);
+    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view), nowNanos);
     pollReplica();
     commitView();
     pollReplica();
@@ -295,6 +295,7 @@ final class ReplicaScript implements Network {
             EPOCH_MICROS,
             ++sequence,
             getMicros() + 10_000_000,
+            0,
             false,
             ProposerOrder.startAt(OWN_SLOT),
             List.of(new Operation(kind, payload)))
@@ -320,7 +321,7 @@ final class ReplicaScript implements Network {
     view = view.replaceSlot(OWN_SLOT, new Member(Member.State.MEMBER, 1, getKey(OWN_SLOT)));
     Arrays.fill(nextNumbers, 0);
     proposalCount = 0;
-    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), view), nowNanos);
+    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view), nowNanos);
   }
 
   private void pollReplica() {

@@ -83,6 +83,7 @@ final class Forge implements Behaviour {
             request.session(),
             request.sequence() + sequenceOffset,
             request.expiryMicros(),
+            request.epochMicros(),
             request.urgent(),
             request.proposerOrder(),
             request.operations().stream()

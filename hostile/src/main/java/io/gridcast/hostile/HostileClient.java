@@ -239,6 +239,7 @@ public final class HostileClient implements LinkListener {
             session,
             sequence,
             Long.MAX_VALUE,
+            0,
             true,
             ProposerOrder.startAt(firstSlot),
             operations);

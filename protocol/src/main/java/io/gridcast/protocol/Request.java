@@ -14,6 +14,7 @@ import java.util.List;
  *     generation
  * @param sequence the request's number in its session, from 1
  * @param expiryMicros a request committed after this agreed time is answered as expired
+ * @param epochMicros the epoch of the agreed time in which the expiry was computed
  * @param urgent whether proposers take it before others; it is honoured for consoles only
  */
 public record Request(
@@ -21,6 +22,7 @@ public record Request(
     long session,
     long sequence,
     long expiryMicros,
+    long epochMicros,
     boolean urgent,
     ProposerOrder proposerOrder,
     List<Operation> operations)
@@ -39,6 +41,7 @@ public record Request(
             decoder.getCounter(),
             decoder.getCounter(),
             decoder.getLong(),
+            decoder.getCounter(),
             decoder.getBoolean(),
             ProposerOrder.readFrom(decoder),
             decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Operation::readFrom));
@@ -60,6 +63,7 @@ public record Request(
         .putLong(session)
         .putLong(sequence)
         .putLong(expiryMicros)
+        .putLong(epochMicros)
         .putBoolean(urgent)
         .put(proposerOrder)
         .putList(operations);

@@ -167,6 +167,7 @@ class DeliveryTest {
             1,
             ++lastIndex,
             2 * CHECKPOINT_INTERVAL_MICROS,
+            0,
             false,
             ProposerOrder.startAt(0),
             List.of(new Operation(kind, new byte[] {(byte) key})));

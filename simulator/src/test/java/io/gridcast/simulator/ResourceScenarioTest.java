@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.simulator.cluster.SimulatedReplica;
-import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.AccusationReason;
@@ -37,12 +36,11 @@ class ResourceScenarioTest {
     assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4);
   }
 
-  /** Each round ends with a step of the clocks, which makes the round's batches obsolete. */
+  /** Each round ends with a suspension, which makes the round's batches obsolete. */
   private static void runPastRetentionTime(Scenario scenario, int roundCount) {
     for (int round = 0; round < roundCount; round++) {
       scenario.runTraffic(100, 2 * Nanos.SECOND);
-      Faults.ALL_HOSTS.forEach(
-          host -> scenario.faults.skewClock(host, TimeUnit.MINUTES.toMicros(1)));
+      scenario.faults.suspendAllMachines(TimeUnit.MINUTES.toNanos(1));
     }
     scenario.waitForConvergence();
   }

@@ -9,8 +9,11 @@ public interface WormholePorts {
   /** The longest frame passed to {@link #sendControl}; with its headers it fits an MTU of 1500. */
   int MAX_FRAME_BYTES = 1380;
 
-  /** Returns the monotonic clock. */
+  /** Returns the monotonic clock, which is the same for all processes until the machine reboots. */
   long getNanos();
+
+  /** Identifies this boot of the machine. */
+  long getMachineBootId();
 
   /** Returns the local time since the Unix epoch, which may be wrong and may jump. */
   long getWallMicros();

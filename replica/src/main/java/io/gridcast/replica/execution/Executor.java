@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
@@ -19,7 +20,7 @@ import java.util.List;
 
 /** Applies committed entries to the replicated state. Its results depend on the log alone. */
 public final class Executor {
-  private static final int STATE_VERSION = 2;
+  private static final int STATE_VERSION = 3;
 
   /** Bounds the writes that wait in memory for a checkpoint. */
   private static final int MAX_UNSAVED_BYTES = 12 << 20;
@@ -44,6 +45,7 @@ public final class Executor {
 
   private long appliedIndex;
   private long appliedMicros;
+  private long epochMicros;
   private Digest historyDigest = Digest.ZERO;
   private long checkpointIndex;
   private long checkpointMicros;
@@ -71,6 +73,7 @@ public final class Executor {
       decoder.expectVersion("replicated state", STATE_VERSION);
       appliedMicros = decoder.getLong();
       checkpointMicros = appliedMicros;
+      epochMicros = decoder.getLong();
       historyDigest = Digest.readFrom(decoder);
     }
   }
@@ -87,7 +90,9 @@ public final class Executor {
         applyRequest(request, batch, listener);
       }
     } else if (entry instanceof LogEntry.ViewCommitted change) {
-      runner.runView(change.view(), new Origin(entry.index(), entry.timestampMicros(), null));
+      epochMicros = change.epochMicros();
+      runner.runView(
+          change.view(), new Origin(entry.index(), entry.timestampMicros(), epochMicros, null));
     }
     streams.finishEntry(listener);
     appliedIndex = entry.index();
@@ -112,7 +117,12 @@ public final class Executor {
     streams.flushChanges();
     store.put(
         StateKeys.METADATA,
-        new Encoder(41).putByte(STATE_VERSION).putLong(appliedMicros).put(historyDigest).toBytes());
+        new Encoder(49)
+            .putByte(STATE_VERSION)
+            .putLong(appliedMicros)
+            .putLong(epochMicros)
+            .put(historyDigest)
+            .toBytes());
     replayBytes = 0;
     checkpointIndex = appliedIndex;
     checkpointMicros = appliedMicros;
@@ -162,11 +172,13 @@ public final class Executor {
     } else if (sequenceStatus == Sessions.SequenceStatus.EVICTED) {
       status = ReplicaFrame.Status.SESSION_EVICTED;
       outcomes.add(new Outcome(false, sessions.describeEviction(request)));
-    } else if (entry.timestampMicros() > request.expiryMicros()) {
+    } else if (Expiry.hasPassed(
+        request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
       status = ReplicaFrame.Status.EXPIRED;
     } else {
       status = ReplicaFrame.Status.APPLIED;
-      Origin origin = new Origin(entry.index(), entry.timestampMicros(), request.getClient());
+      Origin origin =
+          new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
       for (Operation operation : request.operations()) {
         outcomes.add(runner.runOperation(operation, request.getClient(), origin));
       }

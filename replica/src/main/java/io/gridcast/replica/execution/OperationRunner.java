@@ -93,7 +93,7 @@ final class OperationRunner {
 
   boolean mayFollowGroup(ClientId client) {
     return callApplication(
-            new Origin(0, 0, client),
+            new Origin(0, 0, 0, client),
             false,
             (follower, transaction) -> {
               if (!application.mayFollowGroup(follower)) {
@@ -175,7 +175,8 @@ final class OperationRunner {
   }
 
   private static Message createMessage(byte[] payload, ClientId sender, Origin origin) {
-    return new Message(sender, origin.logIndex(), origin.timestampMicros(), payload.clone());
+    return new Message(
+        sender, origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), payload.clone());
   }
 
   private static Outcome createFailure(String reason) {

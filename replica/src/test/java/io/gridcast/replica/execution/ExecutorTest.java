@@ -29,6 +29,7 @@ import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -134,6 +135,14 @@ class ExecutorTest {
     nowMicros += 1_000_001;
     assertThat(commit(request).get(0).status()).isEqualTo(Status.EXPIRED);
     assertThat(commit(createUpdate(1, 2)).get(0).outcomes().get(0).value()).containsExactly(1);
+  }
+
+  @Test
+  void expiresRequestOfAnEarlierEpoch() {
+    SignedRequest request = createUpdate(1, 1);
+    applyEntry(new LogEntry.ViewCommitted(1, nowMicros, nowMicros, View.INITIAL));
+
+    assertThat(commit(request).get(0).status()).isEqualTo(Status.EXPIRED);
   }
 
   @Test
@@ -335,6 +344,7 @@ class ExecutorTest {
             session,
             sequence,
             nowMicros + 1_000_000,
+            0,
             false,
             ProposerOrder.startAt(0),
             List.of(new Operation(kind, payload)));
@@ -343,10 +353,15 @@ class ExecutorTest {
   }
 
   private List<Reply> commit(SignedRequest... requests) {
-    List<Reply> replies = new ArrayList<>();
     long index = executor.getAppliedIndex() + 1;
+    return applyEntry(
+        new LogEntry.BatchCommitted(index, nowMicros, 0, index, Digest.ZERO), requests);
+  }
+
+  private List<Reply> applyEntry(LogEntry entry, SignedRequest... requests) {
+    List<Reply> replies = new ArrayList<>();
     executor.applyEntry(
-        new LogEntry.BatchCommitted(index, nowMicros, 0, index, Digest.ZERO),
+        entry,
         List.of(requests),
         new Executor.Listener() {
           @Override

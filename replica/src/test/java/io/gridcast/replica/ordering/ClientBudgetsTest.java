@@ -146,6 +146,7 @@ class ClientBudgetsTest {
             1,
             1,
             Long.MAX_VALUE,
+            0,
             false,
             ProposerOrder.startAt(0),
             Collections.nCopies(

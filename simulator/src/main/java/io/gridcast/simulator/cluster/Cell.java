@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,9 +22,6 @@ import java.util.function.BooleanSupplier;
 
 /** Seven hosts and their groups, with the checks that span them. It boots when it is created. */
 public final class Cell {
-  /** The furthest that the agreed time may be from the median of the hosts' clocks. */
-  public static final long MAX_CLOCK_ERROR_MICROS = 3_000_000;
-
   private static final long SAMPLE_INTERVAL_NANOS = 100 * Nanos.MILLISECOND;
   private static final long POLL_INTERVAL_NANOS = 10 * Nanos.MILLISECOND;
   private static final long MAX_LINK_QUEUE_BYTES = 16L * Limits.MAX_FRAME_BYTES;
@@ -40,6 +38,7 @@ public final class Cell {
 
   public Cell(Environment environment) {
     this.environment = environment;
+    AgreedTimeChecker timeChecker = new AgreedTimeChecker(environment, this::getAgreedMicros);
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
       hosts.add(new SimulatedHost(environment, this, index));
     }
@@ -50,6 +49,7 @@ public final class Cell {
       groups.add(
           new SimulatedGroup(
               environment,
+              timeChecker,
               id,
               wormholeKeys,
               replica -> keyOwners.put(replica.getKey(), new Owner(getGroup(groupId), replica))));
@@ -228,5 +228,17 @@ public final class Cell {
       throw Invariant.BOUNDED_RESOURCES.createViolation(
           "%s has %s=%d, above limit=%d", owner, name, size, limit);
     }
+  }
+
+  /** Returns the agreed time at the wormhole that has committed most. */
+  private long getAgreedMicros() {
+    SimulatedWormhole wormhole =
+        hosts.stream()
+            .flatMap(host -> host.getWormhole().stream())
+            .max(
+                Comparator.comparingLong(
+                    candidate -> candidate.getCore().getStatus().log().commitIndex()))
+            .orElseThrow();
+    return wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros();
   }
 }

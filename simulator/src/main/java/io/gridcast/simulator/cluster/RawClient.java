@@ -67,6 +67,7 @@ public final class RawClient {
             session,
             sequence,
             Long.MAX_VALUE,
+            0,
             false,
             ProposerOrder.startAt(preferredSlot),
             List.of(operation)),

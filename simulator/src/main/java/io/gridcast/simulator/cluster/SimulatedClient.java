@@ -263,10 +263,7 @@ public final class SimulatedClient {
 
     @Override
     public void onEvent(Event event) {
-      if (event.expiryMicros() < process.getEpochMicros() - Cell.MAX_CLOCK_ERROR_MICROS) {
-        throw Invariant.RIGHT_ANSWERS.createViolation(
-            "%s acted on the expired sequence=%d", process, event.sequence());
-      }
+      group.getTimeChecker().checkUnexpired(event, process);
       onExpired(event);
     }
 

@@ -5,7 +5,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.HistoryChecker;
-import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.runtime.LinkNetwork;
@@ -34,6 +33,7 @@ public final class SimulatedGroup {
   private static final double REPORT_AUDIT_PROBABILITY = 0.02;
 
   private final Environment environment;
+  private final AgreedTimeChecker timeChecker;
   private final int id;
   private final Signer authority;
   private final GroupDescriptor descriptor;
@@ -49,10 +49,12 @@ public final class SimulatedGroup {
 
   SimulatedGroup(
       Environment environment,
+      AgreedTimeChecker timeChecker,
       int id,
       List<VerificationKey> wormholeKeys,
       Consumer<SimulatedReplica> startListener) {
     this.environment = environment;
+    this.timeChecker = timeChecker;
     this.id = id;
     this.startListener = startListener;
     authority = environment.getKeys().createSigner();
@@ -198,23 +200,12 @@ public final class SimulatedGroup {
     }
   }
 
-  /** A timestamp in the future would hold the cell's time there, and with it every rebuild. */
-  private void checkTimestamp(LogEntry entry) {
-    long[] clocks =
-        IntStream.range(0, Thresholds.SLOT_COUNT)
-            .mapToLong(
-                host -> environment.getMachine(host).toEpochMicros(environment.getNowNanos()))
-            .sorted()
-            .toArray();
-    long leadMicros = entry.timestampMicros() - clocks[clocks.length / 2];
-    if (leadMicros > Cell.MAX_CLOCK_ERROR_MICROS) {
-      throw Invariant.BOUNDED_EXPOSURE.createViolation(
-          "%s leads the median clock by micros=%d", entry, leadMicros);
-    }
+  AgreedTimeChecker getTimeChecker() {
+    return timeChecker;
   }
 
   private void handleCommit(LogEntry entry) {
-    checkTimestamp(entry);
+    timeChecker.checkEntry(entry);
     commitNanos.add(environment.getNowNanos());
     if (entry instanceof LogEntry.CheckpointCommitted) {
       environment.addCoverage("CHECKPOINT_COMMITTED", 1);

@@ -99,6 +99,11 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public long getMachineBootId() {
+    return process.getMachine().getBootId();
+  }
+
+  @Override
   public long getWallMicros() {
     return process.getEpochMicros();
   }

@@ -27,7 +27,7 @@ public final class FaultInjector {
           FaultKind.STALE_REPLICA_DISK);
   private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.HOURS.toMicros(1);
 
-  private static final long MAX_CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(20);
+  private static final long MAX_SUSPENSION_MICROS = TimeUnit.MINUTES.toMicros(20);
 
   private final Cell cell;
   private final Environment environment;
@@ -76,6 +76,7 @@ public final class FaultInjector {
           DEGRADE_CONTROL_CHANNEL,
           POWER_OFF_CELL,
           STEP_CELL_CLOCK,
+          SUSPEND_ALL_MACHINES,
           ENDANGER_LAST_COPY -> {
         side = Faults.ALL_HOSTS;
         fault = injectCellFault(kind, group, host, durationNanos);
@@ -172,10 +173,16 @@ public final class FaultInjector {
                       random.nextInt(50) / 100.0, random.nextInt(30) / 100.0),
                   Faults.delayTraffic(control, host, drawDelayNanos())));
       case STEP_CELL_CLOCK -> {
-        long stepMicros = random.nextLogUniform(1_000_000, MAX_CLOCK_STEP_MICROS);
-        yield runInstantFault(
-            () -> Faults.ALL_HOSTS.forEach(index -> faults.skewClock(index, stepMicros)));
+        long stepMicros =
+            (2L * random.nextInt(2) - 1) * random.nextLogUniform(1_000_000, MAX_CLOCK_SKEW_MICROS);
+        yield Fault.combineFaults(
+            Faults.ALL_HOSTS.stream().map(index -> faults.skewClock(index, stepMicros)).toList());
       }
+      case SUSPEND_ALL_MACHINES ->
+          runInstantFault(
+              () ->
+                  faults.suspendAllMachines(
+                      random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND));
       case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getGroup(group), host, durationNanos);
       case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
       default -> throw new IllegalArgumentException("kind=" + kind + " is no fault of the cell");

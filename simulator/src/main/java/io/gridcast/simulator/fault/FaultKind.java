@@ -20,8 +20,10 @@ public enum FaultKind {
   SLOW_DISK,
   /** One host's wall clock is wrong by up to an hour. */
   SKEW_CLOCK,
-  /** All hosts' wall clocks jump ahead by minutes, past every retention time and deadline. */
+  /** All hosts' wall clocks are stepped by up to an hour, in either direction. */
   STEP_CELL_CLOCK,
+  /** Minutes pass at once, past every retention time and deadline. */
+  SUSPEND_ALL_MACHINES,
   /** Four to seven hosts lose power at once, and some return late or with a lost disk. */
   POWER_OFF_CELL,
   PARTITION_HOST,

@@ -81,6 +81,11 @@ public final class Faults {
         delta -> cell.getHost(host).getDevice().changeExtraSyncDelay(delta * extraSyncNanos));
   }
 
+  /** Suspends all hosts and clients, which takes no simulated time. */
+  public void suspendAllMachines(long durationNanos) {
+    ALL_MACHINES.forEach(index -> environment.getMachine(index).addSuspension(durationNanos));
+  }
+
   public Fault skewClock(int host, long skewMicros) {
     return applyChange(delta -> environment.getMachine(host).shiftWallClock(delta * skewMicros));
   }

@@ -14,6 +14,8 @@ public final class Machine {
   private final long monotonicOffsetNanos;
   private final long driftPpm;
   private long wallSkewMicros;
+  private long suspendedNanos;
+  private long bootCount;
   private boolean isPowered = true;
   private @Nullable SimulatedProcess runningProcess;
 
@@ -50,6 +52,11 @@ public final class Machine {
 
   public void powerOn() {
     isPowered = true;
+    bootCount++;
+  }
+
+  public long getBootId() {
+    return bootCount << Integer.SIZE | index;
   }
 
   /** Steps the wall clock. The monotonic clock is not affected. */
@@ -58,11 +65,24 @@ public final class Machine {
   }
 
   public long toMonotonicNanos(long simulatedNanos) {
-    return monotonicOffsetNanos + simulatedNanos + simulatedNanos * driftPpm / MILLION;
+    return monotonicOffsetNanos
+        + suspendedNanos
+        + simulatedNanos
+        + simulatedNanos * driftPpm / MILLION;
   }
 
   public long toEpochMicros(long simulatedNanos) {
-    return START_EPOCH_MICROS + simulatedNanos / Nanos.MICROSECOND + wallSkewMicros;
+    return toTrueMicros(simulatedNanos) + wallSkewMicros;
+  }
+
+  /** Returns what a correct wall clock shows. */
+  public long toTrueMicros(long simulatedNanos) {
+    return START_EPOCH_MICROS + (simulatedNanos + suspendedNanos) / Nanos.MICROSECOND;
+  }
+
+  /** Advances the clocks as a suspension does. Pending timers keep their remaining delay. */
+  public void addSuspension(long durationNanos) {
+    suspendedNanos += durationNanos;
   }
 
   /**

@@ -29,5 +29,8 @@ public final class Budgets {
   /** How long an accusation counts. */
   public static final long ACCUSATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** How much faster or slower the agreed time runs while it approaches the wall clocks. */
+  public static final long MAX_CLOCK_SLEW_PPM = 500;
+
   private Budgets() {}
 }

@@ -26,11 +26,17 @@ public sealed interface LogEntry extends WormholeNotice {
     }
   }
 
-  /** A new view. It voids all open votes for batches, and restarts the lanes. */
-  record ViewCommitted(long index, long timestampMicros, View view) implements LogEntry {
+  /**
+   * A new view. It voids all open votes for batches, and restarts the lanes.
+   *
+   * @param epochMicros see {@link ViewCertificate}; every replica restarts when it changes, so a
+   *     view precedes the epoch's first batch
+   */
+  record ViewCommitted(long index, long timestampMicros, long epochMicros, View view)
+      implements LogEntry {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putLong(index).putLong(timestampMicros).put(view);
+      encoder.putByte(3).putLong(index).putLong(timestampMicros).putLong(epochMicros).put(view);
     }
   }
 

@@ -8,6 +8,8 @@ import java.nio.charset.StandardCharsets;
  *
  * @param logIndex the group's last committed entry when the round ended
  * @param timestampMicros the cell's agreed time of the round
+ * @param epochMicros when the cell last started after an outage of unknown length; whatever was
+ *     given an expiry before then has expired
  */
 public record ViewCertificate(
     HistoryId historyId,
@@ -15,6 +17,7 @@ public record ViewCertificate(
     View view,
     long logIndex,
     long timestampMicros,
+    long epochMicros,
     Digest nonceRoot,
     int signerHost,
     byte[] signature)
@@ -33,6 +36,7 @@ public record ViewCertificate(
         view,
         logIndex,
         timestampMicros,
+        epochMicros,
         nonceRoot,
         signerHost,
         signer.sign(getSignedBytes()));
@@ -43,6 +47,7 @@ public record ViewCertificate(
         HistoryId.readFrom(decoder),
         decoder.getInt(),
         View.readFrom(decoder),
+        decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
         Digest.readFrom(decoder),
@@ -62,6 +67,7 @@ public record ViewCertificate(
         .put(view)
         .putLong(logIndex)
         .putLong(timestampMicros)
+        .putLong(epochMicros)
         .put(nonceRoot)
         .putByte(signerHost);
   }

@@ -48,7 +48,10 @@ public sealed interface WormholeNotice extends Encodable
               Digest.readFrom(decoder));
       case 3 ->
           new LogEntry.ViewCommitted(
-              decoder.getCounter(), decoder.getCounter(), View.readFrom(decoder));
+              decoder.getCounter(),
+              decoder.getCounter(),
+              decoder.getCounter(),
+              View.readFrom(decoder));
       case 4 ->
           new LogEntry.CheckpointCommitted(
               decoder.getCounter(), decoder.getCounter(), Checkpoint.readFrom(decoder));

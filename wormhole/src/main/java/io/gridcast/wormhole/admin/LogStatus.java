@@ -12,7 +12,7 @@ import java.util.Map;
  * @param diskEmpty whether this host's disk was lost and has not caught up since
  * @param commitHash the hash of the chain through {@code commitIndex}
  * @param reachableHosts the hosts heard recently, this one included
- * @param clockOffsetMicros the cell's median clock minus this host's
+ * @param clockOffsetMicros the agreed time minus this host's wall clock
  * @param counts how often each event occurred in this boot
  */
 public record LogStatus(
@@ -39,7 +39,6 @@ public record LogStatus(
     SNAPSHOT_WRITTEN,
     SNAPSHOT_INSTALLED,
     LOG_TRUNCATED,
-    CLOCK_STEP_DOWN,
     LOG_SYNCED
   }
 }

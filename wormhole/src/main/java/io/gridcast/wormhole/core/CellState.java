@@ -53,8 +53,12 @@ final class CellState {
   /** The time of the record that is being applied, or of the last one. */
   long nowMicros;
 
+  /** When the cell last started after an outage of unknown length. */
+  long epochMicros;
+
   private final Consumer<AuditEvent> auditLog;
   private long cellIndex;
+  private long previousMicros;
 
   CellState(Consumer<AuditEvent> auditLog) {
     this.auditLog = auditLog;
@@ -68,6 +72,7 @@ final class CellState {
 
   void beginRecord(LogRecord record) {
     cellIndex = record.index();
+    previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
   }
 
@@ -76,6 +81,9 @@ final class CellState {
       applyToGroup(
           groups.computeIfAbsent(groupCommand.group(), id -> new GroupState(id, nowMicros)),
           groupCommand);
+    } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
+      epochMicros = epoch.epochMicros();
+      groups.values().forEach(group -> group.postponeSchedule(nowMicros - previousMicros));
     } else if (command instanceof PinImage pin && pin.pinCount() == pinCount) {
       pinCount++;
       pinnedImage = pin.image();
@@ -89,6 +97,7 @@ final class CellState {
   void writeSnapshot(Encoder encoder) {
     encoder
         .putLong(nowMicros)
+        .putLong(epochMicros)
         .put(pinnedImage)
         .putLong(pinCount)
         .putLong(reactiveRefillMicros)
@@ -97,6 +106,7 @@ final class CellState {
 
   void restoreSnapshot(Decoder decoder) {
     nowMicros = decoder.getLong();
+    epochMicros = decoder.getLong();
     pinnedImage = Digest.readFrom(decoder);
     pinCount = decoder.getLong();
     reactiveRefillMicros = decoder.getLong();
@@ -318,7 +328,7 @@ final class CellState {
         group.view.replaceSlot(slot, new Member(state, group.slots[slot].incarnation, key));
     Arrays.fill(group.nextNumbers, 0);
     group.history.appendEntry(
-        new LogEntry.ViewCommitted(group.getNextIndex(), nowMicros, group.view));
+        new LogEntry.ViewCommitted(group.getNextIndex(), nowMicros, epochMicros, group.view));
     recordAudit(
         AuditEvent.Type.VIEW, group, slot, group.slots[slot].rebuildKind, state + reasonSuffix);
   }

@@ -33,6 +33,14 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /** An unknown time passed before {@code epochMicros}. */
+  record BeginEpoch(long epochMicros) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(32).putLong(epochMicros);
+    }
+  }
+
   record CommitCheckpoint(int group, long viewNumber, Checkpoint checkpoint)
       implements GroupCommand {
     @Override
@@ -234,6 +242,7 @@ sealed interface Command extends Encodable {
                   element -> readCall(element, WormholeCall.Accusation.class)));
       case 13 -> new Barrier(in.getLong(), in.getLong());
       case 14 -> new PinImage(in.getLong(), Digest.readFrom(in));
+      case 32 -> new BeginEpoch(in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };
   }

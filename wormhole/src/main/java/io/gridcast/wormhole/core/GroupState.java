@@ -88,6 +88,15 @@ final class GroupState implements Encodable {
     return shift <= 0 ? 0 : TimeUnit.SECONDS.toMicros(1) << shift;
   }
 
+  /** Keeps the slots' ages through a step of the agreed time, or all would be due at once. */
+  void postponeSchedule(long stepMicros) {
+    lastTurnMicros += stepMicros;
+    for (SlotState slot : slots) {
+      slot.rebuiltAtMicros += stepMicros;
+      slot.downAtMicros += stepMicros;
+    }
+  }
+
   void releaseRebuildPermit(long nowMicros) {
     permitAcquiredAtMicros = Objects.requireNonNull(rebuild).announcedAtMicros();
     permitReleasedAtMicros = nowMicros;

@@ -198,6 +198,7 @@ final class ReplicaSession {
                   group.view,
                   group.history.getLastIndex(),
                   context.state().nowMicros,
+                  context.state().epochMicros,
                   certificates.removeFirst().nonceRoot(),
                   context.host(),
                   new byte[Signer.SIGNATURE_BYTES]));

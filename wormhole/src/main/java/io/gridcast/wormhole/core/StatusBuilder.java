@@ -77,7 +77,8 @@ final class StatusBuilder {
               AlarmType.CLOCK_SKEW,
               -1,
               settings.host(),
-              "the cell's median clock differs by offsetMillis=" + offsetMillis));
+              "the agreed time differs from this host's wall clock by offsetMillis="
+                  + offsetMillis));
     }
   }
 

@@ -266,6 +266,11 @@ public final class WormholeCore {
     }
 
     @Override
+    public byte[] encodeEpoch(long epochMicros) {
+      return new Command.BeginEpoch(epochMicros).encode();
+    }
+
+    @Override
     public boolean hasPayload() {
       return coordinator != null && coordinator.queue.hasPayload();
     }

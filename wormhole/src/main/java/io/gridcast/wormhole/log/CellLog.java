@@ -149,7 +149,7 @@ public final class CellLog {
         node.store.getPosition(node.commitIndex).hash(),
         node.store.getLastIndex(),
         List.copyOf(reachableHosts),
-        node.getClockOffsetMicros(),
+        node.getCellMicros() - node.ports.getWallMicros(),
         new EnumMap<>(node.counts));
   }
 
@@ -165,7 +165,9 @@ public final class CellLog {
         coordinator.onBootChanged(sender, nowNanos);
       }
     }
-    if (frame.receiverBootId() == node.bootId && !(frame.message() instanceof Probe)) {
+    if (frame.message() instanceof Probe probe) {
+      node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+    } else if (frame.receiverBootId() == node.bootId) {
       dispatchFrame(sender, frame, nowNanos);
       updateRole(nowNanos);
     }
@@ -193,6 +195,7 @@ public final class CellLog {
         node.coordinatorHost == LogNode.NO_HOST ? node.timeoutNanos : node.probeNanos;
     if (nowNanos - probedAtNanos >= probeIntervalNanos) {
       probedAtNanos = nowNanos;
+      node.clock.slewToward(node.getMedianWallMicros(), probeIntervalNanos);
       node.broadcastMessage(election.createProbe(nowNanos));
     }
     pollDeadlineNanos = Math.min(deadlineNanos, probedAtNanos + probeIntervalNanos);
@@ -235,6 +238,7 @@ public final class CellLog {
   private void onElected(List<LogRecord.Boot> coldBoots) {
     coordinator = new Coordinator(node, coldBoots, node.ports.getNanos());
     node.coordinatorHost = node.host;
+    probedAtNanos -= node.probeNanos; // The others learn of a new epoch from a probe.
   }
 
   private Follower followCoordinator(int sender, long nowNanos) {
@@ -287,10 +291,6 @@ public final class CellLog {
   private boolean shouldStepDown(Coordinator current, long nowNanos) {
     if (nowNanos < graceUntilNanos) {
       return false;
-    }
-    if (nowNanos - current.electedAtNanos > 2 * node.probeNanos && node.isClockSkewed()) {
-      node.countEvent(Event.CLOCK_STEP_DOWN);
-      return true;
     }
     return current.isDiskStalled()
         || nowNanos - current.getQuorumHeardAtNanos() > 2 * node.timeoutNanos;

@@ -17,6 +17,8 @@ sealed interface ControlMessage extends Encodable {
   /** Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs. */
   record Probe(
       long wallMicros,
+      long epochMicros,
+      long cellMicros,
       boolean voter,
       boolean diskEmpty,
       boolean hasCoordinator,
@@ -25,7 +27,8 @@ sealed interface ControlMessage extends Encodable {
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putLong(wallMicros).putBoolean(voter).putBoolean(diskEmpty);
+      encoder.putByte(0).putLong(wallMicros).putLong(epochMicros).putLong(cellMicros);
+      encoder.putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced).put(last);
     }
   }
@@ -114,6 +117,8 @@ sealed interface ControlMessage extends Encodable {
     return switch (type) {
       case 0 ->
           new Probe(
+              decoder.getLong(),
+              decoder.getLong(),
               decoder.getLong(),
               decoder.getBoolean(),
               decoder.getBoolean(),

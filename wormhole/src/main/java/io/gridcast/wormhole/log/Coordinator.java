@@ -27,7 +27,7 @@ final class Coordinator {
   private static final byte[] NO_PAYLOAD = {};
 
   final long term;
-  final long electedAtNanos;
+  private final long electedAtNanos;
 
   private final LogNode node;
   private final long termStartIndex;
@@ -58,7 +58,11 @@ final class Coordinator {
       }
     }
     syncedIndex = termStartIndex - 1;
-    appendRecord(coldBoots, NO_PAYLOAD);
+    if (!coldBoots.isEmpty()) {
+      node.beginEpochIfNeeded();
+    }
+    // Every term repeats the epoch, since the record that began it may not have committed.
+    appendRecord(coldBoots, node.application.encodeEpoch(node.clock.getEpochMicros()));
     if (!coldBoots.isEmpty()) {
       node.becomeVoter();
       node.runWhenSynced(this::advanceCommitIndex);

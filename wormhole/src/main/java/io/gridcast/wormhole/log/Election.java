@@ -21,9 +21,6 @@ import java.util.function.Consumer;
  * votes twice in one, nor in the term in which it was admitted.
  */
 final class Election {
-  /** A host with a skewed clock campaigns only after this many timeouts without a coordinator. */
-  private static final int SKEWED_TIMEOUT_COUNT = 10;
-
   /** A cold start waits this many timeouts, so that an ordinary election comes first. */
   private static final int COLD_TIMEOUT_COUNT = 4;
 
@@ -74,6 +71,8 @@ final class Election {
   Probe createProbe(long nowNanos) {
     return new Probe(
         node.ports.getWallMicros(),
+        node.clock.getEpochMicros(),
+        node.clock.getMicros(),
         node.voter,
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),
@@ -154,7 +153,7 @@ final class Election {
     if (silentTimeoutCount >= COLD_TIMEOUT_COUNT && tryColdStart(nowNanos)) {
       return campaignAtNanos;
     }
-    if (node.voter && (silentTimeoutCount >= SKEWED_TIMEOUT_COUNT || !node.isClockSkewed())) {
+    if (node.voter && node.clock.isKnown()) {
       startCampaign(
           Ballot.PRE_VOTE, getHighestKnownTerm() + 1, Event.ELECTION_WON, List.of(), nowNanos);
     }

@@ -29,4 +29,7 @@ public interface LogApplication {
 
   /** On the coordinator: removes and returns at most {@link LogRecord#MAX_PAYLOAD_BYTES}. */
   byte[] takePayload();
+
+  /** Returns the payload of a term's first record, which states when the clock's epoch began. */
+  byte[] encodeEpoch(long epochMicros);
 }

@@ -27,6 +27,7 @@ final class LogNode {
   final LogApplication application;
   final LogStore store;
   final Peers peers;
+  final AgreedClock clock;
   final ChannelBudget budget;
   final int host;
   final long bootId;
@@ -63,6 +64,7 @@ final class LogNode {
     heartbeatNanos = timeoutNanos * 2 / 5;
     probeNanos = timeoutNanos * 10;
     peers = new Peers(ports.getNanos());
+    clock = new AgreedClock(ports, storage);
     budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
     forkEvidence = new String(storage.read(FORK_FILE_NAME), StandardCharsets.UTF_8);
     Optional<Snapshot> snapshot = Snapshot.parse(storage.read(Snapshot.FILE_NAME));
@@ -134,20 +136,27 @@ final class LogNode {
     }
   }
 
-  long getClockOffsetMicros() {
+  long getMedianWallMicros() {
     long nowNanos = ports.getNanos();
-    return peers.computeClockOffsetMicros(
-        ports.getWallMicros(), nowNanos, nowNanos - 4 * probeNanos);
+    long wallMicros = ports.getWallMicros();
+    return wallMicros
+        + peers.computeClockOffsetMicros(wallMicros, nowNanos, nowNanos - 4 * probeNanos);
   }
 
-  boolean isClockSkewed() {
-    return Math.abs(getClockOffsetMicros()) > settings.maxClockSkew().toMillis() * 1000;
-  }
-
-  /** Returns the local time, or the median clock's if the local one is skewed; never decreasing. */
   long getCellMicros() {
-    long offsetMicros = isClockSkewed() ? getClockOffsetMicros() : 0;
-    return Math.max(store.getLast().timestampMicros(), ports.getWallMicros() + offsetMicros);
+    return Math.max(store.getLast().timestampMicros(), clock.getMicros());
+  }
+
+  /**
+   * At a cold start, begins an epoch if no participant knows how long the outage was, or if the
+   * cell's time lags the wall clocks. An epoch expires everything, so a step is safe then.
+   */
+  void beginEpochIfNeeded() {
+    long startMicros = Math.max(store.getLast().timestampMicros() + 1, getMedianWallMicros());
+    if (!clock.isKnown()
+        || startMicros - clock.getMicros() > settings.maxClockSkew().toMillis() * 1000) {
+      clock.adoptReading(startMicros, startMicros);
+    }
   }
 
   Snapshot captureSnapshot() {

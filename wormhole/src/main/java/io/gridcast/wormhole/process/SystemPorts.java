@@ -8,6 +8,9 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,7 @@ final class SystemPorts implements WormholePorts {
   private final ReplicaSupervisor supervisor;
   private final AuditLog auditLog;
   private final Signer signer;
+  private final long machineBootId;
   private final Executor signingWorker;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
@@ -48,7 +53,11 @@ final class SystemPorts implements WormholePorts {
       ControlChannel channel,
       ReplicaSupervisor supervisor,
       AuditLog auditLog,
-      Signer signer) {
+      Signer signer)
+      throws IOException {
+    machineBootId =
+        UUID.fromString(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0))
+            .getLeastSignificantBits();
     this.loop = loop;
     this.channel = channel;
     this.supervisor = supervisor;
@@ -82,6 +91,11 @@ final class SystemPorts implements WormholePorts {
   @Override
   public long getNanos() {
     return BootClock.getNanos();
+  }
+
+  @Override
+  public long getMachineBootId() {
+    return machineBootId;
   }
 
   @Override

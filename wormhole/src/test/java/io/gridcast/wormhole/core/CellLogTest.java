@@ -265,17 +265,6 @@ class CellLogTest {
         .isInstanceOf(RefusedException.class);
   }
 
-  @Test
-  void skewedClockNeitherCoordinatesNorReachesTimestamps() {
-    SimulatedHost skewed = cell.getCoordinator();
-    cell.runFor(300);
-    skewed.clockOffsetMicros = TimeUnit.HOURS.toMicros(1);
-    cell.runTraffic(0, 2000);
-    assertThat(cell.getCoordinator()).isNotSameAs(skewed);
-    assertThat(cell.entries.get(0).lastEntry().getValue().timestampMicros())
-        .isLessThan(SimulatedCell.EPOCH_MICROS + cell.nowNanos / 1000 + 1000);
-  }
-
   @ParameterizedTest
   @MethodSource("getSeeds")
   void agreesAndConvergesUnderRandomFaults(long seed) {

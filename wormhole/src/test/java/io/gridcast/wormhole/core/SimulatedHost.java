@@ -27,6 +27,7 @@ final class SimulatedHost implements WormholePorts {
   MemoryStorage storage = new MemoryStorage();
   WormholeCore core;
   long clockOffsetMicros;
+  long machineBootCount;
   long pausedUntilNanos;
   long syncNanos = 100_000;
   long sentBytes;
@@ -97,6 +98,11 @@ final class SimulatedHost implements WormholePorts {
   @Override
   public long getNanos() {
     return cell.nowNanos;
+  }
+
+  @Override
+  public long getMachineBootId() {
+    return machineBootCount * 7 + index;
   }
 
   @Override

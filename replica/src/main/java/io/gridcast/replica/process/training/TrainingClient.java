@@ -78,6 +78,7 @@ final class TrainingClient implements LinkListener {
             1,
             ++sequence,
             Long.MAX_VALUE,
+            0,
             false,
             ProposerOrder.startAt(proposerSlot),
             operations);

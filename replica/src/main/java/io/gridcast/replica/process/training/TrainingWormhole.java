@@ -95,6 +95,7 @@ final class TrainingWormhole {
               view,
               log.size(),
               getTimestampMicros(),
+              0,
               request.nonceRoot(),
               slot,
               new byte[0]);
@@ -129,7 +130,7 @@ final class TrainingWormhole {
   private void commitView(int slot, Member member) throws IOException {
     view = view.replaceSlot(slot, member);
     Arrays.fill(nextNumbersByLane, 0);
-    commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), view));
+    commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view));
   }
 
   private void commitEntry(LogEntry entry) throws IOException {

@@ -1,0 +1,39 @@
+# The agreed time
+
+## Problem
+
+The agreed time was the coordinator's wall clock, held at its maximum. With all clocks stepped back an
+hour it stood still for an hour: a command with a 5 s expiry was granted 20 s later, no rebuild came
+due, and no alarm fired, since the clocks agreed with each other. Every duration at a client, replica
+or wormhole used `System.nanoTime`, which is `CLOCK_MONOTONIC` and stops during a suspend.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Two agreed times, one for display and one for durations | Not built. Applications already compute `timestampMicros() + lifetime`, so the released API would stay wrong. |
+| Follow forward steps, ignore backward ones | Not built. A wrong forward step expires everything, makes every slot due, and can never be undone. |
+| One time on the boot clock, slewed toward the median wall clock | Chosen. Its cost: after a real correction of the wall clocks, timestamps are off until the slew (500 ppm) or a cold start catches up. |
+
+Java 17 cannot read `CLOCK_BOOTTIME`. `/proc/uptime` is that clock at 10 ms, but takes three system calls. A
+suspend always makes the wall clock jump against the monotonic one, so `BootClock` compares those two, both
+vDSO reads, and opens the file only after a jump.
+
+Hosts take the latest reading that they hear, not the median. A queued probe or a frozen machine can only
+lag, and at a cold start one survivor must outweigh six rebooted hosts. This made two rules needless: a
+skewed host no longer steps down, nor waits before it campaigns.
+
+## Outages
+
+The offset is saved with the kernel's boot id, so a restart of the processes loses no time and expires
+nothing. After a reboot of all hosts the only evidence is the wall clock, which may have been stepped
+back by about the length of the outage, so an epoch expires everything. Jumping ahead by the longest
+lifetime was rejected: an application's lifetimes have no bound, and timestamps would be wrong after every
+power failure.
+
+## What failed
+
+- An epoch that only the cold start's record named is lost if that record does not commit, while the
+  clock that it set lives on in the probes. The epoch is now part of the clock, and every term repeats it.
+- Followers first learnt the clock from the regular probe, up to 500 ms after a cold start, and could
+  not campaign until then. Five failover tests caught that. A new coordinator now probes at once.

@@ -1,0 +1,90 @@
+package io.gridcast.wormhole.log;
+
+import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.WormholePorts;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.Arrays;
+
+/**
+ * This host's copy of the cell's time: its monotonic clock plus an offset. The wall clocks set it
+ * when an epoch begins, and afterwards only steer its rate. Within an epoch, the difference of two
+ * readings is therefore the time that really passed.
+ */
+final class AgreedClock {
+  private static final String FILE_NAME = "clock-v1";
+  private static final long MAX_UNSAVED_MICROS = 50_000;
+
+  private final WormholePorts ports;
+  private final Storage storage;
+
+  /** When the epoch began, or 0 while this host does not know the cell's time. */
+  private long epochMicros;
+
+  private long offsetMicros;
+  private long savedEpochMicros;
+  private long savedOffsetMicros;
+
+  /** A saved offset holds until the machine reboots. */
+  AgreedClock(WormholePorts ports, Storage storage) {
+    this.ports = ports;
+    this.storage = storage;
+    byte[] saved = Arrays.copyOf(storage.read(FILE_NAME), 2 * Long.BYTES + Digest.BYTES);
+    Decoder decoder = new Decoder(saved);
+    epochMicros = decoder.getLong();
+    offsetMicros = decoder.getLong();
+    if (!Arrays.equals(saved, encodeFile())) {
+      epochMicros = 0;
+    }
+  }
+
+  boolean isKnown() {
+    return epochMicros != 0;
+  }
+
+  long getEpochMicros() {
+    return epochMicros;
+  }
+
+  long getMicros() {
+    return isKnown() ? ports.getNanos() / 1000 + offsetMicros : ports.getWallMicros();
+  }
+
+  /** The latest reading wins, since a delayed frame or a frozen machine can only lag. */
+  void adoptReading(long otherEpochMicros, long otherMicros) {
+    if (otherEpochMicros != 0 && otherEpochMicros >= epochMicros) {
+      long otherOffsetMicros = otherMicros - ports.getNanos() / 1000;
+      offsetMicros =
+          otherEpochMicros == epochMicros
+              ? Math.max(offsetMicros, otherOffsetMicros)
+              : otherOffsetMicros;
+      epochMicros = otherEpochMicros;
+      saveIfChanged();
+    }
+  }
+
+  void slewToward(long wallMicros, long elapsedNanos) {
+    long maxMicros = elapsedNanos * Budgets.MAX_CLOCK_SLEW_PPM / 1_000_000_000;
+    offsetMicros += Math.max(-maxMicros, Math.min(maxMicros, wallMicros - getMicros()));
+  }
+
+  private void saveIfChanged() {
+    if (epochMicros != savedEpochMicros
+        || Math.abs(offsetMicros - savedOffsetMicros) > MAX_UNSAVED_MICROS) {
+      savedEpochMicros = epochMicros;
+      savedOffsetMicros = offsetMicros;
+      storage.write(FILE_NAME, 0, encodeFile(), () -> {});
+    }
+  }
+
+  /** The digest fails for a damaged file, and for one of another machine or boot. */
+  private byte[] encodeFile() {
+    byte[] fields = new Encoder(16).putLong(epochMicros).putLong(offsetMicros).toBytes();
+    Digest digest =
+        Digest.compute(
+            new Encoder(24).putFixedBytes(fields).putLong(ports.getMachineBootId()).toBytes());
+    return new Encoder(48).putFixedBytes(fields).put(digest).toBytes();
+  }
+}

@@ -1,0 +1,120 @@
+package io.gridcast.wormhole.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AgreedTimeTest {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  private final SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+
+  @Test
+  void skewedClockOfTheCoordinatorDoesNotReachTimestamps() {
+    cell.runFor(300);
+    cell.getCoordinator().clockOffsetMicros = HOUR_MICROS;
+    cell.runTraffic(0, 2000);
+
+    assertThat(getLeadMicros()).isBetween(-100_000L, 999L);
+    assertThat(cell.hosts)
+        .filteredOn(AgreedTimeTest::hasSkewAlarm)
+        .containsExactly(cell.getCoordinator());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
+  void stepOfAllClocksOnlyRaisesAnAlarm(long stepMicros) {
+    stepAllClocks(stepMicros);
+    cell.runFor(5000);
+    SimulatedHost coordinator = cell.getCoordinator();
+    coordinator.machineBootCount++;
+    coordinator.crash();
+    coordinator.start();
+    cell.runFor(5000);
+    cell.runTraffic(0, 100);
+
+    assertThat(getLeadMicros()).isBetween(-100_000L, 100_000L);
+    assertThat(cell.hosts).allMatch(AgreedTimeTest::hasSkewAlarm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-40_000, 40_000})
+  void agreedTimeApproachesTheWallClocks(long stepMicros) {
+    stepAllClocks(stepMicros);
+    cell.runFor(100_000);
+
+    assertThat(cell.getCoordinator().getLogStatus().clockOffsetMicros()).isBetween(-2000L, 2000L);
+  }
+
+  @Test
+  void restartWithoutRebootCountsTheOutage() {
+    long epochMicros = getEpochMicros();
+    stepAllClocks(-HOUR_MICROS);
+    cell.hosts.subList(0, 6).forEach(host -> host.machineBootCount++);
+
+    restartCellAfter(20_000);
+
+    assertThat(getEpochMicros()).isEqualTo(epochMicros);
+    assertThat(getLeadMicros()).isBetween(-100_000L, 100_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-2 * HOUR_MICROS, 0, HOUR_MICROS})
+  void rebootOfAllHostsBeginsAnEpochAndKeepsAges(long stepMicros) {
+    long lastMicros = cell.entries.get(0).lastEntry().getValue().timestampMicros();
+    stepAllClocks(stepMicros);
+    cell.hosts.forEach(host -> host.machineBootCount++);
+
+    restartCellAfter(TimeUnit.HOURS.toMillis(1));
+
+    assertThat(getEpochMicros()).isGreaterThan(lastMicros);
+    assertThat(cell.getCoordinator().core.getStatus().groups().get(0).slots())
+        .allMatch(slot -> slot.ageMillis() < 60_000);
+  }
+
+  @Test
+  void coldStartAdoptsWallClocksThatWereCorrectedForward() {
+    long epochMicros = getEpochMicros();
+    stepAllClocks(HOUR_MICROS);
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros + HOUR_MICROS);
+    assertThat(cell.hosts).noneMatch(AgreedTimeTest::hasSkewAlarm);
+  }
+
+  private void restartCellAfter(long outageMillis) {
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.runFor(outageMillis);
+    cell.hosts.forEach(SimulatedHost::start);
+    cell.runFor(5000);
+    cell.runTraffic(0, 100);
+  }
+
+  private void stepAllClocks(long stepMicros) {
+    cell.hosts.forEach(host -> host.clockOffsetMicros += stepMicros);
+  }
+
+  private long getLeadMicros() {
+    return cell.entries.get(0).lastEntry().getValue().timestampMicros()
+        - SimulatedCell.EPOCH_MICROS
+        - cell.nowNanos / 1000;
+  }
+
+  private long getEpochMicros() {
+    return cell.entries.get(0).values().stream()
+        .mapToLong(entry -> entry instanceof LogEntry.ViewCommitted view ? view.epochMicros() : 0)
+        .max()
+        .orElseThrow();
+  }
+
+  private static boolean hasSkewAlarm(SimulatedHost host) {
+    return host.core.getStatus().alarms().stream()
+        .anyMatch(alarm -> alarm.type() == CellStatus.AlarmType.CLOCK_SKEW);
+  }
+}
