@@ -10,6 +10,7 @@ import io.gridcast.bench.workload.Workload;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.host.LaunchOptions;
+import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.hostile.HostileReplicaMain;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -43,7 +44,8 @@ public final class HostDriver {
                   ? PartitionedWormholeMain.class.getName()
                   : product.wormholeMainClass(),
               HostileReplicaMain.class.getName(),
-              HostileReplicaMain.class);
+              HostileReplicaMain.class,
+              GridUpdate.class);
     }
     return new LaunchOptions(
         options.wormholeMainClass(),

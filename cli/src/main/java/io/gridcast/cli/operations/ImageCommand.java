@@ -9,6 +9,7 @@ import io.gridcast.deployment.status.HostReport;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -30,7 +31,7 @@ public final class ImageCommand {
 
     @Override
     public Integer call() throws IOException {
-      printLine(deployment.openDeployment().buildImage(application.jar).toString());
+      printLine(deployment.openDeployment().buildImage(application.jar, List.of()).toString());
       return 0;
     }
   }

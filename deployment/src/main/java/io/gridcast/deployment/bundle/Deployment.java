@@ -32,6 +32,8 @@ public final class Deployment {
   static final String INVENTORY_FILE = "deployment.toml";
   static final String AUTHORITY_FILE = "authority.key";
   static final String DEVELOPMENT_MARKER = "development";
+  private static final String APPLICATION_FILE = "application.jar";
+  private static final String LATEST_IMAGE_FILE = "latest-image";
 
   private final Path directory;
   private final Inventory inventory;
@@ -173,19 +175,25 @@ public final class Deployment {
    * Adds an image of the running version to every host's bundle.
    *
    * @param applicationJar a new version of the operator's state machine, or null to keep it
+   * @param keptVersions application versions to include before those of the last image built
    */
-  public Digest buildImage(@Nullable Path applicationJar) throws IOException {
+  public Digest buildImage(@Nullable Path applicationJar, List<Digest> keptVersions)
+      throws IOException {
     ImageStore images = new ImageStore(directory.resolve("images"));
-    Path keptJar = directory.resolve("application.jar");
-    boolean hasApplication = images.findApplicationJar(getConfiguredImage()).isPresent();
+    Path keptJar = directory.resolve(APPLICATION_FILE);
+    boolean hasApplication = Files.exists(keptJar);
     if (applicationJar != null && !hasApplication) {
       throw new ConfigurationException(
           "application=%s cannot replace the grid application, whose state directory=%s holds"
               .formatted(applicationJar, directory));
     }
+    List<Digest> earlierVersions = new ArrayList<>(keptVersions);
+    earlierVersions.addAll(images.listApplications(getLatestImage()));
     Digest image =
-        images.buildImage(applicationJar == null && hasApplication ? keptJar : applicationJar);
-    keepApplicationJar(images, image);
+        images.buildImage(
+            applicationJar == null && hasApplication ? keptJar : applicationJar, earlierVersions);
+    keepApplicationJar(directory, applicationJar);
+    FileTrees.writePrivateFile(directory.resolve(LATEST_IMAGE_FILE), image + "\n");
     if (!isDevelopment()) {
       for (HostBundle host : getHostBundles()) {
         host.getImageStore().copyImage(image, images);
@@ -195,11 +203,17 @@ public final class Deployment {
   }
 
   /** Keeps the newest application, which later images then inherit. */
-  private void keepApplicationJar(ImageStore images, Digest image) throws IOException {
-    Optional<Path> jar = images.findApplicationJar(image);
-    if (jar.isPresent()) {
-      Files.write(directory.resolve("application.jar"), Files.readAllBytes(jar.get()));
+  static void keepApplicationJar(Path directory, @Nullable Path jar) throws IOException {
+    if (jar != null) {
+      FileTrees.syncPath(Files.write(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar)));
     }
+  }
+
+  private Digest getLatestImage() throws IOException {
+    Path file = directory.resolve(LATEST_IMAGE_FILE);
+    return Files.exists(file)
+        ? Digest.parseHex(Files.readString(file).strip())
+        : getConfiguredImage();
   }
 
   Digest getConfiguredImage() throws IOException {
@@ -226,8 +240,6 @@ public final class Deployment {
     new DeploymentWriter(directory.toRealPath(), inventory, development)
         .writeDeployment(applicationJar);
     Deployment deployment = open(directory);
-    deployment.keepApplicationJar(
-        new ImageStore(directory.resolve("images")), deployment.getConfiguredImage());
     deployment.refreshClientBundles();
     return deployment;
   }

@@ -69,9 +69,13 @@ final class DeploymentWriter {
   /** A production image changes only by a rollout. A development image follows the build. */
   private Digest selectImage(ImageStore images, @Nullable Path applicationJar) throws IOException {
     if (existing == null) {
-      return images.buildImage(applicationJar);
+      Digest image = images.buildImage(applicationJar);
+      Deployment.keepApplicationJar(directory, applicationJar);
+      return image;
     }
-    return development ? existing.buildImage(applicationJar) : existing.getConfiguredImage();
+    return development
+        ? existing.buildImage(applicationJar, List.of())
+        : existing.getConfiguredImage();
   }
 
   private void addImage(Path bundle, ImageStore images, Digest image) throws IOException {

@@ -2,7 +2,9 @@ package io.gridcast.deployment.bundle;
 
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -12,17 +14,15 @@ import java.nio.file.StandardCopyOption;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** A directory of replica images, each in a subdirectory that is named by its digest. */
 public record ImageStore(Path directory) {
-  /** The path of the operator's state machine in an image. It is not on the class path. */
-  public static final String APPLICATION_JAR = "application/application.jar";
 
   /** One class from each jar that a replica needs. Nothing else of the class path is included. */
   private static final Map<String, String> REPLICA_CLASSES =
@@ -60,12 +60,22 @@ public record ImageStore(Path directory) {
         .toList();
   }
 
-  public Optional<Path> findApplicationJar(Digest image) {
-    return Optional.of(getImageDirectory(image).resolve(APPLICATION_JAR)).filter(Files::exists);
+  /** Returns the image's application versions, or none if it is absent or of an earlier release. */
+  public List<Digest> listApplications(Digest image) throws IOException {
+    Path imageDirectory = getImageDirectory(image);
+    return Files.exists(imageDirectory.resolve(ImageManifest.FILE_NAME))
+        ? ImageManifest.read(imageDirectory).applications()
+        : List.of();
   }
 
-  /** Adds the image of the running version, with the grid application if the jar is null. */
+  /** Adds an image of the running version, with the grid application if the jar is null. */
   public Digest buildImage(@Nullable Path applicationJar) throws IOException {
+    return buildImage(applicationJar, List.of());
+  }
+
+  /** Also copies as many of {@code earlierVersions} as fit from the store's other images. */
+  public Digest buildImage(@Nullable Path applicationJar, List<Digest> earlierVersions)
+      throws IOException {
     if (applicationJar != null) {
       checkApplicationJar(applicationJar);
     }
@@ -74,13 +84,10 @@ public record ImageStore(Path directory) {
       for (Map.Entry<String, String> jar : REPLICA_CLASSES.entrySet()) {
         copyAsJar(locateClass(jar.getValue()), staging.resolve(jar.getKey()));
       }
-      if (applicationJar == null) {
-        copyAsJar(locateClass(GRID_CLASS), staging.resolve("gridcast-grid.jar"));
-      } else {
-        Path target = staging.resolve(APPLICATION_JAR);
-        Files.createDirectories(target.resolveSibling(""));
-        Files.copy(applicationJar, target);
-      }
+      addApplications(
+          staging,
+          applicationJar == null ? locateClass(GRID_CLASS) : applicationJar,
+          earlierVersions);
       return installImage(staging);
     } finally {
       FileTrees.deleteTree(staging);
@@ -111,6 +118,40 @@ public record ImageStore(Path directory) {
       throw new ConfigurationException(
           "image=" + getImageDirectory(image) + " was altered: its digest is " + actualDigest);
     }
+  }
+
+  private void addApplications(Path staging, Path source, List<Digest> earlierVersions)
+      throws IOException {
+    Path unnamedJar = ImageManifest.getApplicationJar(staging, Digest.ZERO);
+    Files.createDirectories(unnamedJar.resolveSibling(""));
+    writeApplicationJar(source, unnamedJar);
+    Digest target = Digest.compute(Files.readAllBytes(unnamedJar));
+    Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
+    List<Digest> versions =
+        Stream.concat(Stream.of(target), earlierVersions.stream())
+            .distinct()
+            .limit(ImageManifest.MAX_APPLICATIONS)
+            .toList();
+    for (Digest version : versions.subList(1, versions.size())) {
+      Files.copy(findApplicationJar(version), ImageManifest.getApplicationJar(staging, version));
+    }
+    new ImageManifest(Limits.STATE_VERSION, versions).write(staging);
+  }
+
+  /** Equal sources must give equal jars, since the jar's digest is the application's version. */
+  private static void writeApplicationJar(Path source, Path target) throws IOException {
+    copyAsJar(source, target);
+  }
+
+  private Path findApplicationJar(Digest version) throws IOException {
+    for (Digest image : listImages()) {
+      Path jar = ImageManifest.getApplicationJar(getImageDirectory(image), version);
+      if (Files.exists(jar) && Digest.compute(Files.readAllBytes(jar)).equals(version)) {
+        return jar;
+      }
+    }
+    throw new ConfigurationException(
+        "no image in directory=" + directory + " has an intact application version=" + version);
   }
 
   /** Moves {@code staging} into the store, unless an intact copy is there. */

@@ -1,7 +1,6 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.deployment.files.FileTrees;
@@ -55,14 +54,11 @@ final class HostConfigurator {
 
   private static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
     Path directory = Files.createDirectories(bundle.getRunDirectory().resolve("config"));
-    boolean hasApplication = bundle.getImageStore().findApplicationJar(bundle.image()).isPresent();
     for (int group : bundle.getGroups()) {
       new ReplicaConfig(
               bundle.getGroupDescriptor(group),
               bundle.inventory().getHedgeDelayNanos(),
-              ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
-              hasApplication ? ImageStore.APPLICATION_JAR : null,
-              null)
+              ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS)
           .write(directory.resolve(ReplicaConfig.getFileName(group)));
     }
     FileTrees.makeReadable(directory);

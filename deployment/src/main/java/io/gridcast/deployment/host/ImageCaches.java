@@ -67,7 +67,7 @@ public final class ImageCaches {
         StartupCache.prepare(
             cache,
             JavaCommands.getClassPath(directory.toString()),
-            store.findApplicationJar(image).orElse(null),
+            directory,
             createSampleUpdates());
       } catch (IOException e) {
         log.accept("warning: replicas will start slowly: " + e.getMessage());

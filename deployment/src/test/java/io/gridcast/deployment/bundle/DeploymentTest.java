@@ -117,9 +117,11 @@ class DeploymentTest {
     ImageStore store = new ImageStore(directory);
     Digest image = store.buildImage(null);
     List<String> entries = new ArrayList<>();
-    for (Path path : FileTrees.listDirectory(store.getImageDirectory(image))) {
-      try (JarFile jar = new JarFile(path.toFile())) {
-        jar.stream().map(ZipEntry::getName).forEach(entries::add);
+    for (Path path : FileTrees.listTree(store.getImageDirectory(image))) {
+      if (path.toString().endsWith(".jar")) {
+        try (JarFile jar = new JarFile(path.toFile())) {
+          jar.stream().map(ZipEntry::getName).forEach(entries::add);
+        }
       }
     }
     assertThat(entries)

@@ -14,25 +14,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file of one group's replicas, in the format of {@link Properties}. It holds no
  * secret.
- *
- * @param applicationJar the operator's application, absolute or relative to the image directory
- * @param applicationClass the state machine to use, if more than one is registered
  */
 public record ReplicaConfig(
-    GroupDescriptor descriptor,
-    long hedgeDelayNanos,
-    long checkpointIntervalMicros,
-    @Nullable String applicationJar,
-    @Nullable String applicationClass) {
+    GroupDescriptor descriptor, long hedgeDelayNanos, long checkpointIntervalMicros) {
   private static final int VERSION = 1;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -83,8 +74,7 @@ public record ReplicaConfig(
     }
     properties.setProperty("hedge_delay_ns", Long.toString(hedgeDelayNanos));
     properties.setProperty("checkpoint_interval_us", Long.toString(checkpointIntervalMicros));
-    properties.setProperty("application_jar", Objects.requireNonNullElse(applicationJar, ""));
-    properties.setProperty("application_class", Objects.requireNonNullElse(applicationClass, ""));
+
     StringWriter text = new StringWriter();
     properties.store(text, null);
     Files.writeString(
@@ -126,9 +116,7 @@ public record ReplicaConfig(
                 wormholeKeys,
                 values.take("authority_key", VerificationKey::parseHex)),
             values.takeNumber("hedge_delay_ns", 1, TimeUnit.MINUTES.toNanos(1)),
-            values.takeNumber("checkpoint_interval_us", 1, TimeUnit.DAYS.toMicros(1)),
-            values.takeOptional("application_jar"),
-            values.takeOptional("application_class"));
+            values.takeNumber("checkpoint_interval_us", 1, TimeUnit.DAYS.toMicros(1)));
     values.rejectUnknown();
     return config;
   }

@@ -17,6 +17,7 @@ import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.transfer.StateRuntime;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -74,7 +75,10 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    StateMachine stateMachine = ApplicationLoader.load(config, launch.image());
+    StateMachine stateMachine =
+        ApplicationLoader.load(
+            ImageManifest.getApplicationJar(
+                launch.image(), ImageManifest.read(launch.image()).getTargetApplication()));
     Disk disk = FileSystemDisk.openWritable(launch.directory());
     Disk predecessorDisk =
         launch.previousDirectory() == null

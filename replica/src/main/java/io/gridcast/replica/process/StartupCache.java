@@ -13,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The files with which a host's replicas start quickly and share memory: the native cryptography
@@ -34,15 +33,11 @@ public final class StartupCache {
    * afterwards.
    *
    * @param classPath the jars that replicas will be started with, in the same order
-   * @param applicationJar null for the application on the class path
    * @param sampleUpdates updates that exercise the application; it may reject them
    * @throws IOException if the training run fails; replicas then still work, without an archive
    */
   public static void prepare(
-      Path cacheDirectory,
-      String classPath,
-      @Nullable Path applicationJar,
-      List<byte[]> sampleUpdates)
+      Path cacheDirectory, String classPath, Path imageDirectory, List<byte[]> sampleUpdates)
       throws IOException {
     Files.createDirectories(cacheDirectory);
     Path archive = cacheDirectory.resolve(ARCHIVE_NAME);
@@ -58,7 +53,7 @@ public final class StartupCache {
               + partialArchive);
       arguments.add(TrainingRun.class.getName());
       arguments.add(scratchDirectory.toString());
-      arguments.add(applicationJar == null ? "" : applicationJar.toAbsolutePath().toString());
+      arguments.add(imageDirectory.toAbsolutePath().toString());
       sampleUpdates.forEach(update -> arguments.add(HexFormat.of().formatHex(update)));
       runJava(arguments, cacheDirectory.resolve("training.log"));
       Files.move(partialArchive, archive, StandardCopyOption.ATOMIC_MOVE);

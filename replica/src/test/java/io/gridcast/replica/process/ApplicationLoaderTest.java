@@ -1,6 +1,5 @@
 package io.gridcast.replica.process;
 
-import static io.gridcast.replica.process.ReplicaConfigTest.createConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,29 +45,26 @@ class ApplicationLoaderTest {
   void loadsTheOnlyApplicationOfTheJar() throws IOException {
     writeServiceJar(image.resolve("a.jar"), EchoApplication.class.getName());
 
-    assertThat(ApplicationLoader.load(createConfig("a.jar", null), image))
+    assertThat(ApplicationLoader.load(image.resolve("a.jar")))
         .isExactlyInstanceOf(EchoApplication.class);
   }
 
   @Test
-  void needsTheClassNameToChooseBetweenApplications() throws IOException {
+  void refusesJarWithTwoApplications() throws IOException {
     writeServiceJar(
         image.resolve("a.jar"), EchoApplication.class.getName(), OtherApplication.class.getName());
 
-    assertThatThrownBy(() -> ApplicationLoader.load(createConfig("a.jar", null), image))
+    assertThatThrownBy(() -> ApplicationLoader.load(image.resolve("a.jar")))
         .hasMessageContaining("must register one StateMachine");
-    assertThat(
-            ApplicationLoader.load(createConfig("a.jar", OtherApplication.class.getName()), image))
-        .isExactlyInstanceOf(OtherApplication.class);
   }
 
   @Test
   void namesTheJarThatIsMissingOrBroken() throws IOException {
     writeServiceJar(image.resolve("broken.jar"), "example.Missing");
 
-    assertThatThrownBy(() -> ApplicationLoader.load(createConfig("absent.jar", null), image))
+    assertThatThrownBy(() -> ApplicationLoader.load(image.resolve("absent.jar")))
         .hasMessageEndingWith("absent.jar is not a file");
-    assertThatThrownBy(() -> ApplicationLoader.load(createConfig("broken.jar", null), image))
+    assertThatThrownBy(() -> ApplicationLoader.load(image.resolve("broken.jar")))
         .hasMessageContainingAll("broken.jar", "example.Missing");
   }
 }

@@ -20,24 +20,23 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplicaConfigTest {
   @TempDir Path directory;
 
-  static ReplicaConfig createConfig(String applicationJar, String applicationClass) {
+  private static ReplicaConfig createConfig() {
     VerificationKey key = new VerificationKey(Digest.compute(new byte[1]));
     List<InetSocketAddress> addresses = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       addresses.add(
-          InetSocketAddress.createUnresolved(slot == 0 ? "::1" : "host-" + slot, 7000 + 2 * slot));
+          InetSocketAddress.createUnresolved(
+              slot == 0 ? "::1" : "r\u00e9seau \\ " + slot, 7000 + 2 * slot));
     }
     return new ReplicaConfig(
         new GroupDescriptor(3, addresses, Collections.nCopies(Thresholds.SLOT_COUNT, key), key),
         5,
-        6,
-        applicationJar,
-        applicationClass);
+        6);
   }
 
   @Test
   void readsWhatItWroteAlsoWithByteOrderMarkAndCrLf() throws IOException {
-    ReplicaConfig config = createConfig("r\u00e9seau \\ 1.jar", null);
+    ReplicaConfig config = createConfig();
     Path file = directory.resolve(ReplicaConfig.getFileName(3));
     config.write(file);
     assertThat(ReplicaConfig.read(file)).isEqualTo(config);
@@ -51,7 +50,7 @@ class ReplicaConfigTest {
     Path file = directory.resolve("config");
     for (String line :
         List.of("version=2", "slot.2.port=65535", "authority_key=abcd", "hedge_delay_ns=3ms")) {
-      createConfig(null, null).write(file);
+      createConfig().write(file);
       Files.writeString(file, Files.readString(file) + line);
 
       assertThatThrownBy(() -> ReplicaConfig.read(file))
@@ -61,7 +60,7 @@ class ReplicaConfigTest {
 
   @Test
   void findsTheGroupsFileAndRejectsThatOfAnotherGroup() throws IOException {
-    ReplicaConfig config = createConfig(null, null);
+    ReplicaConfig config = createConfig();
     config.write(directory.resolve(ReplicaConfig.getFileName(3)));
     config.write(directory.resolve(ReplicaConfig.getFileName(4)));
 

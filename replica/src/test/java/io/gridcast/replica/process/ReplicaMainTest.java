@@ -3,13 +3,15 @@ package io.gridcast.replica.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.Limits;
 import io.gridcast.replica.process.training.LoopbackAddresses;
 import io.gridcast.replica.process.training.TrainingRun;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
-import java.io.File;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -17,6 +19,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,7 +41,8 @@ class ReplicaMainTest {
 
   @Test
   void ordersRequestsAndAdmitsJoinerOnRealSockets() throws Exception {
-    Process process = startJava(TrainingRun.class, directory.toString(), "", "00");
+    Process process =
+        startJava(TrainingRun.class, directory.toString(), directory.toString(), "00");
 
     assertThat(readOutput(process)).isEmpty();
     assertThat(process.waitFor()).isZero();
@@ -83,8 +87,7 @@ class ReplicaMainTest {
             LoopbackAddresses.findFreePairs(Thresholds.SLOT_COUNT),
             Collections.nCopies(Thresholds.SLOT_COUNT, VerificationKey.NONE),
             VerificationKey.NONE);
-    new ReplicaConfig(descriptor, 1, 1, null, null)
-        .write(directory.resolve(ReplicaConfig.getFileName(0)));
+    new ReplicaConfig(descriptor, 1, 1).write(directory.resolve(ReplicaConfig.getFileName(0)));
     String path = directory.toString();
     return startJava(
         ReplicaMain.class,
@@ -105,7 +108,9 @@ class ReplicaMainTest {
   }
 
   private Process startJava(Class<?> mainClass, String... arguments) throws IOException {
-    Path applicationJar = directory.resolve("application.jar");
+    new ImageManifest(Limits.STATE_VERSION, List.of(Digest.ZERO)).write(directory);
+    Path applicationJar = ImageManifest.getApplicationJar(directory, Digest.ZERO);
+    Files.createDirectories(applicationJar.getParent());
     ApplicationLoaderTest.writeServiceJar(
         applicationJar, ApplicationLoaderTest.EchoApplication.class.getName());
     List<String> command =
@@ -113,8 +118,7 @@ class ReplicaMainTest {
             List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
     command.addAll(
         JvmProfile.getUncachedReplicaArguments(
-            directory.toString(),
-            System.getProperty("java.class.path") + File.pathSeparator + applicationJar));
+            directory.toString(), System.getProperty("java.class.path")));
     command.add(mainClass.getName());
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();

@@ -18,15 +18,14 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The workload from which the JVM records its class archive: a throwaway group in one process, on
  * the loopback interface, that orders requests, hedges, checkpoints and admits a joiner. A replica
  * that starts from the archive finds those classes and call sites ready.
  *
- * <p>Arguments: an empty scratch directory, the application's jar or an empty string, then sample
- * updates in hexadecimal.
+ * <p>Arguments: an empty scratch directory, the image's directory, then sample updates in
+ * hexadecimal.
  */
 public final class TrainingRun {
   private static final int JOINER_SLOT = Thresholds.QUORUM;
@@ -39,24 +38,24 @@ public final class TrainingRun {
   }
 
   private final Path directory;
+  private final String imageDirectory;
   private final List<byte[]> updates;
   private final Identity authority = Identity.generate();
   private final TrainingWormhole wormhole = new TrainingWormhole();
 
-  private TrainingRun(Path directory, List<byte[]> updates) {
+  private TrainingRun(Path directory, String imageDirectory, List<byte[]> updates) {
     this.directory = directory;
+    this.imageDirectory = imageDirectory;
     this.updates = updates;
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
-    new TrainingRun(Path.of(arguments[0]), updates)
-        .runWorkload(arguments[1].isEmpty() ? null : arguments[1]);
+    new TrainingRun(Path.of(arguments[0]), arguments[1], updates).runWorkload();
     loadProjectClasses();
   }
 
-  private void runWorkload(@Nullable String applicationJar)
-      throws IOException, InterruptedException {
+  private void runWorkload() throws IOException, InterruptedException {
     GroupDescriptor descriptor =
         new GroupDescriptor(
             0,
@@ -64,11 +63,7 @@ public final class TrainingRun {
             Collections.nCopies(Thresholds.SLOT_COUNT, wormhole.getKey()),
             authority.getKey());
     new ReplicaConfig(
-            descriptor,
-            ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
-            CHECKPOINT_INTERVAL_MICROS,
-            applicationJar,
-            null)
+            descriptor, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS, CHECKPOINT_INTERVAL_MICROS)
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
     List<TrainingClient> clients =
         List.of(
@@ -108,7 +103,7 @@ public final class TrainingRun {
       "--directory",
       directory.resolve("slot-" + slot).toString(),
       "--image",
-      directory.toString()
+      imageDirectory
     };
     startThread(wormhole.listen(slot, socket));
     startThread(() -> ReplicaMain.main(arguments));
