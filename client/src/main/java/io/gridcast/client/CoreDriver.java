@@ -36,6 +36,9 @@ final class CoreDriver {
   /** Whether the core is pacing, and will thus take {@code tasks} in time without a wake-up. */
   private volatile boolean isPacing;
 
+  /** The upper bound on the cell's time less the local clock; unbounded before the first lease. */
+  private volatile long cellOffsetMicros = Long.MAX_VALUE / 2;
+
   private volatile boolean isClosing;
   private volatile ClientStatus status;
   private boolean wasReady;
@@ -81,6 +84,11 @@ final class CoreDriver {
 
   ClientStatus getStatus() {
     return status;
+  }
+
+  /** Returns a time that the cell has not passed. Thread-safe. */
+  long getLatestCellMicros() {
+    return cellOffsetMicros + BootClock.getNanos() / 1000;
   }
 
   long getSentBytes() {
@@ -175,6 +183,9 @@ final class CoreDriver {
     long deadlineNanos = core.poll(nowNanos);
     isPacing = core.isPacing();
     status = core.getStatus(nowNanos);
+    if (status.leased()) {
+      cellOffsetMicros = core.getLatestCellMicros(nowNanos) - nowNanos / 1000;
+    }
     if (!wasReady && status.isReady()) {
       wasReady = true;
       runCallback(() -> readiness.complete(null));

@@ -50,6 +50,14 @@ public final class GroupClient implements AutoCloseable {
     return driver.getReadiness().copy();
   }
 
+  /**
+   * Returns false only if the cell's agreed time has certainly not reached {@code expiryMicros}. It
+   * sends nothing, and does not depend on this machine's wall clock.
+   */
+  public boolean mayHaveExpired(long expiryMicros) {
+    return driver.getLatestCellMicros() >= expiryMicros;
+  }
+
   /** Sends an update with {@link SendOptions#DEFAULT}. */
   public CompletableFuture<Result> update(byte[] payload) {
     return update(payload, SendOptions.DEFAULT);

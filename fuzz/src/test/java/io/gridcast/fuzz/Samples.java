@@ -1,6 +1,7 @@
 package io.gridcast.fuzz;
 
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
@@ -40,6 +41,7 @@ public final class Samples {
           Map.entry(Digest.class, DIGEST),
           Map.entry(View.class, View.INITIAL),
           Map.entry(ProposerOrder.class, ProposerOrder.startAt(0)),
+          Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(
               GroupDescriptor.class,

@@ -6,6 +6,7 @@ import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.SwitchState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -98,14 +99,15 @@ public final class ControlCommand extends GridSubcommand {
               + " is not on or off"
               + (type == null ? ", nor a number" : ""));
     }
-    double stateValue = isOn ? 1 : 0;
-    double parsedValue =
-        parsedType == Command.Type.SET_POINT ? Values.parseNumber(value) : stateValue;
+    SwitchState state = isOn ? SwitchState.ON : SwitchState.OFF;
+    Double setPoint = parsedType == Command.Type.SET_POINT ? Values.parseNumber(value) : null;
     PointId pointId = Values.parsePoint(point);
     Duration lifetime =
         Values.parseSeconds("--expiry", expirySeconds, Command.MAX_LIFETIME_MILLIS / 1000.0);
     return substation ->
-        new Command(substation, pointId, parsedAction, parsedType, parsedValue)
+        (setPoint == null
+                ? new Command(substation, pointId, parsedAction, parsedType, state)
+                : new Command(substation, pointId, parsedAction, parsedType, setPoint))
             .withLifetime((int) lifetime.toMillis());
   }
 

@@ -6,14 +6,17 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.SwitchState;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +27,7 @@ final class GridJson {
 
   static ObjectNode putPointState(ObjectNode json, PointState state) {
     putMeasurement(json, state.point(), state.value(), state.quality(), state.sourceTimeMicros());
+    putPointType(json, state.type(), state.value());
     return json.put("time", Values.formatTime(state.timestampMicros()))
         .put("version", state.version());
   }
@@ -37,6 +41,9 @@ final class GridJson {
     }
     if (event instanceof GridEvent.CommandCompleted completed) {
       return putUpdate(putGridEvent(json, completed.issued()), completed.result());
+    }
+    if (event instanceof GridEvent.GatewayNotice) {
+      return json.put("type", "gateway_notice");
     }
     GridEvent.CommandIssued issued = (GridEvent.CommandIssued) event;
     putUpdate(json, issued.command())
@@ -53,6 +60,7 @@ final class GridJson {
           point.value(),
           point.quality(),
           point.sourceTimeMicros());
+      putPointType(json, point.type(), point.value());
       return putAttachment(json.put("alarm", point.alarm()), point.attachment());
     }
     if (update instanceof Command command) {
@@ -64,6 +72,9 @@ final class GridJson {
     if (update instanceof CommandResult result) {
       json.put("type", "result").put("command", result.commandNumber());
       return json.put("status", Values.formatEnum(result.status())).put("detail", result.detail());
+    }
+    if (update instanceof GatewayLeaseUpdate lease) {
+      return json.put("type", "gateway_lease").put("action", Values.formatEnum(lease.action()));
     }
     if (update instanceof RecordWrite write) {
       return json.put("type", "record")
@@ -93,10 +104,10 @@ final class GridJson {
     putPoint(json.put("type", "command").put("substation", command.substation()), command.point());
     json.put("action", Values.formatEnum(command.action()))
         .put("command_type", Values.formatEnum(command.type()));
-    if (command.type() == Command.Type.SET_POINT) {
+    if (command.state() == null) {
       putNumber(json, "value", command.value());
     } else {
-      json.put("value", command.value() == 0 ? "off" : "on");
+      json.put("value", Values.formatEnum(command.state()));
     }
     return putAttachment(json, command.attachment());
   }
@@ -107,6 +118,16 @@ final class GridJson {
     quality.getFlags().forEach(flag -> flags.add(Values.formatEnum(flag)));
     if (sourceTimeMicros != 0) {
       json.put("source_time", Values.formatTime(sourceTimeMicros));
+    }
+  }
+
+  private static void putPointType(ObjectNode json, PointType type, double value) {
+    if (type != PointType.UNSPECIFIED) {
+      json.put("point_type", Values.formatEnum(type));
+    }
+    SwitchState state = type.findSwitchState(value);
+    if (state != null) {
+      json.put("state", Values.formatEnum(state));
     }
   }
 

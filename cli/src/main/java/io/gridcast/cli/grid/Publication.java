@@ -3,30 +3,34 @@ package io.gridcast.cli.grid;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.api.StateMachine;
 import io.gridcast.grid.client.Committed;
+import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A message that {@code publish} can send. */
 sealed interface Publication {
-  /** Submits the message. The future's object describes the result. */
-  CompletableFuture<ObjectNode> submitTo(Connection connection);
+  /** Submits the message. The result is described when it is printed, since a grant expires. */
+  CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection);
 
   /** A message for the grid application. */
   record Update(GridUpdate<?> update) implements Publication {
     @Override
-    public CompletableFuture<ObjectNode> submitTo(Connection connection) {
-      return connection.getGridClient().submitUpdate(update).thenApply(Update::describeResult);
+    public CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection) {
+      GridClient grid = connection.getGridClient();
+      return grid.submitUpdate(update)
+          .thenApply(committed -> () -> describeResult(grid, committed));
     }
 
-    private static ObjectNode describeResult(Committed<?> committed) {
+    private static ObjectNode describeResult(GridClient grid, Committed<?> committed) {
       ObjectNode json = JsonOutput.createObject().put("log_index", committed.position().logIndex());
       if (committed.value() instanceof PointUpdate.Receipt receipt) {
         json.put("version", receipt.version());
       } else if (committed.value() instanceof CommandClaim.Receipt receipt) {
-        json.put("claim", Values.formatEnum(receipt.status()));
+        json.put("claim", Values.formatEnum(grid.revalidateClaim(receipt).status()));
       } else if (committed.value() instanceof CommandResult.Receipt receipt) {
         json.put("result", Values.formatEnum(receipt));
       }
@@ -44,11 +48,11 @@ sealed interface Publication {
     }
 
     @Override
-    public CompletableFuture<ObjectNode> submitTo(Connection connection) {
+    public CompletableFuture<Supplier<ObjectNode>> submitTo(Connection connection) {
       return connection
           .getGroupClient()
           .multicast(payload, connection.getSendOptions())
-          .thenApply(result -> JsonOutput.createObject().put("log_index", result.logIndex()));
+          .thenApply(result -> () -> JsonOutput.createObject().put("log_index", result.logIndex()));
     }
   }
 }

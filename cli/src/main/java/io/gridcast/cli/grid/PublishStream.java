@@ -23,7 +23,8 @@ final class PublishStream {
 
   private static final int MIN_CHARGE = 1024;
 
-  private record PendingLine(long lineNumber, int charge, CompletableFuture<ObjectNode> result) {}
+  private record PendingLine(
+      long lineNumber, int charge, CompletableFuture<Supplier<ObjectNode>> result) {}
 
   private static final PendingLine END_OF_INPUT = new PendingLine(0, 0, new CompletableFuture<>());
 
@@ -78,7 +79,7 @@ final class PublishStream {
   private boolean reportLine(PendingLine line) throws IOException {
     ObjectNode json = JsonOutput.createObject().put("line", line.lineNumber());
     try {
-      output.writeLine(json.setAll(line.result().join()));
+      output.writeLine(json.setAll(line.result().join().get()));
       return true;
     } catch (CompletionException e) {
       Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
@@ -118,7 +119,7 @@ final class PublishStream {
 
   /** Returns false, without submitting, once the stream has stopped. */
   private boolean submitLine(
-      long lineNumber, int length, Supplier<CompletableFuture<ObjectNode>> submission) {
+      long lineNumber, int length, Supplier<CompletableFuture<Supplier<ObjectNode>>> submission) {
     int charge = Math.max(length, MIN_CHARGE);
     window.acquireUninterruptibly(charge);
     synchronized (this) {

@@ -62,27 +62,38 @@ final class Commands {
   static CommandClaim.Receipt applyClaim(
       int substation, long timestampMicros, CommandClaim claim, Transaction transaction) {
     CommandState state = readCommand(substation, claim.commandNumber(), transaction);
-    CommandClaim.Status status;
-    if (state.result() != null) {
-      status = CommandClaim.Status.COMPLETED;
-    } else if (state.claimed()) {
-      status = CommandClaim.Status.ALREADY_CLAIMED;
-    } else if (state.issued().expiryMicros() <= timestampMicros) {
-      status = CommandClaim.Status.EXPIRED;
-    } else {
-      status = CommandClaim.Status.GRANTED;
-      transaction.put(
-          Table.COMMANDS.createKey(substation, claim.commandNumber()),
-          new CommandState(state.issued(), true, null).encode());
+    CommandClaim.Status status = decideClaim(state, timestampMicros);
+    // A standby must not take the active gateway's claim for an interrupted attempt.
+    if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
+      new GatewayLease(transaction, substation, timestampMicros)
+          .checkNoOtherHolder(claim.leaseId());
     }
-    return new CommandClaim.Receipt(status, timestampMicros);
+    if (status != CommandClaim.Status.GRANTED) {
+      throw new RejectedMessageException(status.getRejectionReason());
+    }
+    transaction.put(
+        Table.COMMANDS.createKey(substation, claim.commandNumber()),
+        new CommandState(state.issued(), true, null).encode());
+    return new CommandClaim.Receipt(status, timestampMicros, state.issued().expiryMicros());
+  }
+
+  private static CommandClaim.Status decideClaim(CommandState state, long timestampMicros) {
+    if (state.result() != null) {
+      return CommandClaim.Status.COMPLETED;
+    }
+    if (state.claimed()) {
+      return CommandClaim.Status.ALREADY_CLAIMED;
+    }
+    return state.issued().expiryMicros() <= timestampMicros
+        ? CommandClaim.Status.EXPIRED
+        : CommandClaim.Status.GRANTED;
   }
 
   static CommandResult.Receipt applyResult(
       int substation, long timestampMicros, CommandResult result, Transaction transaction) {
     CommandState state = readCommand(substation, result.commandNumber(), transaction);
     if (state.result() != null) {
-      return CommandResult.Receipt.DUPLICATE;
+      throw new RejectedMessageException(CommandResult.DUPLICATE_REASON);
     }
     GridEvent.CommandIssued issued = state.issued();
     transaction.put(

@@ -9,6 +9,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
@@ -39,6 +40,10 @@ public final class GridStateMachine implements StateMachine {
     if (update instanceof CommandResult result) {
       return Commands.applyResult(substation, timestampMicros, result, transaction).encode();
     }
+    if (update instanceof GatewayLeaseUpdate leaseUpdate) {
+      GatewayLease lease = new GatewayLease(transaction, substation, timestampMicros);
+      return lease.applyUpdate(leaseUpdate, transaction).encode();
+    }
     if (update instanceof RecordWrite write) {
       return Records.writeRecord(substation, timestampMicros, write, transaction).encode();
     }
@@ -55,11 +60,17 @@ public final class GridStateMachine implements StateMachine {
           message.sender() + " may not read substation-" + substation);
     }
     if (query instanceof GridQuery.ReadPoint read) {
-      return GridResults.encodeOptional(
-          state.get(Table.POINTS.createKey(substation, read.point())));
+      return GridResults.encodeList(Telemetry.readPoint(read, message.timestampMicros(), state));
     }
     if (query instanceof GridQuery.ListPoints list) {
-      return GridResults.encodeList(Telemetry.listPoints(list, state));
+      return GridResults.encodeList(Telemetry.listPoints(list, message.timestampMicros(), state));
+    }
+    if (query instanceof GridQuery.ReadGatewayLease) {
+      return new GatewayLease(state, substation, message.timestampMicros()).getState().encode();
+    }
+    if (query instanceof GridQuery.ListGatewayReports list) {
+      int maxCount = GridQuery.ListGatewayReports.RETAINED_COUNT;
+      return listRows(Table.GATEWAY_REPORTS, substation, list.fromReportNumber(), maxCount, state);
     }
     if (query instanceof GridQuery.ReadCommand read) {
       return GridResults.encodeOptional(

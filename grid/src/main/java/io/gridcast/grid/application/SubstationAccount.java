@@ -70,10 +70,7 @@ final class SubstationAccount {
 
   /** Stores row {@code number} of a table that keeps its last {@code retainedCount} rows. */
   void putRetained(Table table, long number, Encodable row, int retainedCount) {
-    transaction.put(table.createKey(substation, number), row.encode());
-    if (number > retainedCount) {
-      transaction.delete(table.createKey(substation, number - retainedCount));
-    }
+    table.putRetained(transaction, substation, number, row.encode(), retainedCount);
   }
 
   void save() {

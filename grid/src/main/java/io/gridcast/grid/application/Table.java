@@ -1,6 +1,7 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
@@ -19,7 +20,9 @@ enum Table {
   COMMANDS,
   HISTORY,
   RECORD_INDEX,
-  RECORD_DATA;
+  RECORD_DATA,
+  GATEWAY_LEASES,
+  GATEWAY_REPORTS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();
@@ -39,6 +42,15 @@ enum Table {
     return state.scan(fromKey, createKey(clientIndex + 1), maxCount).stream()
         .map(Map.Entry::getValue)
         .toList();
+  }
+
+  /** Stores row {@code number} of a table that keeps a client's last {@code retainedCount} rows. */
+  void putRetained(
+      Transaction transaction, int clientIndex, long number, byte[] row, int retainedCount) {
+    transaction.put(createKey(clientIndex, number), row);
+    if (number > retainedCount) {
+      transaction.delete(createKey(clientIndex, number - retainedCount));
+    }
   }
 
   private Encoder createPrefix(int clientIndex, int suffixBytes) {

@@ -1,11 +1,13 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.RejectedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
@@ -21,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 
 /**
@@ -47,7 +50,8 @@ public final class GridClient {
 
   /**
    * Submits any update in one round trip. A command must commit within its lifetime and is then
-   * valid for that long again, unless it has a deadline; {@link #sendCommand} sets one.
+   * valid for that long again, unless it has a deadline; {@link #sendCommand} sets one. A claim
+   * whose grant arrives after the command's expiry is reported as {@code EXPIRED}.
    */
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     SendOptions updateOptions = options;
@@ -56,11 +60,30 @@ public final class GridClient {
       updateOptions =
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
     }
-    return decodeResult(group.update(update.encode(), updateOptions), update::decodeResult);
+    return group
+        .update(update.encode(), updateOptions)
+        .handle(
+            (result, failure) ->
+                failure == null ? decodeReceipt(update, result) : decodeFailure(update, failure));
+  }
+
+  /**
+   * Returns {@code receipt}, with the status {@code EXPIRED} if its grant may have ended by now.
+   * Call it directly before carrying out a command if time has passed since the claim's answer.
+   */
+  public CommandClaim.Receipt revalidateClaim(CommandClaim.Receipt receipt) {
+    return receipt.status() == CommandClaim.Status.GRANTED
+            && group.mayHaveExpired(receipt.expiryMicros())
+        ? new CommandClaim.Receipt(
+            CommandClaim.Status.EXPIRED, receipt.timestampMicros(), receipt.expiryMicros())
+        : receipt;
   }
 
   public <R> CompletableFuture<Committed<R>> submitQuery(GridQuery<R> query) {
-    return decodeResult(group.query(query.encode(), options), query::decodeResult);
+    return group
+        .query(query.encode(), options)
+        .thenApply(
+            result -> new Committed<>(query.decodeResult(result.value()), result.position()));
   }
 
   /** Publishes a value of one of this substation's points. */
@@ -142,9 +165,22 @@ public final class GridClient {
             });
   }
 
-  private static <R> CompletableFuture<Committed<R>> decodeResult(
-      CompletableFuture<Result> future, Function<byte[], R> decoder) {
-    return future.thenApply(
-        result -> new Committed<>(decoder.apply(result.value()), result.position()));
+  @SuppressWarnings("unchecked") // R is CommandClaim.Receipt where the cast is made.
+  private <R> Committed<R> decodeReceipt(GridUpdate<R> update, Result result) {
+    R receipt = update.decodeResult(result.value());
+    return new Committed<>(
+        receipt instanceof CommandClaim.Receipt claim ? (R) revalidateClaim(claim) : receipt,
+        result.position());
+  }
+
+  private static <R> Committed<R> decodeFailure(GridUpdate<R> update, Throwable failure) {
+    if (failure instanceof RejectedException rejection) {
+      R receipt =
+          update.decodeRejection(rejection.getReason(), rejection.getPosition().timestampMicros());
+      if (receipt != null) {
+        return new Committed<>(receipt, rejection.getPosition());
+      }
+    }
+    throw new CompletionException(failure);
   }
 }

@@ -3,12 +3,15 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A console's command to a substation. A single or double command to a numbered point, with no
  * deadline and no attachment, encodes to 16 bytes.
  *
- * @param value 0 (off) or 1 (on) for a single or double command; any finite number for a set point
+ * @param state the position that a single or double command orders; null for a set point
+ * @param value a set point's finite number. It is 0 for {@code OFF} and 1 for {@code ON}, which
+ *     differs from the value of a double point: compare positions by {@code state}.
  * @param lifetimeMillis how long after its commit the command, and a selection, stays valid
  * @param deadlineMicros an agreed time at which it expires if that is earlier, or 0 for none
  * @param attachment opaque bytes that are delivered with the command
@@ -18,6 +21,7 @@ public record Command(
     PointId point,
     Action action,
     Type type,
+    @Nullable SwitchState state,
     double value,
     int lifetimeMillis,
     long deadlineMicros,
@@ -67,38 +71,112 @@ public record Command(
   public Command {
     GridFormat.checkIndex("substation", substation);
     GridFormat.checkFinite(value);
-    if (type != Type.SET_POINT && value != 0 && value != 1) {
-      throw new IllegalArgumentException("the value of a " + type + " command must be 0 or 1");
+    if (type == Type.SET_POINT ? state != null : (state == null || value != encodeState(state))) {
+      throw new IllegalArgumentException(
+          "state=" + state + " does not match type=" + type + " and its value");
     }
     GridFormat.checkRange("lifetimeMillis", lifetimeMillis, 1, MAX_LIFETIME_MILLIS);
     GridFormat.checkCounter("deadlineMicros", deadlineMicros);
     GridFormat.checkAttachment(attachment);
   }
 
-  /** Creates a command with the default lifetime, no deadline and no attachment. */
+  /**
+   * Creates a single or double command with the default lifetime, no deadline and no attachment.
+   */
+  public Command(int substation, PointId point, Action action, Type type, SwitchState state) {
+    this(
+        substation,
+        point,
+        action,
+        type,
+        state,
+        encodeState(state),
+        DEFAULT_LIFETIME_MILLIS,
+        0,
+        GridFormat.NO_BYTES);
+  }
+
+  /**
+   * Creates a set point or a single command with the default lifetime, no deadline and no
+   * attachment. A double command is refused: it needs a {@link SwitchState}.
+   */
   public Command(int substation, PointId point, Action action, Type type, double value) {
     this(substation, point, action, type, value, DEFAULT_LIFETIME_MILLIS, 0, GridFormat.NO_BYTES);
   }
 
+  /** Creates a set point or a single command. A double command is refused. */
+  public Command(
+      int substation,
+      PointId point,
+      Action action,
+      Type type,
+      double value,
+      int lifetimeMillis,
+      long deadlineMicros,
+      byte[] attachment) {
+    this(
+        substation,
+        point,
+        action,
+        type,
+        inferState(type, value),
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment);
+  }
+
   public Command withAction(Action newAction) {
     return new Command(
-        substation, point, newAction, type, value, lifetimeMillis, deadlineMicros, attachment);
+        substation,
+        point,
+        newAction,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        attachment);
   }
 
   public Command withLifetime(int newLifetimeMillis) {
     return new Command(
-        substation, point, action, type, value, newLifetimeMillis, deadlineMicros, attachment);
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        newLifetimeMillis,
+        deadlineMicros,
+        attachment);
   }
 
   public Command withDeadline(long newDeadlineMicros) {
     return new Command(
-        substation, point, action, type, value, lifetimeMillis, newDeadlineMicros, attachment);
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        newDeadlineMicros,
+        attachment);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
   public Command withAttachment(byte[] newAttachment) {
     return new Command(
-        substation, point, action, type, value, lifetimeMillis, deadlineMicros, newAttachment);
+        substation,
+        point,
+        action,
+        type,
+        state,
+        value,
+        lifetimeMillis,
+        deadlineMicros,
+        newAttachment);
   }
 
   /** Returns the time at which the command expires if it commits at {@code timestampMicros}. */
@@ -134,14 +212,35 @@ public record Command(
     int typeCode = (control & ~DEADLINE_FLAG) >> 2;
     GridFormat.checkRange("commandType", typeCode, 0, TYPES.length - 1);
     Type type = TYPES[typeCode];
+    int substation = GridFormat.getIndex(decoder);
+    PointId point = PointId.readFrom(decoder);
+    double value = type == Type.SET_POINT ? GridFormat.getDouble(decoder) : decoder.getByte();
     return new Command(
-        GridFormat.getIndex(decoder),
-        PointId.readFrom(decoder),
+        substation,
+        point,
         ACTIONS[control & 3],
         type,
-        type == Type.SET_POINT ? GridFormat.getDouble(decoder) : decoder.getByte(),
+        type == Type.SET_POINT ? null : SwitchState.ofSinglePoint(value),
+        value,
         decoder.getInt(),
-        (control & DEADLINE_FLAG) != 0 ? GridFormat.getFlaggedTime(decoder) : 0,
+        (control & DEADLINE_FLAG) != 0
+            ? GridFormat.getFlaggedCounter(decoder, "deadlineMicros")
+            : 0,
         GridFormat.getAttachment(decoder));
+  }
+
+  private static int encodeState(SwitchState state) {
+    if (state != SwitchState.OFF && state != SwitchState.ON) {
+      throw new IllegalArgumentException("state=" + state + " cannot be commanded");
+    }
+    return state == SwitchState.ON ? 1 : 0;
+  }
+
+  private static @Nullable SwitchState inferState(Type type, double value) {
+    if (type == Type.DOUBLE) {
+      throw new IllegalArgumentException(
+          "a DOUBLE command takes a SwitchState, not a number: a double point reads 1 for OFF");
+    }
+    return type == Type.SINGLE ? SwitchState.ofSinglePoint(value) : null;
   }
 }

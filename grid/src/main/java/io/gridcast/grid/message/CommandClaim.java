@@ -3,43 +3,61 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A substation's durable intent to carry out a command. The group grants at most one claim for each
  * command, so a substation that acts only on a grant never acts twice, even if it loses its disk.
+ *
+ * @param leaseId refuses the claim while a gateway with another lease is active; 0 for no condition
  */
-public record CommandClaim(long commandNumber) implements GridUpdate<CommandClaim.Receipt> {
+public record CommandClaim(long commandNumber, long leaseId)
+    implements GridUpdate<CommandClaim.Receipt> {
   /** The group's decision. */
   public enum Status {
     /** This is the first claim, and the command has not expired. */
     GRANTED,
     /** An earlier claim was granted and no result followed: the outcome is unknown. */
     ALREADY_CLAIMED,
-    /** The command expired before any claim. */
+    /** The command expired before any claim, or before the grant reached the caller. */
     EXPIRED,
     /** The command already has a result. */
-    COMPLETED
+    COMPLETED;
+
+    /** Returns the reason with which the group rejects a claim that has this status. */
+    public String getRejectionReason() {
+      return "the claim is not granted: status=" + name();
+    }
   }
 
   /**
    * The result of a claim.
    *
    * @param timestampMicros the agreed time of the claim
+   * @param expiryMicros the agreed time at which the grant ends, or 0 if the group gave none
    */
-  public record Receipt(Status status, long timestampMicros) implements Encodable {
+  public record Receipt(Status status, long timestampMicros, long expiryMicros)
+      implements Encodable {
     @Override
     public void writeTo(Encoder encoder) {
-      GridFormat.putVersion(encoder).putEnum(status).putLong(timestampMicros);
+      GridFormat.putVersion(encoder).putEnum(status).putLong(timestampMicros).putLong(expiryMicros);
     }
 
     static Receipt readFrom(Decoder decoder) {
       return new Receipt(
-          GridFormat.checkVersion(decoder).getEnum(Status.values()), decoder.getCounter());
+          GridFormat.checkVersion(decoder).getEnum(Status.values()),
+          decoder.getCounter(),
+          decoder.getCounter());
     }
   }
 
   public CommandClaim {
     GridFormat.checkCounter("commandNumber", commandNumber);
+    GridFormat.checkCounter("leaseId", leaseId);
+  }
+
+  public CommandClaim(long commandNumber) {
+    this(commandNumber, 0);
   }
 
   @Override
@@ -48,7 +66,26 @@ public record CommandClaim(long commandNumber) implements GridUpdate<CommandClai
   }
 
   @Override
+  public @Nullable Receipt decodeRejection(String reason, long timestampMicros) {
+    for (Status status : Status.values()) {
+      if (status != Status.GRANTED && reason.equals(status.getRejectionReason())) {
+        return new Receipt(status, timestampMicros, 0);
+      }
+    }
+    return null;
+  }
+
+  @Override
   public void writeTo(Encoder encoder) {
     RequestType.COMMAND_CLAIM.writeHeader(encoder).putLong(commandNumber);
+    if (leaseId != 0) {
+      encoder.putLong(leaseId);
+    }
+  }
+
+  static CommandClaim readBody(Decoder decoder) {
+    return new CommandClaim(
+        decoder.getCounter(),
+        decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "leaseId") : 0);
   }
 }

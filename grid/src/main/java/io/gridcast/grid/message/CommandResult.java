@@ -4,6 +4,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A substation's report on one of its commands. The first report for a command is final.
@@ -13,6 +14,10 @@ import java.nio.charset.StandardCharsets;
 public record CommandResult(long commandNumber, Status status, String detail)
     implements GridUpdate<CommandResult.Receipt> {
   public static final int MAX_DETAIL_BYTES = 256;
+
+  /** The reason with which the group rejects a second result. */
+  public static final String DUPLICATE_REASON = "the command already has a result";
+
   private static final Status[] STATUSES = Status.values();
 
   /** What the substation did. */
@@ -50,6 +55,11 @@ public record CommandResult(long commandNumber, Status status, String detail)
   public Receipt decodeResult(byte[] bytes) {
     return GridFormat.decode(
         bytes, decoder -> GridFormat.checkVersion(decoder).getEnum(Receipt.values()));
+  }
+
+  @Override
+  public @Nullable Receipt decodeRejection(String reason, long timestampMicros) {
+    return reason.equals(DUPLICATE_REASON) ? Receipt.DUPLICATE : null;
   }
 
   @Override

@@ -10,7 +10,8 @@ public sealed interface GridEvent extends Encodable {
   enum Type {
     ALARM,
     COMMAND_ISSUED,
-    COMMAND_COMPLETED
+    COMMAND_COMPLETED,
+    GATEWAY_NOTICE
   }
 
   /**
@@ -57,6 +58,17 @@ public sealed interface GridEvent extends Encodable {
     }
   }
 
+  /**
+   * Tells a substation's gateways, in its {@code OUTBOX}, that their lease was probed or released.
+   * The holder renews it, and the others read it again.
+   */
+  record GatewayNotice() implements GridEvent {
+    @Override
+    public void writeTo(Encoder encoder) {
+      GridFormat.putVersion(encoder).putEnum(Type.GATEWAY_NOTICE);
+    }
+  }
+
   static GridEvent decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridEvent::readFrom);
   }
@@ -72,6 +84,7 @@ public sealed interface GridEvent extends Encodable {
       case COMMAND_COMPLETED ->
           new CommandCompleted(
               CommandIssued.readBody(decoder), NestedUpdates.read(decoder, CommandResult.class));
+      case GATEWAY_NOTICE -> new GatewayNotice();
     };
   }
 }

@@ -49,11 +49,11 @@ public final class GridFormat {
     return Double.longBitsToDouble(decoder.getLong());
   }
 
-  /** Reads a time whose flag is set. Zero is encoded by clearing the flag, so it is refused. */
-  static long getFlaggedTime(Decoder decoder) {
-    long micros = decoder.getCounter();
-    checkRange("timeMicros", micros, 1, 1L << 62);
-    return micros;
+  /** Reads an optional number that is present. Zero is encoded by omission, so it is refused. */
+  static long getFlaggedCounter(Decoder decoder, String name) {
+    long value = decoder.getCounter();
+    checkRange(name, value, 1, 1L << 62);
+    return value;
   }
 
   /** An attachment has no length prefix: it extends to the end of the message. */

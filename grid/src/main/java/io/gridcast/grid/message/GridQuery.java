@@ -112,6 +112,38 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Reads the lease of the substation's gateways. */
+  record ReadGatewayLease(int substation) implements GridQuery<GatewayLeaseState> {
+    @Override
+    public GatewayLeaseState decodeResult(byte[] bytes) {
+      return GridFormat.decode(bytes, GatewayLeaseState::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_GATEWAY_LEASE.writeHeader(encoder).putInt(substation);
+    }
+  }
+
+  /** Lists each retained {@link GatewayOrigin#fingerprint} from {@code fromReportNumber} on. */
+  record ListGatewayReports(int substation, long fromReportNumber)
+      implements GridQuery<List<Long>> {
+    /** Exceeds the 1,524 objects that fit into the standard's window of 12 frames. */
+    public static final int RETAINED_COUNT = 4096;
+
+    @Override
+    public List<Long> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(
+          bytes, RETAINED_COUNT, decoder -> GridFormat.checkVersion(decoder).getLong());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_GATEWAY_REPORTS.writeHeader(encoder).putInt(substation);
+      encoder.putLong(fromReportNumber);
+    }
+  }
+
   static GridQuery<?> decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridQuery::readFrom);
   }
@@ -127,6 +159,8 @@ public sealed interface GridQuery<R> extends Encodable {
       case READ_HISTORY -> new ReadHistory(substation, decoder.getCounter());
       case READ_RECORD -> new ReadRecord(substation, decoder.getCounter());
       case LIST_RECORDS -> new ListRecords(substation, decoder.getCounter());
+      case READ_GATEWAY_LEASE -> new ReadGatewayLease(substation);
+      case LIST_GATEWAY_REPORTS -> new ListGatewayReports(substation, decoder.getCounter());
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }

@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message that changes the grid application's state.
@@ -10,8 +11,22 @@ import io.gridcast.wormhole.api.MalformedDataException;
  * @param <R> the type of its result
  */
 public sealed interface GridUpdate<R> extends Encodable
-    permits PointUpdate, Command, CommandClaim, CommandResult, RecordWrite, RecordDeletion {
+    permits PointUpdate,
+        Command,
+        CommandClaim,
+        CommandResult,
+        RecordWrite,
+        RecordDeletion,
+        GatewayLeaseUpdate {
   R decodeResult(byte[] bytes);
+
+  /**
+   * Returns the result that a rejection with {@code reason} represents, or null if it is an error.
+   * The group rejects a claim or a result that has no effect, so that the group stream omits it.
+   */
+  default @Nullable R decodeRejection(String reason, long timestampMicros) {
+    return null;
+  }
 
   static GridUpdate<?> decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridUpdate::readFrom);
@@ -22,10 +37,11 @@ public sealed interface GridUpdate<R> extends Encodable
     return switch (type) {
       case POINT_UPDATE -> PointUpdate.readBody(decoder);
       case COMMAND -> Command.readBody(decoder);
-      case COMMAND_CLAIM -> new CommandClaim(decoder.getCounter());
+      case COMMAND_CLAIM -> CommandClaim.readBody(decoder);
       case COMMAND_RESULT -> CommandResult.readBody(decoder);
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));
       case RECORD_DELETION -> new RecordDeletion(decoder.getCounter());
+      case GATEWAY_LEASE_UPDATE -> GatewayLeaseUpdate.readBody(decoder);
       default -> throw new MalformedDataException("type=" + type + " is not an update");
     };
   }

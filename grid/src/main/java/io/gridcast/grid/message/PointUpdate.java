@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A new value of one of the sending substation's points. With a numbered point, no source time and
@@ -11,6 +12,7 @@ import io.gridcast.wormhole.api.Encoder;
  * @param sourceTimeMicros the device's time since the Unix epoch, or 0 if it gave none
  * @param alarm whether the update is also delivered to every console of the group
  * @param attachment opaque bytes that are delivered with the update but not stored with the point
+ * @param origin the lease of the gateway that publishes it, or null for any other publisher
  */
 public record PointUpdate(
     PointId point,
@@ -18,10 +20,14 @@ public record PointUpdate(
     Quality quality,
     long sourceTimeMicros,
     boolean alarm,
-    byte[] attachment)
+    byte[] attachment,
+    PointType type,
+    @Nullable GatewayOrigin origin)
     implements GridUpdate<PointUpdate.Receipt> {
   private static final int ALARM_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
+  private static final int TYPE_FLAG = 4;
+  private static final int ORIGIN_FLAG = 8;
 
   /**
    * The result of an update.
@@ -53,6 +59,31 @@ public record PointUpdate(
     GridFormat.checkFinite(value);
     GridFormat.checkCounter("sourceTimeMicros", sourceTimeMicros);
     GridFormat.checkAttachment(attachment);
+    type.findSwitchState(value); // Refuses a value that is no position of a switch.
+  }
+
+  /** Creates an update with no type or origin. */
+  public PointUpdate(
+      PointId point,
+      double value,
+      Quality quality,
+      long sourceTimeMicros,
+      boolean alarm,
+      byte[] attachment) {
+    this(point, value, quality, sourceTimeMicros, alarm, attachment, PointType.UNSPECIFIED, null);
+  }
+
+  /** Creates an update of a double point, of good quality. */
+  public PointUpdate(PointId point, SwitchState state) {
+    this(
+        point,
+        state.ordinal(),
+        Quality.GOOD,
+        0,
+        false,
+        GridFormat.NO_BYTES,
+        PointType.DOUBLE,
+        null);
   }
 
   /** Creates an update of good quality with no source time, alarm or attachment. */
@@ -61,20 +92,34 @@ public record PointUpdate(
   }
 
   public PointUpdate withQuality(Quality newQuality) {
-    return new PointUpdate(point, value, newQuality, sourceTimeMicros, alarm, attachment);
+    return new PointUpdate(
+        point, value, newQuality, sourceTimeMicros, alarm, attachment, type, origin);
   }
 
   public PointUpdate withSourceTime(long newSourceTimeMicros) {
-    return new PointUpdate(point, value, quality, newSourceTimeMicros, alarm, attachment);
+    return new PointUpdate(
+        point, value, quality, newSourceTimeMicros, alarm, attachment, type, origin);
   }
 
   public PointUpdate withAlarm(boolean newAlarm) {
-    return new PointUpdate(point, value, quality, sourceTimeMicros, newAlarm, attachment);
+    return new PointUpdate(
+        point, value, quality, sourceTimeMicros, newAlarm, attachment, type, origin);
+  }
+
+  public PointUpdate withType(PointType newType) {
+    return new PointUpdate(
+        point, value, quality, sourceTimeMicros, alarm, attachment, newType, origin);
+  }
+
+  public PointUpdate withOrigin(@Nullable GatewayOrigin newOrigin) {
+    return new PointUpdate(
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, newOrigin);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
   public PointUpdate withAttachment(byte[] newAttachment) {
-    return new PointUpdate(point, value, quality, sourceTimeMicros, alarm, newAttachment);
+    return new PointUpdate(
+        point, value, quality, sourceTimeMicros, alarm, newAttachment, type, origin);
   }
 
   @Override
@@ -84,24 +129,42 @@ public record PointUpdate(
 
   @Override
   public void writeTo(Encoder encoder) {
-    int flags = (alarm ? ALARM_FLAG : 0) | (sourceTimeMicros != 0 ? SOURCE_TIME_FLAG : 0);
+    int flags =
+        (alarm ? ALARM_FLAG : 0)
+            | (sourceTimeMicros != 0 ? SOURCE_TIME_FLAG : 0)
+            | (type != PointType.UNSPECIFIED ? TYPE_FLAG : 0)
+            | (origin != null ? ORIGIN_FLAG : 0);
     RequestType.POINT_UPDATE.writeHeader(encoder).putByte(flags).put(point);
     GridFormat.putDouble(encoder, value).putByte(quality.bits());
     if (sourceTimeMicros != 0) {
       encoder.putLong(sourceTimeMicros);
+    }
+    if (type != PointType.UNSPECIFIED) {
+      encoder.putEnum(type);
+    }
+    if (origin != null) {
+      encoder.put(origin);
     }
     encoder.putFixedBytes(attachment);
   }
 
   static PointUpdate readBody(Decoder decoder) {
     int flags = decoder.getByte();
-    GridFormat.checkRange("flags", flags, 0, ALARM_FLAG | SOURCE_TIME_FLAG);
+    GridFormat.checkRange(
+        "flags", flags, 0, ALARM_FLAG | SOURCE_TIME_FLAG | TYPE_FLAG | ORIGIN_FLAG);
+    PointId point = PointId.readFrom(decoder);
+    double value = GridFormat.getDouble(decoder);
+    Quality quality = new Quality(decoder.getByte());
+    long sourceTimeMicros =
+        (flags & SOURCE_TIME_FLAG) != 0
+            ? GridFormat.getFlaggedCounter(decoder, "sourceTimeMicros")
+            : 0;
+    PointType type =
+        (flags & TYPE_FLAG) != 0 ? PointType.readSpecified(decoder) : PointType.UNSPECIFIED;
+    GatewayOrigin origin = (flags & ORIGIN_FLAG) != 0 ? GatewayOrigin.readFrom(decoder) : null;
+    boolean alarm = (flags & ALARM_FLAG) != 0;
+    byte[] attachment = GridFormat.getAttachment(decoder);
     return new PointUpdate(
-        PointId.readFrom(decoder),
-        GridFormat.getDouble(decoder),
-        new Quality(decoder.getByte()),
-        (flags & SOURCE_TIME_FLAG) != 0 ? GridFormat.getFlaggedTime(decoder) : 0,
-        (flags & ALARM_FLAG) != 0,
-        GridFormat.getAttachment(decoder));
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, origin);
   }
 }

@@ -16,7 +16,10 @@ enum RequestType {
   READ_HISTORY,
   READ_RECORD,
   LIST_RECORDS,
-  COMMAND_CLAIM;
+  COMMAND_CLAIM,
+  GATEWAY_LEASE_UPDATE,
+  READ_GATEWAY_LEASE,
+  LIST_GATEWAY_REPORTS;
 
   private static final RequestType[] VALUES = values();
 

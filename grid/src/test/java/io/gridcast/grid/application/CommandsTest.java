@@ -15,6 +15,7 @@ import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.SwitchState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -164,6 +165,11 @@ class CommandsTest {
   }
 
   private static Command createCommand(int substation, int point, Action action, int value) {
-    return new Command(substation, PointId.ofNumber(point), action, Command.Type.DOUBLE, value);
+    return new Command(
+        substation,
+        PointId.ofNumber(point),
+        action,
+        Command.Type.DOUBLE,
+        SwitchState.ofSinglePoint(value));
   }
 }

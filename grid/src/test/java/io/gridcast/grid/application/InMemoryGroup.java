@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
@@ -26,6 +27,7 @@ public final class InMemoryGroup implements Transaction {
   private final NavigableMap<byte[], byte[]> state = new TreeMap<>(Arrays::compareUnsigned);
   private final Map<ClientId, List<GridEvent>> outboxes = new HashMap<>();
   private final List<GridEvent> alarms = new ArrayList<>();
+  private final List<GridUpdate<?>> groupStream = new ArrayList<>();
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private long timestampMicros = 1_800_000_000_000_000L;
   int outboxCapacity = Integer.MAX_VALUE;
@@ -33,7 +35,22 @@ public final class InMemoryGroup implements Transaction {
   int putCount;
 
   public synchronized <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
-    return update.decodeResult(applyPayload(sender, update.encode()));
+    try {
+      R receipt = update.decodeResult(applyPayload(sender, update.encode()));
+      groupStream.add(update);
+      return receipt;
+    } catch (RejectedMessageException e) {
+      R receipt = update.decodeRejection(e.getMessage(), timestampMicros);
+      if (receipt == null) {
+        throw e;
+      }
+      return receipt;
+    }
+  }
+
+  /** Returns the updates that were not rejected. */
+  public synchronized List<GridUpdate<?>> getGroupStream() {
+    return List.copyOf(groupStream);
   }
 
   public synchronized <R> R answerQuery(ClientId sender, GridQuery<R> query) {

@@ -13,6 +13,7 @@ import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.SwitchState;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -256,6 +257,11 @@ class GatewayCommandTest extends GatewayFixture {
   }
 
   private static Command createCommand(Action action, Command.Type type, double value) {
-    return new Command(3, PointId.ofNumber(ADDRESS), action, type, value).withLifetime(60_000);
+    PointId point = PointId.ofNumber(ADDRESS);
+    Command command =
+        type == Command.Type.DOUBLE
+            ? new Command(3, point, action, type, SwitchState.ofSinglePoint(value))
+            : new Command(3, point, action, type, value);
+    return command.withLifetime(60_000);
   }
 }

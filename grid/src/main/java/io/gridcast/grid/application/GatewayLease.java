@@ -1,0 +1,135 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GatewayOrigin;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+
+/** The lease of a substation's active gateway, at the agreed time of one message. */
+final class GatewayLease {
+  /** How long a probed holder has to answer: well within a command's default lifetime. */
+  private static final long PROBE_TIMEOUT_MICROS = 3_000_000;
+
+  private final int substation;
+  private final long timestampMicros;
+  private long leaseId;
+  private long expiryMicros;
+  private boolean hasStandby;
+  private long reportCount;
+  private long acknowledgedReportCount;
+
+  GatewayLease(StateReader state, int substation, long timestampMicros) {
+    this.substation = substation;
+    this.timestampMicros = timestampMicros;
+    byte[] stored = state.get(Table.GATEWAY_LEASES.createKey(substation));
+    if (stored != null) {
+      Decoder decoder = GridFormat.checkVersion(new Decoder(stored));
+      leaseId = decoder.getCounter();
+      expiryMicros = decoder.getCounter();
+      hasStandby = decoder.getBoolean();
+      reportCount = decoder.getCounter();
+      acknowledgedReportCount = decoder.getCounter();
+    }
+  }
+
+  GatewayLeaseState getState() {
+    return new GatewayLeaseState(
+        leaseId, Math.max(0, expiryMicros - timestampMicros), reportCount, acknowledgedReportCount);
+  }
+
+  boolean isHeldBy(long candidateId) {
+    return leaseId == candidateId && expiryMicros > timestampMicros;
+  }
+
+  GatewayLeaseState applyUpdate(GatewayLeaseUpdate update, Transaction transaction) {
+    switch (update.action()) {
+      case ACQUIRE -> {
+        checkNoOtherHolder(update.leaseId());
+        hasStandby &= leaseId == update.leaseId();
+        leaseId = update.leaseId();
+        extendLease(leaseId);
+      }
+      case RENEW -> extendLease(update.leaseId());
+      case RELEASE -> {
+        checkCurrent(update.leaseId());
+        leaseId = 0;
+        expiryMicros = 0;
+        if (hasStandby) {
+          notifyGateways(transaction);
+        }
+      }
+      case PROBE -> {
+        hasStandby = true;
+        long deadlineMicros = timestampMicros + PROBE_TIMEOUT_MICROS;
+        if (expiryMicros > deadlineMicros && notifyGateways(transaction)) {
+          expiryMicros = deadlineMicros;
+        }
+      }
+    }
+    acknowledgedReportCount =
+        Math.max(acknowledgedReportCount, Math.min(reportCount, update.acknowledgedReportCount()));
+    save(transaction);
+    return getState();
+  }
+
+  /** Admits a point update of the holder, and retains the fingerprint of its report. */
+  void admitPointUpdate(GatewayOrigin origin, Transaction transaction) {
+    extendLease(origin.leaseId());
+    if (origin.reportNumber() != 0) {
+      // After a gap, the outstation's replay would put the missing alarm behind its successors.
+      if (origin.reportNumber() != ++reportCount) {
+        throw createRejection(
+            "reportNumber=" + origin.reportNumber() + ", expected " + reportCount);
+      }
+      Table.GATEWAY_REPORTS.putRetained(
+          transaction,
+          substation,
+          reportCount,
+          GridFormat.putVersion(new Encoder(9)).putLong(origin.fingerprint()).toBytes(),
+          GridQuery.ListGatewayReports.RETAINED_COUNT);
+    }
+    save(transaction);
+  }
+
+  void checkNoOtherHolder(long candidateId) {
+    if (leaseId != candidateId && isHeldBy(leaseId)) {
+      throw createRejection("another gateway of substation-" + substation + " is active");
+    }
+  }
+
+  private void extendLease(long candidateId) {
+    checkCurrent(candidateId);
+    expiryMicros = timestampMicros + GatewayLeaseState.DURATION_MICROS;
+  }
+
+  private void checkCurrent(long candidateId) {
+    if (leaseId != candidateId) {
+      throw createRejection("leaseId=" + candidateId + " has been released or replaced");
+    }
+  }
+
+  private boolean notifyGateways(Transaction transaction) {
+    return transaction.sendEvent(
+        ClientId.ofSubstation(substation),
+        new GridEvent.GatewayNotice().encode(),
+        timestampMicros + PROBE_TIMEOUT_MICROS);
+  }
+
+  private void save(Transaction transaction) {
+    Encoder encoder = GridFormat.putVersion(new Encoder(34)).putLong(leaseId).putLong(expiryMicros);
+    encoder.putBoolean(hasStandby).putLong(reportCount).putLong(acknowledgedReportCount);
+    transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
+  }
+
+  private static RejectedMessageException createRejection(String reason) {
+    return new RejectedMessageException(GatewayLeaseState.REJECTION_PREFIX + reason);
+  }
+}

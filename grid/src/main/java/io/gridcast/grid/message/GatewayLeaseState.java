@@ -1,0 +1,39 @@
+package io.gridcast.grid.message;
+
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Encoder;
+
+/**
+ * The lease that makes one of a substation's gateways the active one.
+ *
+ * @param leaseId the random identifier of the last holder's connection, or 0 after a release
+ * @param remainingMicros the agreed time until the lease expires; 0 if it is vacant
+ * @param reportCount the number of the last committed report; see {@link GatewayOrigin}
+ * @param acknowledgedReportCount the outstation has received acknowledgements through this report
+ */
+public record GatewayLeaseState(
+    long leaseId, long remainingMicros, long reportCount, long acknowledgedReportCount)
+    implements Encodable {
+  /** Any message of the holder extends the lease to this duration. */
+  public static final long DURATION_MICROS = 20_000_000;
+
+  /** The reason of each rejection that the lease causes starts with this text. */
+  public static final String REJECTION_PREFIX = "gateway lease: ";
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    GridFormat.putVersion(encoder).putLong(leaseId).putLong(remainingMicros);
+    encoder.putLong(reportCount).putLong(acknowledgedReportCount);
+  }
+
+  static GatewayLeaseState readFrom(Decoder decoder) {
+    GridFormat.checkVersion(decoder);
+    return new GatewayLeaseState(
+        decoder.getCounter(), decoder.getCounter(), decoder.getCounter(), decoder.getCounter());
+  }
+
+  static void checkLeaseId(long leaseId) {
+    GridFormat.checkRange("leaseId", leaseId, 1, 1L << 62);
+  }
+}
