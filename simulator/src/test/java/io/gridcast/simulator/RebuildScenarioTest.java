@@ -315,6 +315,14 @@ class RebuildScenarioTest {
     for (int count = 1; count <= 3; count++) {
       long expectedIncarnation = incarnation + count;
       scenario.waitUntil(
+          "the launch",
+          () ->
+              scenario
+                  .group
+                  .getReplica(3)
+                  .filter(replica -> replica.getIncarnation() >= expectedIncarnation)
+                  .isPresent());
+      scenario.waitUntil(
           "the joiner",
           () -> {
             Member member = scenario.group.getLog().getView().slots().get(3);

@@ -45,7 +45,7 @@ public final class HostDriver {
                   : product.wormholeMainClass(),
               HostileReplicaMain.class.getName(),
               HostileReplicaMain.class,
-PartitionedWormholeMain.class,
+              PartitionedWormholeMain.class,
               GridUpdate.class);
     }
     return new LaunchOptions(
