@@ -7,6 +7,12 @@ public interface Transaction extends StateReader {
   /** The expiry of an event that never expires. */
   long NO_EXPIRY = Long.MAX_VALUE;
 
+  /** The topic of an event that names none. */
+  String DEFAULT_TOPIC = "";
+
+  /** A topic has at most this many characters, all printable ASCII. */
+  int MAX_TOPIC_LENGTH = 64;
+
   void put(byte[] key, byte[] value);
 
   void delete(byte[] key);
@@ -15,13 +21,24 @@ public interface Transaction extends StateReader {
    * Adds an event to the outbox of {@code recipient}, where it stays until it is acknowledged or
    * has expired.
    *
+   * @param topic names the format of {@code payload}, so that a consumer can skip other formats
    * @return false, with nothing added, if the outbox is full
    */
-  boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros);
+  boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros);
+
+  /** Sends an event of {@link #DEFAULT_TOPIC}. */
+  default boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+    return sendEvent(recipient, DEFAULT_TOPIC, payload, expiryMicros);
+  }
 
   /**
    * Adds an event to the stream that all clients of {@code role} share. The stream drops its oldest
    * events when it is full, and a subscriber that missed them is told of the gap.
    */
-  void broadcastEvent(Role role, byte[] payload, long expiryMicros);
+  void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros);
+
+  /** Broadcasts an event of {@link #DEFAULT_TOPIC}. */
+  default void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+    broadcastEvent(role, DEFAULT_TOPIC, payload, expiryMicros);
+  }
 }

@@ -39,7 +39,14 @@ final class Forgeries {
     return new ReplicaFrame.Delivery(
         stream,
         new Event(
-            sequence, 1, 1, Transaction.NO_EXPIRY, Event.Kind.APPLICATION, null, FORGED_VALUE));
+            sequence,
+            1,
+            1,
+            Transaction.NO_EXPIRY,
+            Event.Kind.APPLICATION,
+            Transaction.DEFAULT_TOPIC,
+            null,
+            FORGED_VALUE));
   }
 
   /** Returns the digest of the last request that {@code replica} received. */

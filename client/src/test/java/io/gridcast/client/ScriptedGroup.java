@@ -123,7 +123,15 @@ final class ScriptedGroup {
   }
 
   Event createEvent(long sequence, Event.Kind kind, long expiryMicros, byte[] payload) {
-    return new Event(sequence, logIndex, getCellMicros(), expiryMicros, kind, null, payload);
+    return new Event(
+        sequence,
+        logIndex,
+        getCellMicros(),
+        expiryMicros,
+        kind,
+        Transaction.DEFAULT_TOPIC,
+        null,
+        payload);
   }
 
   void emitEvent(Event.Kind kind, long expiryMicros, byte[] payload) {

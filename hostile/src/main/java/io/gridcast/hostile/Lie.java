@@ -71,6 +71,7 @@ final class Lie implements Behaviour {
                     event.timestampMicros(),
                     event.expiryMicros(),
                     event.kind(),
+                    event.topic(),
                     event.sender(),
                     corruptPayload(event.payload()))));
       }

@@ -5,11 +5,13 @@ import io.gridcast.api.Transaction;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An element of a stream. Correct replicas encode it to equal bytes.
  *
+ * @param topic what the state machine named; the default topic for the other kinds
  * @param sender the client whose message caused it; null if a view did
  */
 public record Event(
@@ -18,6 +20,7 @@ public record Event(
     long timestampMicros,
     long expiryMicros,
     Kind kind,
+    String topic,
     @Nullable ClientId sender,
     byte[] payload)
     implements Encodable {
@@ -42,6 +45,7 @@ public record Event(
         decoder.getCounter(),
         decoder.getLong(),
         decoder.getEnum(KINDS),
+        new String(decoder.getFixedBytes(decoder.getByte()), StandardCharsets.US_ASCII),
         decoder.getBoolean() ? ClientIds.read(decoder) : null,
         decoder.getBytes(Transaction.MAX_EVENT_BYTES));
   }
@@ -54,6 +58,8 @@ public record Event(
         .putLong(timestampMicros)
         .putLong(expiryMicros)
         .putEnum(kind)
+        .putByte(topic.length())
+        .putFixedBytes(topic.getBytes(StandardCharsets.US_ASCII))
         .putBoolean(sender != null);
     if (sender != null) {
       ClientIds.write(encoder, sender);

@@ -100,6 +100,9 @@ final class EventPrinter implements EventListener {
             .put("sequence", event.sequence())
             .put("log_index", event.logIndex());
     json.put("time", Values.formatTime(event.timestampMicros()));
+    if (!event.topic().isEmpty()) {
+      json.put("topic", event.topic());
+    }
     return event.sender() == null ? json : json.put("sender", event.sender().toString());
   }
 
@@ -107,7 +110,10 @@ final class EventPrinter implements EventListener {
     try {
       return switch (event.kind()) {
         case UPDATE -> GridJson.putUpdate(json, GridUpdate.decode(event.payload()));
-        case APPLICATION -> GridJson.putGridEvent(json, GridEvent.decode(event.payload()));
+        case APPLICATION ->
+            event.topic().equals(GridEvent.TOPIC)
+                ? GridJson.putGridEvent(json, GridEvent.decode(event.payload()))
+                : GridJson.putMessage(json.put("type", "application_event"), event.payload());
         case MULTICAST, VIEW -> GridJson.putMessage(json.put("type", "message"), event.payload());
       };
     } catch (MalformedDataException e) { // The group runs another application.

@@ -45,7 +45,7 @@ final class Commands {
     ClientId recipient = ClientId.ofSubstation(command.substation());
     byte[] event =
         new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command).encode();
-    if (!transaction.sendEvent(recipient, event, expiryMicros)) {
+    if (!transaction.sendEvent(recipient, GridEvent.TOPIC, event, expiryMicros)) {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");
     }
     selections.save();
@@ -113,6 +113,7 @@ final class Commands {
     boolean delivered =
         transaction.sendEvent(
             ClientId.ofConsole(issued.console()),
+            GridEvent.TOPIC,
             completed.encode(),
             timestampMicros + RESULT_LIFETIME_MICROS);
     return delivered ? CommandResult.Receipt.DELIVERED : CommandResult.Receipt.RECORDED;

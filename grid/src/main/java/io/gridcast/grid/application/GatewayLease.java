@@ -119,6 +119,7 @@ final class GatewayLease {
   private boolean notifyGateways(Transaction transaction) {
     return transaction.sendEvent(
         ClientId.ofSubstation(substation),
+        GridEvent.TOPIC,
         new GridEvent.GatewayNotice().encode(),
         timestampMicros + PROBE_TIMEOUT_MICROS);
   }

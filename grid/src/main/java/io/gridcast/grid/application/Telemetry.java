@@ -55,7 +55,8 @@ final class Telemetry {
       }
       if (update.alarm()) {
         GridEvent.Alarm alarm = new GridEvent.Alarm(substation, version, update.withOrigin(null));
-        transaction.broadcastEvent(Role.CONSOLE, alarm.encode(), Transaction.NO_EXPIRY);
+        transaction.broadcastEvent(
+            Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
         account.appendAlarm(timestampMicros, alarm);
       }
       account.save();

@@ -9,8 +9,15 @@ public interface GridEventListener extends EventListener {
   /** An event on which 3 members agree, and which has not expired. */
   void onGridEvent(Event event, GridEvent content);
 
+  /** An event of another topic, from an application that extends the grid's. It is skipped. */
+  default void onOtherTopic(Event event) {}
+
   @Override
   default void onEvent(Event event) {
-    onGridEvent(event, GridEvent.decode(event.payload()));
+    if (event.topic().equals(GridEvent.TOPIC)) {
+      onGridEvent(event, GridEvent.decode(event.payload()));
+    } else {
+      onOtherTopic(event);
+    }
   }
 }

@@ -42,7 +42,8 @@ public final class ClientGroupPort implements GroupPort {
         new EventListener() {
           @Override
           public void onEvent(Event event) {
-            if (GridEvent.decode(event.payload()) instanceof GridEvent.CommandIssued issued) {
+            if (event.topic().equals(GridEvent.TOPIC)
+                && GridEvent.decode(event.payload()) instanceof GridEvent.CommandIssued issued) {
               gateway.enqueueCommand(event.sequence(), issued);
             }
           }

@@ -6,6 +6,9 @@ import io.gridcast.wormhole.api.Encoder;
 
 /** The payload of an event that the grid application emits. */
 public sealed interface GridEvent extends Encodable {
+  /** The topic of these events. An application that adds events of its own uses another. */
+  String TOPIC = "grid";
+
   /** The second byte of an event. The ordinal is the wire code. */
   enum Type {
     ALARM,

@@ -119,18 +119,22 @@ public final class InMemoryGroup implements Transaction {
   }
 
   @Override
-  public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+  public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     return appendEvent(
-        outboxes.computeIfAbsent(recipient, unused -> new ArrayList<>()), payload, outboxCapacity);
+        outboxes.computeIfAbsent(recipient, unused -> new ArrayList<>()),
+        topic,
+        payload,
+        outboxCapacity);
   }
 
   @Override
-  public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+  public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
     assertThat(role).isEqualTo(Role.CONSOLE);
-    appendEvent(alarms, payload, Integer.MAX_VALUE);
+    appendEvent(alarms, topic, payload, Integer.MAX_VALUE);
   }
 
-  private boolean appendEvent(List<GridEvent> stream, byte[] payload, int capacity) {
+  private boolean appendEvent(List<GridEvent> stream, String topic, byte[] payload, int capacity) {
+    assertThat(topic).isEqualTo(GridEvent.TOPIC);
     assertThat(payload.length).isLessThanOrEqualTo(MAX_EVENT_BYTES);
     if (stream.size() >= capacity) {
       return false;

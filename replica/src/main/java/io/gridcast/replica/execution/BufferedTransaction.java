@@ -23,7 +23,7 @@ final class BufferedTransaction implements Transaction {
   /** Marks a deletion in {@code writes}; compared by identity. */
   private static final byte[] DELETED = new byte[0];
 
-  private record Emission(StreamKey stream, byte[] payload, long expiryMicros) {}
+  private record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros) {}
 
   private final StateStore store;
   private final Streams streams;
@@ -98,7 +98,7 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
-  public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+  public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, Objects.requireNonNull(recipient));
     int eventCount = 1;
@@ -116,15 +116,16 @@ final class BufferedTransaction implements Transaction {
     } catch (RuntimeException e) {
       throw recordStoreFailure(e);
     }
-    emitEvent(outbox, payload, expiryMicros);
+    emitEvent(outbox, topic, payload, expiryMicros);
     return true;
   }
 
   @Override
-  public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+  public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     emitEvent(
         StreamKey.resolve(StreamId.ROLE, new ClientId(Objects.requireNonNull(role), 0)),
+        topic,
         payload,
         expiryMicros);
   }
@@ -145,7 +146,12 @@ final class BufferedTransaction implements Transaction {
     }
     for (Emission emission : emissions) {
       streams.append(
-          emission.stream, origin, Event.Kind.APPLICATION, emission.payload, emission.expiryMicros);
+          emission.stream,
+          origin,
+          Event.Kind.APPLICATION,
+          emission.topic,
+          emission.payload,
+          emission.expiryMicros);
     }
   }
 
@@ -155,9 +161,15 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  private void emitEvent(StreamKey stream, byte[] payload, long expiryMicros) {
+  private void emitEvent(StreamKey stream, String topic, byte[] payload, long expiryMicros) {
+    checkLength("topicLength", topic.length(), MAX_TOPIC_LENGTH);
+    for (int index = 0; index < topic.length(); index++) {
+      if (topic.charAt(index) < ' ' || topic.charAt(index) > '~') {
+        throw new RejectedMessageException("topic is not printable ASCII at index=" + index);
+      }
+    }
     countEffect(payload.length);
-    emissions.add(new Emission(stream, payload.clone(), expiryMicros));
+    emissions.add(new Emission(stream, topic, payload.clone(), expiryMicros));
   }
 
   private void countEffect(int byteCount) {

@@ -100,12 +100,12 @@ public final class ReadPredictor {
     }
 
     @Override
-    public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+    public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
       throw new AbortedCallException();
     }
 
     @Override
-    public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+    public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
       throw new AbortedCallException();
     }
 

@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.storage.StateStore;
@@ -124,6 +125,16 @@ public final class Streams {
   }
 
   void append(StreamKey key, Origin origin, Event.Kind kind, byte[] payload, long expiryMicros) {
+    append(key, origin, kind, Transaction.DEFAULT_TOPIC, payload, expiryMicros);
+  }
+
+  void append(
+      StreamKey key,
+      Origin origin,
+      Event.Kind kind,
+      String topic,
+      byte[] payload,
+      long expiryMicros) {
     OpenStream stream = openStream(key);
     Extent extent = stream.extent;
     stream.openPage.add(
@@ -133,6 +144,7 @@ public final class Streams {
             origin.timestampMicros(),
             expiryMicros,
             kind,
+            topic,
             origin.sender(),
             payload));
     stream.openPageBytes += EVENT_OVERHEAD_BYTES + payload.length;

@@ -53,15 +53,15 @@ public final class ObservedStateMachine implements StateMachine {
     }
 
     @Override
-    public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
-      boolean isAccepted = delegate.sendEvent(recipient, payload, expiryMicros);
+    public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
+      boolean isAccepted = delegate.sendEvent(recipient, topic, payload, expiryMicros);
       sendResults.add(isAccepted);
       return isAccepted;
     }
 
     @Override
-    public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
-      delegate.broadcastEvent(role, payload, expiryMicros);
+    public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
+      delegate.broadcastEvent(role, topic, payload, expiryMicros);
     }
   }
 

@@ -70,7 +70,7 @@ final class ReferenceState implements Transaction {
   }
 
   @Override
-  public boolean sendEvent(ClientId recipient, byte[] payload, long expiryMicros) {
+  public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     boolean isAccepted = Objects.requireNonNullElse(outboxResults.poll(), true);
     if (isAccepted) {
       appendEvent(recipient, new EmittedEvent(payload, expiryMicros));
@@ -79,7 +79,7 @@ final class ReferenceState implements Transaction {
   }
 
   @Override
-  public void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
+  public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
     appendEvent(role, new EmittedEvent(payload, expiryMicros));
   }
 
