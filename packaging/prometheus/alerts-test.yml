@@ -45,6 +45,19 @@ tests:
           - {labels: '{alertname="GridcastRebuildDeadlineMissed",group="2"}', value: 1}
           - {labels: '{alertname="GridcastNoFaultToSpare",group="0"}', value: 1}
 
+  - name: a stall and a halted rollout
+    interval: 15s
+    input_series:
+      - {series: 'gridcast_group_available{cell="0",group="0"}', values: 1x11 0}
+      - {series: 'gridcast_group_available{cell="1",group="1"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="0",type="rollout_halted"}', values: 1x12}
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="GridcastGroupUnavailable",cell="0"}', value: 1}
+          - {labels: '{alertname="GridcastAlarm",cell="0"}', value: 1}
+
   - name: wormhole conditions
     interval: 15s
     input_series:

@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: Group {{ $labels.group }} answered requests after more than 200 ms.
 
+      - alert: GridcastGroupUnavailable
+        expr: max by (cell, group) (gridcast_group_available) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: Group {{ $labels.group }} cannot serve its clients; gridcast status names the slots.
+
       - alert: GridcastReplicaExcluded
         expr: max by (cell, group) (increase(gridcast_audit_events_total{event="excluded"}[15m])) > 0
         labels: {severity: warning}
@@ -90,7 +96,7 @@ groups:
       - alert: GridcastAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"host_unreachable|clock_skew|rebuild_skipped|crash_loop|image_refused"}) > 0
+          (gridcast_alarms{type=~"host_unreachable|clock_skew|rebuild_skipped|crash_loop|rollout_halted|image_refused"}) > 0
         for: 30s
         labels: {severity: warning}
         annotations:

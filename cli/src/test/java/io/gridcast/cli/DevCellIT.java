@@ -87,6 +87,8 @@ class DevCellIT {
           assertThat(outcome.errors()).hasLineCount(1).containsPattern("(?i)timed? ?out");
         }
       }
+      Installation.waitUntil(
+          "the stall", () -> gridcast.runCommand("status", "--dir", directory).exitCode() == 3);
     } finally {
       sendSignal("CONT", pids);
     }

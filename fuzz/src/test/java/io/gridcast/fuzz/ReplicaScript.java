@@ -123,7 +123,7 @@ final class ReplicaScript implements Network {
                 Runnable::run,
                 () -> nowNanos,
                 new Random(1)::nextLong),
-            new GridStateMachine());
+            version -> new GridStateMachine());
   }
 
   static FuzzTarget createTarget() {
@@ -226,7 +226,8 @@ final class ReplicaScript implements Network {
     }
     pollReplica();
     core.onNotice(
-        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, 1, Checkpoint.INITIAL), nowNanos);
+        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, 1, Checkpoint.INITIAL, Digest.ZERO),
+        nowNanos);
     core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view), nowNanos);
     pollReplica();
     commitView();

@@ -232,7 +232,9 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
 
   /** These decide nothing, and a test reads them. */
   private static boolean isStatusReport(WormholeCall call) {
-    return call instanceof WormholeCall.CounterReport || call instanceof WormholeCall.AppliedReport;
+    return call instanceof WormholeCall.CounterReport
+        || call instanceof WormholeCall.AppliedReport
+        || call instanceof WormholeCall.Heartbeat;
   }
 
   private boolean isAllowedByAll(Predicate<Behaviour> isAllowed) {

@@ -1,11 +1,11 @@
 package io.gridcast.hostile;
 
-import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.ReplicaAssembly;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.replica.process.ReplicaProcess;
@@ -28,12 +28,12 @@ public final class HostileReplicaMain implements ReplicaAssembly {
 
   @Override
   public ReplicaHandler createHandler(
-      ReplicaSettings settings, ReplicaPorts ports, StateMachine stateMachine) {
+      ReplicaSettings settings, ReplicaPorts ports, Applications applications) {
     Thread watcher = new Thread(new OrderWatcher(process, replica), "order-watcher");
     watcher.setDaemon(true);
     watcher.start();
     return replica.createCore(
-        settings, ports, wrappedPorts -> new ReplicaCore(settings, wrappedPorts, stateMachine));
+        settings, ports, wrappedPorts -> new ReplicaCore(settings, wrappedPorts, applications));
   }
 
   @Override

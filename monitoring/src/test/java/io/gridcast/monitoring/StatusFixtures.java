@@ -12,7 +12,9 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
@@ -76,7 +78,7 @@ final class StatusFixtures {
             180_000,
             90_000,
             1_360_000,
-            Digest.ZERO,
+            new RolloutStatus(Digest.ZERO, Digest.ZERO, false, 1, false, ""),
             alarms,
             host.getGroups().stream().map(group -> createGroup(group, counterValue)).toList());
     return new HostReport(
@@ -118,7 +120,9 @@ final class StatusFixtures {
               group == SUSPECT_GROUP && slot == 1 ? MARKUP : "",
               false,
               false,
-              Digest.ZERO));
+              Digest.ZERO,
+              Digest.ZERO,
+              group == SUSPECT_GROUP && slot == 2 ? Progress.SILENT : Progress.ACTIVE));
     }
     List<Long> counters = Collections.nCopies(ReplicaCounter.values().length, counterValue);
     return new GroupStatus(
@@ -127,6 +131,8 @@ final class StatusFixtures {
         0,
         0,
         false,
+        false,
+        List.of(),
         -1,
         0,
         slots,

@@ -1,6 +1,5 @@
 package io.gridcast.replica;
 
-import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -8,6 +7,8 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.delivery.BatchFetcher;
 import io.gridcast.replica.delivery.DeliveryQueue;
+import io.gridcast.replica.execution.ActiveApplication;
+import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
@@ -45,6 +46,8 @@ public final class ReplicaCore implements ReplicaHandler {
 
   private final ReplicaContext context;
   private final ReplicaPorts ports;
+  private final ActiveApplication application;
+  private final HeartbeatSender heartbeats;
   private final Executor executor;
   private final ReadPredictor readPredictor;
   private final RequestPool pool;
@@ -66,9 +69,11 @@ public final class ReplicaCore implements ReplicaHandler {
   private long welcomeNanos;
   private long nextTickNanos = Long.MIN_VALUE;
 
-  public ReplicaCore(ReplicaSettings settings, ReplicaPorts ports, StateMachine application) {
+  public ReplicaCore(ReplicaSettings settings, ReplicaPorts ports, Applications applications) {
     this.ports = ports;
+    application = new ActiveApplication(applications);
     context = new ReplicaContext(settings, ports);
+    heartbeats = new HeartbeatSender(context);
     pool = new RequestPool(settings.slot());
     executor =
         new Executor(
@@ -142,7 +147,8 @@ public final class ReplicaCore implements ReplicaHandler {
       welcomeNanos = nowNanos;
       installView(welcome.view(), nowNanos);
       delivery =
-          new DeliveryQueue(context, executor, readPredictor, fetcher, voter::isOpen, welcome);
+          new DeliveryQueue(
+              context, executor, application, readPredictor, fetcher, voter::isOpen, welcome);
     }
   }
 
@@ -225,7 +231,10 @@ public final class ReplicaCore implements ReplicaHandler {
       proposer.reconsiderRequests(nowNanos);
       int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
 
-      delivery.checkProgress(responsiveCount >= Thresholds.QUORUM, nowNanos);
+      boolean hearsQuorum = responsiveCount >= Thresholds.QUORUM;
+      delivery.checkProgress(hearsQuorum, nowNanos);
+      heartbeats.sendHeartbeat(
+          hearsQuorum, proposer.hasOpenBatch(), delivery.getBacklogStartNanos(), nowNanos);
       reportCounters(nowNanos);
     }
   }

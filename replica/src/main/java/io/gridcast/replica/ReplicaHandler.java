@@ -5,7 +5,7 @@ import io.gridcast.wormhole.api.WormholeNotice;
 
 /**
  * The events of a replica, all on one thread. It is the listener of accepted links. An exception
- * from any method ends the incarnation. {@code new ReplicaCore(settings, ports, stateMachine)}
+ * from any method ends the incarnation. {@code new ReplicaCore(settings, ports, applications)}
  * implements it.
  */
 public interface ReplicaHandler extends LinkListener {

@@ -112,10 +112,11 @@ class DeliveryTest {
                 Runnable::run,
                 () -> nowNanos,
                 () -> 0),
-            new Application());
+            version -> new Application());
     View view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
     core.onNotice(
-        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, Long.MAX_VALUE, Checkpoint.INITIAL),
+        new WormholeNotice.Welcome(
+            HistoryId.UPGRADED, view, Long.MAX_VALUE, Checkpoint.INITIAL, Digest.ZERO),
         nowNanos);
     runUntilIdle();
   }

@@ -26,6 +26,7 @@ public final class SimulationSuite {
           "SNAPSHOT_INSTALLED",
           "LOG_TRUNCATED",
           "CHECKPOINT_COMMITTED",
+          "APPLICATION_ACTIVATED",
           "REBUILD_PLANNED",
           "REBUILD_REACTIVE",
           "REBUILD_ORDERED",

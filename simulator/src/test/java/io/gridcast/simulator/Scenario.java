@@ -20,8 +20,10 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.function.BooleanSupplier;
 
 /** A scripted run. Every invariant of a random run is checked while it runs. */
@@ -155,5 +157,10 @@ final class Scenario {
                 1,
                 new byte[paddingBytes]);
     return client.signRequest(1, sequence, preferredSlot, submission.getOperation());
+  }
+
+  /** Returns the status as the last host alone sees it. */
+  CellStatus getStatus() {
+    return cell.getHost(Thresholds.SLOT_COUNT - 1).getWormhole().orElseThrow().sampleStatus();
   }
 }

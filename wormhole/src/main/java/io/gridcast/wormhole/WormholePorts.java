@@ -1,8 +1,10 @@
 package io.gridcast.wormhole;
 
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.function.Consumer;
 
 /** Everything outside a {@code WormholeCore}. No method may call back into the core. */
 public interface WormholePorts {
@@ -35,6 +37,15 @@ public interface WormholePorts {
    * Signs {@code unsigned}, and passes it to the replica if that incarnation is still connected.
    */
   void sendCertificate(long incarnation, ViewCertificate unsigned);
+
+  /** Returns the image that a new cell pins. */
+  Image getConfiguredImage();
+
+  /**
+   * Checks that this host can start the image, and later passes the reason why not, or an empty
+   * string.
+   */
+  void checkImage(Digest image, Consumer<String> onChecked);
 
   /** Starts a replica, after every earlier {@link #killReplica} of its group has taken effect. */
   void startReplica(ReplicaLaunch launch);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Keeps a command in the foreground until a signal ends the JVM. */
 final class Foreground {
@@ -31,14 +32,20 @@ final class Foreground {
     return 0;
   }
 
-  /** Waits for readiness without a timeout, and reports what is outstanding every few seconds. */
-  static DeploymentStatus waitUntilReady(List<HostBundle> hosts, Consumer<String> log)
+  static void waitUntilReady(List<HostBundle> hosts, Consumer<String> log)
+      throws InterruptedException {
+    waitForStatus(hosts, DeploymentStatus::isReady, log);
+  }
+
+  /** Waits without a timeout, and reports what is outstanding every few seconds. */
+  static DeploymentStatus waitForStatus(
+      List<HostBundle> hosts, Predicate<DeploymentStatus> condition, Consumer<String> log)
       throws InterruptedException {
     long reportIntervalNanos = TimeUnit.SECONDS.toNanos(10);
     long nextReportNanos = System.nanoTime() + reportIntervalNanos;
     while (true) {
       DeploymentStatus status = StatusCollector.collectStatus(hosts);
-      if (status.isReady()) {
+      if (condition.test(status)) {
         return status;
       }
       if (System.nanoTime() - nextReportNanos > 0) {

@@ -9,9 +9,11 @@ import io.gridcast.deployment.status.HostReport;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The steps of an image rollout. */
@@ -22,6 +24,13 @@ import picocli.CommandLine.Parameters;
 public final class ImageCommand {
   private ImageCommand() {}
 
+  private static Digest parseDigest(String name, String text) {
+    if (!text.matches("\\p{XDigit}{64}")) {
+      throw new ConfigurationException(name + "=" + text + ": expected 64 hexadecimal digits");
+    }
+    return Digest.parseHex(text);
+  }
+
   @Command(
       name = "build",
       description = "Add an image of this version to every host bundle of D, and print its digest.")
@@ -29,9 +38,17 @@ public final class ImageCommand {
     @Mixin private DeploymentOption deployment = new DeploymentOption();
     @Mixin private ApplicationOption application = new ApplicationOption();
 
+    @Option(
+        names = "--keep",
+        paramLabel = "VERSION",
+        description = "An application version to include in any case. Default: those built last.")
+    private List<String> keptVersions = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
-      printLine(deployment.openDeployment().buildImage(application.jar, List.of()).toString());
+      List<Digest> versions =
+          keptVersions.stream().map(text -> parseDigest("--keep", text)).toList();
+      printLine(deployment.openDeployment().buildImage(application.jar, versions).toString());
       return 0;
     }
   }
@@ -46,17 +63,13 @@ public final class ImageCommand {
     private String digestText = "";
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       printLine("image=" + prepareImage() + " is intact and prepared");
       return 0;
     }
 
     final Digest prepareImage() throws IOException {
-      if (!digestText.matches("\\p{XDigit}{64}")) {
-        throw new ConfigurationException(
-            "DIGEST=" + digestText + ": expected 64 hexadecimal digits");
-      }
-      Digest image = Digest.parseHex(digestText);
+      Digest image = parseDigest("DIGEST", digestText);
       for (HostBundle host : deployment.openHostBundles()) {
         ImageCaches.prepareImage(host.getImageStore(), image, this::printNote);
       }
@@ -69,12 +82,18 @@ public final class ImageCommand {
       description =
           "Give each slot of the cell this image at its next rebuild. Prepare it on all 7 hosts first.")
   static final class Pin extends Prepare {
+    @Option(
+        names = "--ignore-failures",
+        description =
+            "Continue the rollout when a replica fails on the image, as a hostile one may on purpose.")
+    private boolean ignoresFailures;
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       Digest image = prepareImage();
       DeploymentStatus status = StatusCollector.collectStatus(deployment.openHostBundles());
       for (int cell : status.hosts().stream().map(HostReport::getCell).distinct().toList()) {
-        selectWormhole(status, cell).pinImage(image);
+        ImagePins.pinImage(selectWormhole(status, cell), image, ignoresFailures);
         printLine("cell=" + cell + " rebuilds from image=" + image);
       }
       return 0;

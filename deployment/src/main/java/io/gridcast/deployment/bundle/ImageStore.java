@@ -14,6 +14,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
@@ -104,9 +105,11 @@ public record ImageStore(Path directory) {
   }
 
   /** Deletes the other images, and the caches that are named after them. */
-  public void deleteImagesExcept(Digest image) throws IOException {
+  public void deleteImagesExcept(Set<Digest> images) throws IOException {
     for (Path path : FileTrees.listDirectory(directory)) {
-      if (!path.getFileName().toString().startsWith(image.toString())) {
+      if (images.stream()
+          .map(Digest::toString)
+          .noneMatch(path.getFileName().toString()::startsWith)) {
         FileTrees.deleteTree(path);
       }
     }

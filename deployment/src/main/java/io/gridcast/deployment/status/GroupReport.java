@@ -2,6 +2,8 @@ package io.gridcast.deployment.status;
 
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
@@ -26,15 +28,25 @@ public record GroupReport(
     return (int) replicas.stream().filter(ReplicaReport::isMember).count();
   }
 
+  /** Returns the active application version, or {@link Digest#ZERO} before the first view. */
+  public Digest getApplication() {
+    List<Digest> versions = committed.applications();
+    return versions.isEmpty() ? Digest.ZERO : versions.get(versions.size() - 1);
+  }
+
+  public int getActiveMemberCount() {
+    return (int) replicas.stream().filter(ReplicaReport::isActive).count();
+  }
+
   /** Returns how many more members may stop before the group does. */
   public int getSpareMemberCount() {
-    return current ? Math.max(0, getMemberCount() - Thresholds.QUORUM) : 0;
+    return current ? Math.max(0, getActiveMemberCount() - Thresholds.QUORUM) : 0;
   }
 
   /**
    * Returns how many more members may turn hostile. A slot that is out of the view uses the
    * allowance for one rebuild until it is overdue, and then counts as one of the f faults. So does
-   * a suspect that is still a member.
+   * a member that is suspected, silent or blocked.
    */
   public int getTolerableFaultCount() {
     long faultyCount =
@@ -43,13 +55,17 @@ public record GroupReport(
             .filter(
                 slot ->
                     slot.overdue()
-                        || (slot.state() == Member.State.MEMBER && !slot.suspicion().isEmpty()))
+                        || (slot.state() == Member.State.MEMBER
+                            && (!slot.suspicion().isEmpty() || slot.progress() != Progress.ACTIVE)))
             .count();
     return (int) Math.max(0, Math.min(getSpareMemberCount(), Thresholds.MAX_HOSTILE - faultyCount));
   }
 
   public Health getHealth() {
-    if (!current || getMemberCount() < Thresholds.QUORUM) {
+    if (!current
+        || getMemberCount() < Thresholds.QUORUM
+        || committed.stalled()
+        || committed.throttled()) {
       return Health.UNAVAILABLE;
     }
     int absentCount = Thresholds.SLOT_COUNT - getMemberCount();

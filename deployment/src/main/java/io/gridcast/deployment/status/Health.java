@@ -9,7 +9,7 @@ public enum Health {
   REBUILDING,
   /** It serves clients, but a replica or a wormhole has failed or an alarm is active. */
   DEGRADED,
-  /** It has no quorum of members or no coordinator, so it commits nothing. */
+  /** It has no coordinator, no quorum of members, or members that make no progress. */
   UNAVAILABLE;
 
   public String getLabel() {

@@ -2,6 +2,7 @@ package io.gridcast.deployment.status;
 
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Member;
 import java.nio.file.Path;
@@ -22,6 +23,10 @@ public record ReplicaReport(
     GroupStatus.@Nullable Local local) {
   public boolean isMember() {
     return committed.state() == Member.State.MEMBER;
+  }
+
+  public boolean isActive() {
+    return isMember() && committed.progress() == Progress.ACTIVE;
   }
 
   /** Returns whether the slot is out of the view for a rebuild that is within its deadline. */

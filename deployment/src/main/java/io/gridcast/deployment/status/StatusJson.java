@@ -7,10 +7,12 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Digest;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a status, which docs/cli.md describes. Unknown values are null. */
 public final class StatusJson {
@@ -28,6 +30,12 @@ public final class StatusJson {
     root.put("exposure_bound_s", cell != null && bounded ? cell.exposureBoundMillis() / 1e3 : null);
     ArrayNode alarms = root.putArray("alarms");
     status.getAlarms().forEach(alarm -> writeAlarm(alarm, alarms.addObject()));
+    ArrayNode cells = root.putArray("cells");
+    status
+        .cells()
+        .forEach(
+            (index, cellStatus) ->
+                writeRollout(cellStatus.rollout(), cells.addObject().put("cell", index)));
     ArrayNode wormholes = root.putArray("wormholes");
     status.hosts().forEach(host -> writeWormhole(host, wormholes.addObject()));
     ArrayNode groups = root.putArray("groups");
@@ -45,6 +53,16 @@ public final class StatusJson {
     node.put("group", alarm.group() < 0 ? null : Integer.valueOf(alarm.group()));
     node.put("slot", alarm.slot() < 0 ? null : Integer.valueOf(alarm.slot()));
     node.put("message", alarm.message());
+  }
+
+  private static @Nullable String formatDigest(Digest digest) {
+    return digest.equals(Digest.ZERO) ? null : digest.toString();
+  }
+
+  private static void writeRollout(RolloutStatus rollout, ObjectNode node) {
+    node.put("pinned_image", formatDigest(rollout.pinnedImage()));
+    node.put("pinned_application", formatDigest(rollout.application()));
+    node.put("rollout_halted", rollout.halted());
   }
 
   private static void writeWormhole(HostReport host, ObjectNode node) {
@@ -74,25 +92,35 @@ public final class StatusJson {
     node.put("view", group.committed().view().number());
     node.put("health", group.getHealth().getLabel());
     node.put("members", group.getMemberCount());
+    node.put("active_members", group.getActiveMemberCount());
     node.put("spare_members", group.getSpareMemberCount());
     node.put("tolerable_faults", group.getTolerableFaultCount());
     node.put("committed_index", group.committed().lastIndex());
+    node.put("application", formatDigest(group.getApplication()));
     ArrayNode replicas = node.putArray("replicas");
     group.replicas().forEach(replica -> writeReplica(replica, replicas.addObject()));
   }
 
   private static void writeReplica(ReplicaReport replica, ObjectNode node) {
     GroupStatus.Slot slot = replica.committed();
-    GroupStatus.Local local = replica.local();
-    node.put("slot", slot.slot()).put("incarnation", slot.incarnation());
-    node.put("state", formatLabel(slot.state())).put("pid", replica.pid());
-    node.put("data_directory", Objects.toString(replica.dataDirectory(), null));
-    node.put("applied_index", local == null ? null : Long.valueOf(local.appliedIndex()));
+    node.put("slot", slot.slot());
+    writeIncarnation(replica, node);
     node.put("age_s", slot.ageMillis() / 1e3).put("rebuilds", slot.rebuildCount());
     node.put(
         "rebuild", slot.rebuildKind() == RebuildKind.NONE ? null : formatLabel(slot.rebuildKind()));
     node.put("suspicion", slot.suspicion().isEmpty() ? null : slot.suspicion());
     node.put("overdue", slot.overdue());
-    node.put("image", slot.image().equals(Digest.ZERO) ? null : slot.image().toString());
+  }
+
+  /** Writes the fields that describe one process, as opposed to its slot. */
+  private static void writeIncarnation(ReplicaReport replica, ObjectNode node) {
+    GroupStatus.Slot slot = replica.committed();
+    GroupStatus.Local local = replica.local();
+    node.put("incarnation", slot.incarnation());
+    node.put("state", formatLabel(slot.state())).put("pid", replica.pid());
+    node.put("progress", replica.isMember() ? formatLabel(slot.progress()) : null);
+    node.put("data_directory", Objects.toString(replica.dataDirectory(), null));
+    node.put("applied_index", local == null ? null : Long.valueOf(local.appliedIndex()));
+    node.put("image", formatDigest(slot.image()));
   }
 }

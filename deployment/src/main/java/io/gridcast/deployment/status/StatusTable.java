@@ -2,6 +2,7 @@ package io.gridcast.deployment.status;
 
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,6 +24,10 @@ public final class StatusTable {
     List<String> lines = new ArrayList<>();
     lines.add(formatSummary(status));
     status.cells().values().stream().findFirst().ifPresent(cell -> lines.add(formatSchedule(cell)));
+    status
+        .cells()
+        .forEach(
+            (cell, cellStatus) -> lines.add(formatRollout(status, cell, cellStatus.rollout())));
     List<DeploymentStatus.CellAlarm> alarms = status.getAlarms();
     alarms.stream().limit(MAX_ALARM_LINES).map(StatusTable::formatAlarm).forEach(lines::add);
     if (alarms.size() > MAX_ALARM_LINES) {
@@ -104,6 +109,25 @@ public final class StatusTable {
                 formatDuration(cell.exposureBoundMillis()));
   }
 
+  private static String formatRollout(DeploymentStatus status, int cell, RolloutStatus rollout) {
+    List<GroupReport> groups =
+        status.groups().stream().filter(group -> group.cell() == cell).toList();
+    return "cell %s: image %.12s in %s of %s slots, application %.12s active in %s of %s groups"
+        .formatted(
+            cell,
+            rollout.pinnedImage(),
+            groups.stream()
+                .flatMap(group -> group.committed().slots().stream())
+                .filter(slot -> slot.image().equals(rollout.pinnedImage()))
+                .count(),
+            groups.size() * Thresholds.SLOT_COUNT,
+            rollout.application(),
+            groups.stream()
+                .filter(group -> group.getApplication().equals(rollout.application()))
+                .count(),
+            groups.size());
+  }
+
   private static String formatGroup(GroupReport group) {
     return GROUP_FORMAT.formatted(
         group.getGroup(),
@@ -122,6 +146,8 @@ public final class StatusTable {
     List<String> notes = new ArrayList<>();
     if (!replica.isMember()) {
       notes.add(StatusJson.formatLabel(slot.state()));
+    } else if (!replica.isActive()) {
+      notes.add(StatusJson.formatLabel(slot.progress()));
     }
     if (!slot.suspicion().isEmpty()) {
       notes.add("suspect");

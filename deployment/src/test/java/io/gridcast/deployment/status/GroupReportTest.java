@@ -3,6 +3,7 @@ package io.gridcast.deployment.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
@@ -18,14 +19,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupReportTest {
   /**
-   * A slot is M (member), S (suspect member), D (down), R (in a rebuild) or O (in an overdue
-   * rebuild).
+   * A slot is M (member), S (suspect member), B (blocked member), D (down), R (in a rebuild) or O
+   * (in an overdue rebuild).
    */
   @ParameterizedTest
   @CsvSource({
     "MMMMMMM, true, HEALTHY, 3, 2",
     "MMMRMMM, true, REBUILDING, 2, 2",
     "MMMSMMM, true, DEGRADED, 3, 1",
+    "MMMBMMM, true, DEGRADED, 2, 1",
+    "MMMBBBB, true, UNAVAILABLE, 0, 0",
     "MMMDMMM, true, DEGRADED, 2, 2",
     "MMMOMMM, true, DEGRADED, 2, 1",
     "MDMRMMM, true, DEGRADED, 1, 1",
@@ -83,7 +86,7 @@ class GroupReportTest {
       slots.add(
           new GroupStatus.Slot(
               slot,
-              code == 'M' || code == 'S' ? Member.State.MEMBER : Member.State.DOWN,
+              code == 'M' || code == 'S' || code == 'B' ? Member.State.MEMBER : Member.State.DOWN,
               1,
               65_000,
               0,
@@ -91,11 +94,24 @@ class GroupReportTest {
               code == 'S' ? "SILENT" : "",
               false,
               code == 'O',
-              Digest.ZERO));
+              Digest.ZERO,
+              Digest.ZERO,
+              code == 'B' ? Progress.BLOCKED : Progress.ACTIVE));
     }
     return new GroupReport(
         0,
-        new GroupStatus(group, View.INITIAL, 0, 0, false, -1, 0, slots, null),
+        new GroupStatus(
+            group,
+            View.INITIAL,
+            0,
+            0,
+            false,
+            codes.contains("BBBB"),
+            List.of(),
+            -1,
+            0,
+            slots,
+            null),
         current,
         slots.stream().map(slot -> new ReplicaReport(slot, null, null, null)).toList(),
         List.of());

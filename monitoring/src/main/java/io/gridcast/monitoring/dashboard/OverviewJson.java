@@ -109,6 +109,7 @@ final class OverviewJson {
         slot.rebuildKind() == RebuildKind.NONE ? null : Labels.formatLabel(slot.rebuildKind()));
     node.put(
         "suspicion", slot.suspicion().isEmpty() ? null : slot.suspicion().toLowerCase(Locale.ROOT));
+    node.put("progress", Labels.formatLabel(slot.progress()));
     node.put("ordered", slot.ordered()).put("overdue", slot.overdue());
     node.put("remaining_bytes", replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES));
     node.put("missing_batch", replica.getCounter(ReplicaCounter.MISSING_BATCH) != 0);

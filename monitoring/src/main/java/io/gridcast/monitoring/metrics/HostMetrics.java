@@ -4,6 +4,7 @@ import static io.gridcast.monitoring.Labels.formatLabel;
 
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.GroupReport;
+import io.gridcast.deployment.status.Health;
 import io.gridcast.deployment.status.HostReport;
 import io.gridcast.deployment.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
@@ -126,6 +127,16 @@ final class HostMetrics {
     metrics.addGauge(
         "group_view", "The view number.", labels, (double) group.committed().view().number());
     metrics.addGauge("group_members", "Members of the view.", labels, group.getMemberCount());
+    metrics.addGauge(
+        "group_active_members",
+        "Members that are neither silent nor blocked.",
+        labels,
+        group.getActiveMemberCount());
+    metrics.addFlag(
+        "group_available",
+        "1 if the group can serve its clients.",
+        labels,
+        group.getHealth() != Health.UNAVAILABLE);
     metrics.addGauge(
         "group_tolerable_faults",
         "How many more members may turn hostile or fail.",

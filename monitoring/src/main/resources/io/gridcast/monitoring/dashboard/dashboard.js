@@ -47,6 +47,7 @@ function describeSlot(slot, exposureBoundSeconds) {
   if (slot.rebuild) return ["rebuilding", "rebuilding", `${slot.rebuild}, ${age}`];
   if (slot.state !== "member") return ["degraded", slot.state, age];
   if (slot.missing_batch) return ["degraded", "missing batch", age];
+  if (slot.progress !== "active") return ["degraded", slot.progress, age];
   if (exposureBoundSeconds && slot.age_s > exposureBoundSeconds) return ["degraded", "past bound", age];
   return slot.ordered ? ["", "rebuild ordered", age] : null;
 }

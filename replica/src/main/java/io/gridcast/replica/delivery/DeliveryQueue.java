@@ -4,6 +4,7 @@ import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.ActiveApplication;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.ProposedBatch;
@@ -46,6 +47,7 @@ public final class DeliveryQueue {
 
   private final ReplicaContext context;
   private final Executor executor;
+  private final ActiveApplication application;
   private final BatchFetcher fetcher;
   private final Predicate<Digest> isOpenVote;
   private final WormholeNotice.Welcome welcome;
@@ -66,18 +68,21 @@ public final class DeliveryQueue {
   private long fetchIndex;
   private int stalledFetchTickCount;
   private boolean isRestored;
+  private boolean followsActivation;
   private boolean hasRequestedAdmission;
 
   /** Starts to restore the checkpoint of {@code welcome}. */
   public DeliveryQueue(
       ReplicaContext context,
       Executor executor,
+      ActiveApplication application,
       ReadPredictor predictor,
       BatchFetcher fetcher,
       Predicate<Digest> isOpenVote,
       WormholeNotice.Welcome welcome) {
     this.context = context;
     this.executor = executor;
+    this.application = application;
     this.fetcher = fetcher;
     this.isOpenVote = isOpenVote;
     this.welcome = welcome;
@@ -85,6 +90,7 @@ public final class DeliveryQueue {
     this.prefetcher = new Prefetcher(context, predictor);
     this.syncReporter = new SyncReporter(context, checkpoints);
     this.appliedReporter = new AppliedReporter(context, executor);
+    application.activateVersion(welcome.application());
     context.getPorts().stateStore().startRestore(welcome.checkpoint());
   }
 
@@ -216,13 +222,14 @@ public final class DeliveryQueue {
 
   /** Starts the checkpoint that is due, if any. Returns false if it has to wait. */
   private boolean takeDueCheckpoint() {
-    if (!executor.isCheckpointDue()) {
+    if (!followsActivation && !executor.isCheckpointDue()) {
       return true;
     }
     if (!checkpoints.canStart()) {
       return false;
     }
     long startNanos = context.getPorts().clock().getAsLong();
+    followsActivation = false;
     executor.sealCheckpoint();
     checkpoints.start(executor.getAppliedIndex());
     long pauseMicros = (context.getPorts().clock().getAsLong() - startNanos) / 1000;
@@ -282,6 +289,10 @@ public final class DeliveryQueue {
     prefetcher.onOldestApplied();
     appliedReporter.reportBefore(entry, nowNanos);
     executor.applyEntry(entry, oldest.requests, listener);
+    if (entry instanceof LogEntry.ApplicationActivated activation) {
+      application.activateVersion(activation.version());
+      followsActivation = true;
+    }
     syncReporter.onApplied(entry);
     if (context.isMember()) {
       followUpEntry(entry);

@@ -114,6 +114,10 @@ public final class Proposer {
     nextSelectionNanos = pool.getQueues().isEmpty() ? Long.MAX_VALUE : nowNanos;
   }
 
+  public boolean hasOpenBatch() {
+    return !openBatches.isEmpty();
+  }
+
   /** Notes that the oldest open batch has committed. */
   public void onOwnCommit(long nowNanos) {
     OpenBatch committed = openBatches.pollFirst();

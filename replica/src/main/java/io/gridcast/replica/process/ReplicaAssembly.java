@@ -1,9 +1,9 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.api.StateMachine;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.transfer.TransferDecorator;
 
 /**
@@ -13,5 +13,5 @@ import io.gridcast.replica.transfer.TransferDecorator;
 public interface ReplicaAssembly extends TransferDecorator {
   /** Returns the handler of the ordering thread, which also receives the accepted links. */
   ReplicaHandler createHandler(
-      ReplicaSettings settings, ReplicaPorts ports, StateMachine stateMachine);
+      ReplicaSettings settings, ReplicaPorts ports, Applications applications);
 }

@@ -1,6 +1,5 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -12,12 +11,12 @@ import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.transfer.StateRuntime;
 import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -75,10 +74,7 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    StateMachine stateMachine =
-        ApplicationLoader.load(
-            ImageManifest.getApplicationJar(
-                launch.image(), ImageManifest.read(launch.image()).getTargetApplication()));
+    Applications applications = new ImageApplications(launch.image());
     Disk disk = FileSystemDisk.openWritable(launch.directory());
     Disk predecessorDisk =
         launch.previousDirectory() == null
@@ -105,7 +101,7 @@ public final class ReplicaProcess {
             BootClock::getNanos,
             random::nextLong);
     ReplicaHandler core =
-        assembly.createHandler(config.createSettings(launch.slot()), ports, stateMachine);
+        assembly.createHandler(config.createSettings(launch.slot()), ports, applications);
     handler = core;
     network.listen(addresses.get(launch.slot()), core);
     orderingHandle.start(

@@ -26,6 +26,13 @@ public final class CheckingStateMachine implements StateMachine {
   private static final long EVENT_LIFETIME_MICROS = 500_000;
   private static final int SCAN_LENGTH = 16;
 
+  private final Digest version;
+
+  /** Every link of the chain depends on {@code version}, so two versions never agree. */
+  public CheckingStateMachine(Digest version) {
+    this.version = version;
+  }
+
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     TestMessage update = TestMessage.decode(message.payload());
@@ -78,9 +85,10 @@ public final class CheckingStateMachine implements StateMachine {
     extendChain(transaction, encoder);
   }
 
-  private static byte[] extendChain(Transaction transaction, Encoder link) {
+  private byte[] extendChain(Transaction transaction, Encoder link) {
     byte[] chain =
-        Digest.compute(link.putBytes(readValue(transaction, CHAIN_KEY)).toBytes()).encode();
+        Digest.compute(link.put(version).putBytes(readValue(transaction, CHAIN_KEY)).toBytes())
+            .encode();
     transaction.put(CHAIN_KEY, chain);
     return chain;
   }

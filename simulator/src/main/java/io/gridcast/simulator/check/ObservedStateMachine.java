@@ -9,6 +9,7 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.storage.DamagedStateException;
+import io.gridcast.wormhole.api.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  * HistoryChecker}.
  */
 public final class ObservedStateMachine implements StateMachine {
-  private final StateMachine application = new CheckingStateMachine();
   private final HistoryChecker checker;
   private final String replicaName;
   private final BooleanSupplier isCorrect;
   private int nextPosition = -1;
+  private StateMachine application = new CheckingStateMachine(Digest.ZERO);
 
   /** Passes everything through, and records which events the outboxes accepted. */
   private record RecordingTransaction(Transaction delegate, List<Boolean> sendResults)
@@ -69,6 +70,10 @@ public final class ObservedStateMachine implements StateMachine {
     this.checker = checker;
     this.replicaName = replicaName;
     this.isCorrect = isCorrect;
+  }
+
+  public void setVersion(Digest version) {
+    application = new CheckingStateMachine(version);
   }
 
   /** Returns whether this replica has run the newest call that any replica has run. */

@@ -29,6 +29,7 @@ public final class Cell {
   private static final long MAX_DISK_BYTES = 64 << 20;
 
   private final Environment environment;
+  private final SimulatedImages images = new SimulatedImages();
   private final List<SimulatedHost> hosts = new ArrayList<>();
   private final List<SimulatedGroup> groups = new ArrayList<>();
   private final Map<VerificationKey, Owner> keyOwners = new HashMap<>();
@@ -61,6 +62,10 @@ public final class Cell {
 
   public Environment getEnvironment() {
     return environment;
+  }
+
+  public SimulatedImages getImages() {
+    return images;
   }
 
   public List<SimulatedHost> getHosts() {

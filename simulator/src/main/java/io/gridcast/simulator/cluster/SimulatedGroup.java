@@ -209,6 +209,8 @@ public final class SimulatedGroup {
     commitNanos.add(environment.getNowNanos());
     if (entry instanceof LogEntry.CheckpointCommitted) {
       environment.addCoverage("CHECKPOINT_COMMITTED", 1);
+    } else if (entry instanceof LogEntry.ApplicationActivated) {
+      environment.addCoverage("APPLICATION_ACTIVATED", 1);
     }
     if (entry instanceof LogEntry.ViewCommitted view) {
       environment

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaHandler;
@@ -21,6 +22,8 @@ import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -28,6 +31,8 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation: the production cores on an ordering, a transfer and a worker thread. */
@@ -41,6 +46,7 @@ public final class SimulatedReplica {
   private final SimulatedGroup group;
   private final SimulatedHost host;
   private final long incarnation;
+  private final Image image;
   private final Signer signer;
   private final SeededRandom random;
   private final SimulatedProcess orderingThread;
@@ -53,13 +59,19 @@ public final class SimulatedReplica {
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
   private boolean isHostile;
+  private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
 
   SimulatedReplica(
-      Environment environment, SimulatedGroup group, SimulatedHost host, long incarnation) {
+      Environment environment,
+      SimulatedGroup group,
+      SimulatedHost host,
+      long incarnation,
+      Image image) {
     this.environment = environment;
     this.group = group;
     this.host = host;
     this.incarnation = incarnation;
+    this.image = image;
     signer = environment.getKeys().createSigner();
     random = environment.getRandom().split();
     String name = "g" + group.getId() + ".r" + host.getIndex() + "." + incarnation;
@@ -75,6 +87,10 @@ public final class SimulatedReplica {
 
   public long getIncarnation() {
     return incarnation;
+  }
+
+  public Image getImage() {
+    return image;
   }
 
   public VerificationKey getKey() {
@@ -135,6 +151,11 @@ public final class SimulatedReplica {
     orderingThread.submitEvent(() -> Objects.requireNonNull(wormholePort).send(call));
   }
 
+  /** Rewrites the core's calls to its wormhole. A null result drops the call. */
+  public void setCallFilter(Function<WormholeCall, @Nullable WormholeCall> filter) {
+    callFilter = filter;
+  }
+
   public void wakeThreads() {
     getThreads().forEach(SimulatedProcess::requestPoll);
   }
@@ -156,12 +177,12 @@ public final class SimulatedReplica {
     return notifiedViewNumber;
   }
 
-  void scheduleStart(WormholePort wormhole) {
+  void scheduleStart(WormholePort wormhole, boolean isImageFaulty) {
     wormholePort = wormhole;
     orderingThread.sendEvent(
         orderingThread,
         random.nextUniform(MIN_START_NANOS, MAX_START_NANOS),
-        () -> startCores(wormhole));
+        isImageFaulty ? this::kill : () -> startCores(wormhole));
   }
 
   void handleNotice(WormholeNotice notice) {
@@ -213,7 +234,7 @@ public final class SimulatedReplica {
         new ReplicaPorts(
             getKey(),
             environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
-            wormhole,
+            call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
             new SegmentedBatchLog(
                 directories.getCurrent(), directories.getPrevious(), SEGMENT_BYTES),
             Objects.requireNonNull(stateService).getStore(),
@@ -223,7 +244,9 @@ public final class SimulatedReplica {
             random::nextLong);
     handler =
         wrapper.createCore(
-            settings, replicaPorts, ports -> core = new ReplicaCore(settings, ports, stateMachine));
+            settings,
+            replicaPorts,
+            ports -> core = new ReplicaCore(settings, ports, this::getApplication));
     environment
         .getLinks()
         .listenAt(
@@ -236,6 +259,14 @@ public final class SimulatedReplica {
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
     orderingThread.setPoller(handler::poll);
     transferThread.setPoller(transfer::poll);
+  }
+
+  private StateMachine getApplication(Digest version) {
+    if (!image.hasApplication(version)) {
+      throw Invariant.AGREEMENT.createViolation("%s lacks application version=%s", this, version);
+    }
+    stateMachine.setVersion(version);
+    return stateMachine;
   }
 
   private void submitTask(Runnable task) {

@@ -1,15 +1,18 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -137,10 +140,26 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public Image getConfiguredImage() {
+    return cell.getImages().getConfiguredImage();
+  }
+
+  @Override
+  public void checkImage(Digest image, Consumer<String> onChecked) {
+    process.sendEvent(process, 20 * Nanos.MILLISECOND, () -> onChecked.accept(""));
+  }
+
+  @Override
   public void startReplica(ReplicaLaunch launch) {
     SimulatedGroup group = cell.getGroup(launch.group());
     host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipeId());
-    SimulatedReplica replica = new SimulatedReplica(environment, group, host, launch.incarnation());
+    SimulatedReplica replica =
+        new SimulatedReplica(
+            environment,
+            group,
+            host,
+            launch.incarnation(),
+            cell.getImages().getImage(launch.image()));
     WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
     if (sockets.put(launch.group(), socket) != null) {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
@@ -148,7 +167,7 @@ public final class SimulatedWormhole implements WormholePorts {
     }
     environment.getTrace().recordEvent(replica, "starting, wipeId=" + launch.wipeId());
     group.addReplica(replica);
-    replica.scheduleStart(socket);
+    replica.scheduleStart(socket, cell.getImages().isFaulty(launch.image()));
   }
 
   @Override

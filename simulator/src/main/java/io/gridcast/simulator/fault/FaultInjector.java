@@ -81,7 +81,12 @@ public final class FaultInjector {
         side = Faults.ALL_HOSTS;
         fault = injectCellFault(kind, group, host, durationNanos);
       }
-      case PAUSE_CLIENT, RESTART_CLIENT, EVICT_SESSION, MESSAGE_STORM, ORDER_REBUILD -> {
+      case PAUSE_CLIENT,
+          RESTART_CLIENT,
+          EVICT_SESSION,
+          MESSAGE_STORM,
+          ORDER_REBUILD,
+          ROLL_OUT_IMAGE -> {
         side = List.of();
         fault = injectExternalEvent(kind, group, host);
       }
@@ -193,6 +198,7 @@ public final class FaultInjector {
     SimulatedClient client = random.chooseElement(workload.getClients());
     return switch (kind) {
       case PAUSE_CLIENT -> Faults.pauseProcess(client.getProcess());
+      case ROLL_OUT_IMAGE -> runInstantFault(() -> rollOutImage(slot, group));
       case EVICT_SESSION -> runInstantFault(client::evictSession);
       case MESSAGE_STORM -> runInstantFault(workload::submitStorm);
       case RESTART_CLIENT -> runInstantFault(client::restartProcess);
@@ -200,6 +206,13 @@ public final class FaultInjector {
           runInstantFault(
               () -> faults.orderRebuild(random.nextInt(Thresholds.SLOT_COUNT), group, slot));
     };
+  }
+
+  /** The versions are few, so that some rollouts return to an earlier one. */
+  private void rollOutImage(int viaHost, int group) {
+    faults.pinImage(
+        viaHost, cell.getImages().buildImage(random.nextInt(4), random.nextBoolean(0.2)));
+    Faults.ALL_HOSTS.forEach(slot -> faults.orderRebuild(viaHost, group, slot));
   }
 
   /** Cuts off 3 correct replicas, lets the others commit, and strikes at all of those but one. */

@@ -8,6 +8,8 @@ public enum FaultKind {
   STALE_REPLICA_DISK,
   DAMAGE_REPLICA_DISK,
   ORDER_REBUILD,
+  /** A pin of an application with other behaviour, sometimes faulty, and rebuilds of a group. */
+  ROLL_OUT_IMAGE,
   /** Every incarnation of a slot is frozen before it can join. */
   STALL_JOINER,
   KILL_WORMHOLE,

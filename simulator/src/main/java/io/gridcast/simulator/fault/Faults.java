@@ -7,6 +7,7 @@ import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -178,6 +179,12 @@ public final class Faults {
   }
 
   /** Orders a rebuild through the wormhole of {@code viaHost}. It is queued until it is safe. */
+  public void pinImage(int viaHost, Image image) {
+    cell.getHost(viaHost)
+        .getWormhole()
+        .ifPresent(wormhole -> wormhole.submitCommand(core -> core.pinImage(image, false)));
+  }
+
   public void orderRebuild(int viaHost, int group, int slot) {
     cell.getHost(viaHost)
         .getWormhole()

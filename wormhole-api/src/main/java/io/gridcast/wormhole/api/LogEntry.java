@@ -56,4 +56,13 @@ public sealed interface LogEntry extends WormholeNotice {
       encoder.putByte(5).putLong(index).putLong(timestampMicros).putByte(slot);
     }
   }
+
+  /** Later entries are applied with the application {@code version}. A checkpoint is due here. */
+  record ApplicationActivated(long index, long timestampMicros, Digest version)
+      implements LogEntry {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(6).putLong(index).putLong(timestampMicros).put(version);
+    }
+  }
 }

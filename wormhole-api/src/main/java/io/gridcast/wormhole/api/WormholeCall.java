@@ -93,6 +93,14 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
+  /** Untrusted, for the operator's status. A member sends one at least every second. */
+  record Heartbeat(boolean blocked) implements WormholeCall {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(8).putBoolean(blocked);
+    }
+  }
+
   default byte[] encodeFrame() {
     return Arrays.copyOf(encode(), FRAME_BYTES);
   }
@@ -120,6 +128,7 @@ public sealed interface WormholeCall extends Encodable {
       case 7 ->
           new CounterReport(
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
+      case 8 -> new Heartbeat(decoder.getBoolean());
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }

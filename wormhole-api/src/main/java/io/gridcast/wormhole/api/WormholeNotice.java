@@ -12,12 +12,20 @@ public sealed interface WormholeNotice extends Encodable
    * @param view the view that first names this incarnation, as a joiner
    * @param viewIndex the log position of that view
    * @param checkpoint the last checkpoint committed before that view
+   * @param application the application version for the entry after {@code checkpoint}
    */
-  record Welcome(HistoryId historyId, View view, long viewIndex, Checkpoint checkpoint)
+  record Welcome(
+      HistoryId historyId, View view, long viewIndex, Checkpoint checkpoint, Digest application)
       implements WormholeNotice {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).put(historyId).put(view).putLong(viewIndex).put(checkpoint);
+      encoder
+          .putByte(0)
+          .put(historyId)
+          .put(view)
+          .putLong(viewIndex)
+          .put(checkpoint)
+          .put(application);
     }
   }
 
@@ -37,7 +45,8 @@ public sealed interface WormholeNotice extends Encodable
               HistoryId.readFrom(decoder),
               View.readFrom(decoder),
               decoder.getCounter(),
-              Checkpoint.readFrom(decoder));
+              Checkpoint.readFrom(decoder),
+              Digest.readFrom(decoder));
       case 1 -> new Certificate(ViewCertificate.readFrom(decoder));
       case 2 ->
           new LogEntry.BatchCommitted(
@@ -58,6 +67,9 @@ public sealed interface WormholeNotice extends Encodable
       case 5 ->
           new LogEntry.RebuildAnnounced(
               decoder.getCounter(), decoder.getCounter(), decoder.getSlot());
+      case 6 ->
+          new LogEntry.ApplicationActivated(
+              decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
       default -> throw new MalformedDataException("unknown notice type=" + type);
     };
   }

@@ -41,9 +41,17 @@ public record AdminClient(Path socket, Duration timeout) {
         Long.class);
   }
 
-  /** Pins the image that each slot gets at its next rebuild. Every host must already have it. */
-  public void pinImage(Digest image) throws IOException {
-    sendRequest(new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, false, image), Long.class);
+  /**
+   * Proposes the image that each slot gets at its next rebuild. {@link RolloutStatus} has the
+   * outcome.
+   *
+   * @param ignoresFailures whether the rollout continues after a slot has failed on the image
+   * @return the cell's {@code pinCount} once the proposal is committed
+   */
+  public long pinImage(Digest image, boolean ignoresFailures) throws IOException {
+    return sendRequest(
+        new AdminRequest(AdminRequest.Operation.PIN_IMAGE, 0, 0, ignoresFailures, image),
+        Long.class);
   }
 
   /** Starts the cell from the reachable hosts' best log. Committed entries may be lost. */

@@ -5,10 +5,10 @@ import io.gridcast.wormhole.api.Digest;
 /**
  * One request on the admin socket. Fields that its operation does not use are zero.
  *
- * @param queueIfUnsafe whether a rebuild that would cost the quorum waits instead of being refused
+ * @param force whether a rebuild that would cost the quorum waits instead of being refused, or
+ *     whether a rollout continues after a failure
  */
-public record AdminRequest(
-    Operation operation, int group, int slot, boolean queueIfUnsafe, Digest image) {
+public record AdminRequest(Operation operation, int group, int slot, boolean force, Digest image) {
   /** The methods of {@link AdminClient}. */
   public enum Operation {
     GET_STATUS,

@@ -1,13 +1,11 @@
 package io.gridcast.wormhole.admin;
 
-import io.gridcast.wormhole.api.Digest;
 import java.util.List;
 
 /**
  * The cell as one wormhole's core sees it. It is current only while there is a coordinator.
  *
  * @param exposureBoundMillis the longest that a compromise lasts, or 0 without a schedule
- * @param pinnedImage the image that rebuilds install, or {@link Digest#ZERO} for the configured one
  * @param alarms the conditions that need an operator now
  */
 public record CellStatus(
@@ -15,7 +13,7 @@ public record CellStatus(
     long rebuildIntervalMillis,
     long rebuildDeadlineMillis,
     long exposureBoundMillis,
-    Digest pinnedImage,
+    RolloutStatus rollout,
     List<Alarm> alarms,
     List<GroupStatus> groups) {
   /** An active alarm. {@code group} and {@code slot} are -1 where they do not apply. */
@@ -32,6 +30,8 @@ public record CellStatus(
     EXPOSURE_EXCEEDED,
     CRASH_LOOP,
     IMAGE_REFUSED,
+    ROLLOUT_HALTED,
+    STALLED,
     THROTTLED
   }
 }

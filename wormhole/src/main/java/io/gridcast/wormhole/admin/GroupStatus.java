@@ -9,6 +9,8 @@ import java.util.List;
  * One group, as committed in the cell log. Times are microseconds since the Unix epoch.
  *
  * @param throttled whether batches are held back because the group stopped checkpointing
+ * @param stalled whether the group has a quorum of members, and yet cannot serve its clients
+ * @param applications the application versions that its retained entries need; the last is active
  * @param rebuildingSlot the slot that holds the group's rebuild position, or -1
  * @param nextTurnMicros when the next planned rebuild is due, or 0 without a schedule
  * @param local what this host alone knows about its replica
@@ -19,6 +21,8 @@ public record GroupStatus(
     long lastIndex,
     long checkpointIndex,
     boolean throttled,
+    boolean stalled,
+    List<Digest> applications,
     int rebuildingSlot,
     long nextTurnMicros,
     List<Slot> slots,
@@ -32,7 +36,9 @@ public record GroupStatus(
    * @param rebuildKind the kind of its unfinished rebuild, or {@code NONE}
    * @param suspicion why the slot awaits a reactive rebuild, or empty
    * @param ordered whether an operator's order is waiting
-   * @param image the digest that its starts verify, or {@link Digest#ZERO} for the configured one
+   * @param image the image of that incarnation, or {@link Digest#ZERO} before the first
+   * @param fallbackImage the image that it returns to if a rollout stops
+   * @param progress meaningful only for a member
    */
   public record Slot(
       int slot,
@@ -44,7 +50,9 @@ public record GroupStatus(
       String suspicion,
       boolean ordered,
       boolean overdue,
-      Digest image) {}
+      Digest image,
+      Digest fallbackImage,
+      Progress progress) {}
 
   /**
    * This host's replica. {@code appliedIndex}, {@code historyDigest} and {@code counters} are the

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -19,7 +20,6 @@ import io.gridcast.wormhole.core.Command.Launch;
 import io.gridcast.wormhole.core.Command.MarkOverdue;
 import io.gridcast.wormhole.core.Command.MarkSuspect;
 import io.gridcast.wormhole.core.Command.OrderRebuild;
-import io.gridcast.wormhole.core.Command.PinImage;
 import io.gridcast.wormhole.core.Command.Skip;
 import io.gridcast.wormhole.core.Command.Stop;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -44,8 +44,7 @@ final class CellState {
   private static final long CRASH_WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
 
   final Map<Integer, GroupState> groups = new TreeMap<>();
-  Digest pinnedImage = Digest.ZERO;
-  long pinCount;
+  Rollout rollout = new Rollout();
 
   /** When the cell's budget for reactive rebuilds is full again. */
   long reactiveRefillMicros;
@@ -84,22 +83,20 @@ final class CellState {
     } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
       epochMicros = epoch.epochMicros();
       groups.values().forEach(group -> group.postponeSchedule(nowMicros - previousMicros));
-    } else if (command instanceof PinImage pin && pin.pinCount() == pinCount) {
-      pinCount++;
-      pinnedImage = pin.image();
+    } else {
+      rollout.applyCommand(command, groups.values());
     }
   }
 
   int estimateSnapshotBytes() {
-    return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 2048).sum();
+    return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 4096).sum();
   }
 
   void writeSnapshot(Encoder encoder) {
     encoder
         .putLong(nowMicros)
         .putLong(epochMicros)
-        .put(pinnedImage)
-        .putLong(pinCount)
+        .put(rollout)
         .putLong(reactiveRefillMicros)
         .putList(List.copyOf(groups.values()));
   }
@@ -107,8 +104,7 @@ final class CellState {
   void restoreSnapshot(Decoder decoder) {
     nowMicros = decoder.getLong();
     epochMicros = decoder.getLong();
-    pinnedImage = Digest.readFrom(decoder);
-    pinCount = decoder.getLong();
+    rollout = Rollout.readFrom(decoder);
     reactiveRefillMicros = decoder.getLong();
     groups.clear();
     decoder
@@ -145,6 +141,11 @@ final class CellState {
     } else if (command instanceof Wipe wipe && wipe.viewNumber() == group.view.number()) {
       findAnnouncement(group, wipe.announceIndex())
           .ifPresent(rebuild -> wipeSlot(group, rebuild, wipe));
+    } else if (command instanceof Command.Activate && rollout.canActivate(group)) {
+      activateApplication(group);
+    } else if (command instanceof Command.SetProgress report
+        && group.slots[report.slot()].isRunning(report.incarnation())) {
+      group.slots[report.slot()].progress = report.progress();
     } else if (command instanceof Skip skip) {
       findAnnouncement(group, skip.announceIndex())
           .ifPresent(rebuild -> skipRebuild(group, rebuild));
@@ -158,6 +159,7 @@ final class CellState {
       if (!vote.isDirect()) {
         group.nextNumbers[vote.lane()]++;
       }
+      group.lastBatchMicros = nowMicros;
       group.history.appendEntry(
           new LogEntry.BatchCommitted(
               group.getNextIndex(), nowMicros, vote.lane(), vote.number(), vote.digest()));
@@ -168,19 +170,31 @@ final class CellState {
     if (commit.viewNumber() == group.view.number()
         && commit.checkpoint().index() > group.checkpoint.index()) {
       group.history.discardThrough(group.checkpoint.index());
+      group.applications.headMap(group.applications.floorKey(group.checkpoint.index())).clear();
       group.checkpoint = commit.checkpoint();
       group.history.appendEntry(
           new LogEntry.CheckpointCommitted(group.getNextIndex(), nowMicros, group.checkpoint));
     }
   }
 
+  private void activateApplication(GroupState group) {
+    Digest version = rollout.pinnedImage.manifest().getTargetApplication();
+    group.applications.put(group.getNextIndex(), version);
+    group.history.appendEntry(
+        new LogEntry.ApplicationActivated(group.getNextIndex(), nowMicros, version));
+  }
+
   private void launchIncarnation(GroupState group, Launch launch) {
     SlotState slot = group.slots[launch.slot()];
-    if (slot.incarnation == launch.incarnation()) {
+    if (slot.incarnation == launch.incarnation() && rollout.pinCount > 0) {
       if (slot.bootId != 0) {
         stopIncarnation(group, launch.slot(), StopCause.HOST_RESTARTED);
       }
+      boolean hostReturned =
+          slot.lastBootId != launch.bootId() || slot.stopCause == StopCause.HOST_UNREACHABLE;
+      slot.image = rollout.selectImage(group, launch.slot(), hostReturned);
       slot.incarnation++;
+      slot.lastBootId = launch.bootId();
       slot.bootId = launch.bootId();
       slot.launchedAtMicros = nowMicros;
     }
@@ -190,6 +204,10 @@ final class CellState {
     SlotState slot = group.slots[join.slot()];
     if (slot.isRunning(join.incarnation())
         && group.view.slots().get(join.slot()).state() == Member.State.DOWN) {
+      if (group.applications.isEmpty()) {
+        // Only now, so that an application that never started is not needed for a replay.
+        group.applications.put(0L, rollout.pinnedImage.manifest().getTargetApplication());
+      }
       slot.wipePending = false;
       slot.joinIndex = group.getNextIndex();
       slot.joinCheckpoint = group.checkpoint;
@@ -218,8 +236,18 @@ final class CellState {
     SlotState slot = group.slots[slotIndex];
     slot.bootId = 0;
     slot.stopCause = cause;
+    slot.progress = Progress.ACTIVE;
     if (group.view.isMember(slotIndex)) {
       slot.downAtMicros = nowMicros;
+      if (cause != StopCause.CRASHED
+          || !group.canRun(slot.provenImage)
+          || nowMicros - slot.launchedAtMicros >= CRASH_WINDOW_MICROS) {
+        slot.provenImage = slot.image;
+      }
+    } else if (cause == StopCause.CRASHED
+        || cause == StopCause.IMAGE_REFUSED
+        || cause == StopCause.JOIN_TIMEOUT) {
+      rollout.recordFailure(group, slotIndex);
     }
     slot.joinTimeoutCount += cause == StopCause.JOIN_TIMEOUT ? 1 : 0;
     if (cause == StopCause.CRASHED) {
@@ -227,6 +255,7 @@ final class CellState {
           nowMicros - slot.crashedAtMicros < CRASH_WINDOW_MICROS ? slot.crashCount + 1 : 1;
       slot.crashedAtMicros = nowMicros;
       if (slot.crashCount >= CRASH_LOOP_COUNT) {
+        rollout.recordFailure(group, slotIndex);
         slot.suspicion = CRASH_LOOP;
         slot.suspectIncarnation = slot.incarnation;
       }
@@ -282,7 +311,6 @@ final class CellState {
         rebuild.kind(),
         reactive ? slot.suspicion : "NONE");
     slot.wipePending = true;
-    slot.image = pinnedImage;
     slot.rebuiltAtMicros = nowMicros;
     slot.rebuildCount++;
     slot.suspicion = "";

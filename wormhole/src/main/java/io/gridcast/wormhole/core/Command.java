@@ -1,11 +1,12 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -183,10 +184,42 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record PinImage(long pinCount, Digest image) implements Command {
+  /** Asks every host to check {@code image}. The first one of a cell pins it at once. */
+  record ProposePin(long pinCount, Image image, boolean ignoresFailures) implements Command {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(14).putLong(pinCount).put(image);
+      encoder.putByte(14).putLong(pinCount).put(image).putBoolean(ignoresFailures);
+    }
+  }
+
+  /** A host's answer to the proposed pin. {@code error} is empty if it can start the image. */
+  record ImageChecked(long pinCount, int host, String error) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Rollout.putText(encoder.putByte(15).putLong(pinCount).putByte(host), error);
+    }
+  }
+
+  record CommitPin(long pinCount) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(16).putLong(pinCount);
+    }
+  }
+
+  /** Activates the pinned image's application, if {@link Rollout#canActivate} still holds. */
+  record Activate(int group) implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(17).putInt(group);
+    }
+  }
+
+  record SetProgress(int group, int slot, long incarnation, Progress progress)
+      implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(18).putInt(group).putByte(slot).putLong(incarnation).putEnum(progress);
     }
   }
 
@@ -241,7 +274,12 @@ sealed interface Command extends Encodable {
                   Thresholds.SLOT_COUNT,
                   element -> readCall(element, WormholeCall.Accusation.class)));
       case 13 -> new Barrier(in.getLong(), in.getLong());
-      case 14 -> new PinImage(in.getLong(), Digest.readFrom(in));
+      case 14 -> new ProposePin(in.getLong(), Image.readFrom(in), in.getBoolean());
+      case 15 -> new ImageChecked(in.getLong(), in.getSlot(), Rollout.getText(in));
+      case 16 -> new CommitPin(in.getLong());
+      case 17 -> new Activate(in.getInt());
+      case 18 ->
+          new SetProgress(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()));
       case 32 -> new BeginEpoch(in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };

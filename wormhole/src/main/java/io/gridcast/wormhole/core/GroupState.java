@@ -1,10 +1,12 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
@@ -12,7 +14,9 @@ import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +50,15 @@ final class GroupState implements Encodable {
   /** Each lane's first uncommitted number in the current view. */
   final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
 
+  /** The application versions of the retained entries, by the index of their activation. */
+  final NavigableMap<Long, Digest> applications = new TreeMap<>();
+
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
   EntryHistory history = new EntryHistory();
   @Nullable Rebuild rebuild;
+
+  long lastBatchMicros;
 
   /** Planned turns up to this time are used up. */
   long lastTurnMicros;
@@ -71,6 +80,16 @@ final class GroupState implements Encodable {
 
   long getNextIndex() {
     return history.getLastIndex() + 1;
+  }
+
+  /** Returns the version for the entry after {@code index}. The group must have had a joiner. */
+  Digest getApplicationAfter(long index) {
+    return Objects.requireNonNull(applications.floorEntry(index)).getValue();
+  }
+
+  boolean canRun(Image image) {
+    return !image.equals(Image.NONE)
+        && applications.values().stream().allMatch(image::hasApplication);
   }
 
   boolean isThrottled() {
@@ -137,9 +156,13 @@ final class GroupState implements Encodable {
     GroupState group = new GroupState(decoder.getInt(), decoder.getLong());
     Arrays.setAll(group.slots, slot -> SlotState.readFrom(decoder));
     Arrays.setAll(group.nextNumbers, lane -> decoder.getLong());
+    for (int count = decoder.getInt(); count > 0; count--) {
+      group.applications.put(decoder.getLong(), Digest.readFrom(decoder));
+    }
     group.view = View.readFrom(decoder);
     group.checkpoint = Checkpoint.readFrom(decoder);
     group.history = EntryHistory.readFrom(decoder);
+    group.lastBatchMicros = decoder.getLong();
     group.lastTurnMicros = decoder.getLong();
     group.permitAcquiredAtMicros = decoder.getLong();
     group.permitReleasedAtMicros = decoder.getLong();
@@ -161,10 +184,13 @@ final class GroupState implements Encodable {
     encoder.putInt(id).putLong(createdAtMicros);
     Arrays.stream(slots).forEach(encoder::put);
     Arrays.stream(nextNumbers).forEach(encoder::putLong);
+    encoder.putInt(applications.size());
+    applications.forEach((index, version) -> encoder.putLong(index).put(version));
     encoder
         .put(view)
         .put(checkpoint)
         .put(history)
+        .putLong(lastBatchMicros)
         .putLong(lastTurnMicros)
         .putLong(permitAcquiredAtMicros)
         .putLong(permitReleasedAtMicros)

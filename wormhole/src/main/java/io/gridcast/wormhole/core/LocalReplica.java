@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -86,7 +87,7 @@ final class LocalReplica {
       long wipeId = slot.wipePending ? slot.lastMemberIncarnation + 1 : 0;
       context
           .ports()
-          .startReplica(new ReplicaLaunch(groupId, slot.incarnation, wipeId, slot.image));
+          .startReplica(new ReplicaLaunch(groupId, slot.incarnation, wipeId, slot.image.digest()));
     }
     if (session != null) {
       return session.poll(group, nowNanos);
@@ -102,6 +103,20 @@ final class LocalReplica {
     }
     return lifecycleCommand.sendIfDue(
         new Command.Launch(groupId, context.host(), slot.incarnation, context.bootId()), nowNanos);
+  }
+
+  /** Only a change enters the log, so a working group adds nothing to the control channel. */
+  void reportProgress(long nowNanos) {
+    GroupState group = context.state().getGroup(groupId);
+    if (session != null && group.view.isMember(context.host())) {
+      Progress progress = session.getProgress(nowNanos);
+      if (progress != group.slots[context.host()].progress) {
+        context
+            .outbox()
+            .trySend(
+                new Command.SetProgress(groupId, context.host(), session.incarnation, progress));
+      }
+    }
   }
 
   GroupStatus.Local getStatus() {

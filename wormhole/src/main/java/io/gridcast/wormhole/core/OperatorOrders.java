@@ -1,19 +1,21 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** The operator's commands that this host repeats until the cell has committed them. */
+/** The operator's commands, and this host's answer to a pin, repeated until they are committed. */
 final class OperatorOrders {
   private final HostContext context;
   private final Set<Command> pending = new LinkedHashSet<>();
   private long repeatAtNanos;
+  private long checkedPinCount;
 
   OperatorOrders(HostContext context) {
     this.context = context;
+    addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
   long orderRebuild(GroupState group, int slot, boolean queueIfUnsafe) {
@@ -36,11 +38,13 @@ final class OperatorOrders {
     return group.slots[slot].rebuildCount;
   }
 
-  void pinImage(Digest image) {
-    if (pending.stream().anyMatch(Command.PinImage.class::isInstance)) {
+  long pinImage(Image image, boolean ignoresFailures) {
+    if (pending.stream().anyMatch(Command.ProposePin.class::isInstance)) {
       throw new RefusedException("an earlier pin is not committed yet");
     }
-    addOrder(new Command.PinImage(context.state().pinCount, image));
+    long pinCount = context.state().rollout.pinCount;
+    addOrder(new Command.ProposePin(pinCount, image, ignoresFailures));
+    return pinCount + 1;
   }
 
   boolean isRebuildPending(GroupState group, int slot) {
@@ -49,6 +53,7 @@ final class OperatorOrders {
 
   /** Returns when to call again. */
   long sendIfDue(long nowNanos) {
+    checkProposedImage();
     if (pending.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -60,15 +65,32 @@ final class OperatorOrders {
     return repeatAtNanos;
   }
 
+  private void checkProposedImage() {
+    Rollout rollout = context.state().rollout;
+    long pinCount = rollout.pinCount;
+    if (pinCount != checkedPinCount && rollout.awaitsHost(context.host())) {
+      context
+          .ports()
+          .checkImage(
+              rollout.proposedImage.digest(),
+              error -> addOrder(new Command.ImageChecked(pinCount, context.host(), error)));
+    }
+    checkedPinCount = pinCount;
+  }
+
   private void addOrder(Command command) {
     pending.add(command);
     repeatAtNanos = Long.MIN_VALUE;
   }
 
   private boolean isCommitted(Command command) {
+    Rollout rollout = context.state().rollout;
+    if (command instanceof Command.ImageChecked check) {
+      return rollout.pinCount != check.pinCount() || !rollout.awaitsHost(check.host());
+    }
     return command instanceof Command.OrderRebuild order
         ? context.state().getGroup(order.group()).slots[order.slot()].orderCount
             > order.orderCount()
-        : context.state().pinCount > ((Command.PinImage) command).pinCount();
+        : rollout.pinCount > ((Command.ProposePin) command).pinCount();
   }
 }

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The coordinator's decisions on deadlines, suspects and rebuilds, derived from committed state.
@@ -102,6 +103,12 @@ final class RebuildScheduler {
     cellRefillMicros = state.reactiveRefillMicros;
     Arrays.fill(transferCounts, 0);
     Arrays.fill(unplannedTransferCounts, 0);
+    if (state.rollout.hasProposal()
+        && IntStream.range(0, Thresholds.SLOT_COUNT)
+            .filter(log::isReachable)
+            .noneMatch(state.rollout::awaitsHost)) {
+      queue.addCommand(new Command.CommitPin(state.rollout.pinCount));
+    }
     List<GroupState> idleGroups = new ArrayList<>();
     for (int groupId : settings.groups()) {
       GroupState group = state.groups.get(groupId);
@@ -111,6 +118,9 @@ final class RebuildScheduler {
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
         checkLiveness(group, slot);
         checkAccusations(group, slot);
+      }
+      if (state.rollout.canActivate(group)) {
+        proposeCommand(new Command.Activate(group.id));
       }
       Rebuild rebuild = group.rebuild;
       if (rebuild == null) {

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
@@ -22,10 +23,13 @@ import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One running incarnation: its calls, which are hostile input, and the notices that it is owed. */
 final class ReplicaSession {
+  private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
@@ -46,6 +50,8 @@ final class ReplicaSession {
   private long nextIndex;
 
   private boolean admitted;
+  private boolean blocked;
+  private long heartbeatAtNanos;
 
   ReplicaSession(HostContext context, long incarnation, long nowNanos) {
     this.context = context;
@@ -63,6 +69,9 @@ final class ReplicaSession {
   boolean onCall(GroupState group, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
       return onVote(group, vote, nowNanos);
+    } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
+      blocked = heartbeat.blocked();
+      heartbeatAtNanos = nowNanos;
     } else if (call instanceof AppliedReport report) {
       appliedReport = report;
     } else if (call instanceof CounterReport report) {
@@ -89,6 +98,13 @@ final class ReplicaSession {
   void onCoordinatorChanged(long nowNanos) {
     votes.resendAll(nowNanos);
     reporter.resendReport();
+  }
+
+  Progress getProgress(long nowNanos) {
+    if (nowNanos - heartbeatAtNanos > HEARTBEAT_TIMEOUT_NANOS) {
+      return Progress.SILENT;
+    }
+    return blocked ? Progress.BLOCKED : Progress.ACTIVE;
   }
 
   boolean hasWaitingCertificate() {
@@ -127,6 +143,7 @@ final class ReplicaSession {
     }
     if (!admitted) {
       admitted = true;
+      heartbeatAtNanos = nowNanos;
       context.ports().erasePreviousDirectory(group.id);
     }
     return Math.min(
@@ -158,7 +175,11 @@ final class ReplicaSession {
               .trySendNotice(
                   group.id,
                   new WormholeNotice.Welcome(
-                      HistoryId.UPGRADED, view, slot.joinIndex, slot.joinCheckpoint));
+                      HistoryId.UPGRADED,
+                      view,
+                      slot.joinIndex,
+                      slot.joinCheckpoint,
+                      group.getApplicationAfter(slot.joinCheckpoint.index())));
       nextIndex = writable ? slot.joinCheckpoint.index() + 1 : 0;
     }
     while (writable && nextIndex <= group.history.getLastIndex()) {

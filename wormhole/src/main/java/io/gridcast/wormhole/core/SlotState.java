@@ -1,9 +1,10 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -17,6 +18,7 @@ final class SlotState implements Encodable {
   /** The boot that runs that incarnation, or 0 once it has ended. */
   long bootId;
 
+  long lastBootId;
   long launchedAtMicros;
   StopCause stopCause = StopCause.HOST_RESTARTED;
 
@@ -58,7 +60,13 @@ final class SlotState implements Encodable {
   /** Set by a rebuild, and cleared by the join that proves that the host has wiped. */
   boolean wipePending;
 
-  Digest image = Digest.ZERO;
+  /** The image of the last incarnation. */
+  Image image = Image.NONE;
+
+  /** The image of the last member that has ended, unless it crashed soon after its start. */
+  Image provenImage = Image.NONE;
+
+  Progress progress = Progress.ACTIVE;
 
   SlotState(long createdAtMicros) {
     downAtMicros = createdAtMicros;
@@ -92,7 +100,10 @@ final class SlotState implements Encodable {
     slot.rebuildCount = decoder.getLong();
     slot.rebuildKind = decoder.getEnum(RebuildKind.values());
     slot.wipePending = decoder.getBoolean();
-    slot.image = Digest.readFrom(decoder);
+    slot.image = Image.readFrom(decoder);
+    slot.provenImage = Image.readFrom(decoder);
+    slot.lastBootId = decoder.getLong();
+    slot.progress = decoder.getEnum(Progress.values());
     return slot;
   }
 
@@ -106,6 +117,11 @@ final class SlotState implements Encodable {
     encoder.putLong(suspectIncarnation);
     encoder.putBoolean(ordered).putLong(orderCount).putLong(skippedAtMicros);
     encoder.putLong(rebuiltAtMicros).putLong(rebuildCount).putEnum(rebuildKind);
-    encoder.putBoolean(wipePending).put(image);
+    encoder
+        .putBoolean(wipePending)
+        .put(image)
+        .put(provenImage)
+        .putLong(lastBootId)
+        .putEnum(progress);
   }
 }

@@ -6,15 +6,21 @@ import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Derives one status report, with its alarms, from the current state. */
 final class StatusBuilder {
+  private static final long RECENT_COMMIT_MICROS = TimeUnit.SECONDS.toMicros(2);
+
   private final CoreSettings settings;
   private final CellLog log;
   private final CellState state;
@@ -33,13 +39,23 @@ final class StatusBuilder {
   CellStatus buildStatus(Collection<LocalReplica> replicas) {
     LogStatus logStatus = log.getStatus();
     addLogAlarms(logStatus);
+    Rollout rollout = state.rollout;
+    if (!rollout.failure.isEmpty()) {
+      alarms.add(new Alarm(AlarmType.ROLLOUT_HALTED, -1, -1, rollout.failure));
+    }
     List<GroupStatus> groups = replicas.stream().map(this::buildGroup).toList();
     return new CellStatus(
         logStatus,
         settings.rebuildInterval().toMillis(),
         settings.getRebuildDeadline().toMillis(),
         settings.getExposureBound().toMillis(),
-        state.pinnedImage,
+        new RolloutStatus(
+            rollout.pinnedImage.digest(),
+            rollout.pinnedImage.manifest().getTargetApplication(),
+            !rollout.failure.isEmpty(),
+            rollout.pinCount,
+            rollout.hasProposal(),
+            rollout.refusal),
         alarms,
         groups);
   }
@@ -106,10 +122,43 @@ final class StatusBuilder {
         group.history.getLastIndex(),
         group.checkpoint.index(),
         group.isThrottled(),
+        checkStall(group),
+        List.copyOf(group.applications.values()),
         group.rebuild == null ? -1 : group.rebuild.slot(),
         group.getNextTurnMicros(settings),
         slots,
         replica.getStatus());
+  }
+
+  /**
+   * A group needs a quorum of active members. A recent commit proves that a quorum votes, whatever
+   * its members report, and then it needs only enough active ones for a client to accept a reply.
+   */
+  private boolean checkStall(GroupState group) {
+    List<Integer> activeSlots =
+        IntStream.range(0, Thresholds.SLOT_COUNT)
+            .filter(
+                slot -> group.view.isMember(slot) && group.slots[slot].progress == Progress.ACTIVE)
+            .boxed()
+            .toList();
+    if (activeSlots.size() >= Thresholds.QUORUM
+        || group.countMembersExcept(-1) < Thresholds.QUORUM
+        || (activeSlots.size() > Thresholds.MAX_HOSTILE
+            && nowMicros - group.lastBatchMicros < RECENT_COMMIT_MICROS)) {
+      return false;
+    }
+    alarms.add(
+        new Alarm(
+            AlarmType.STALLED,
+            group.id,
+            -1,
+            "group="
+                + group.id
+                + " makes no progress: activeSlots="
+                + activeSlots
+                + ", quorum="
+                + Thresholds.QUORUM));
+    return true;
   }
 
   private GroupStatus.Slot buildSlot(GroupState group, int index) {
@@ -156,6 +205,8 @@ final class StatusBuilder {
         slot.suspicion,
         slot.ordered || orders.isRebuildPending(group, index),
         slot.overdue,
-        slot.image);
+        slot.image.digest(),
+        slot.provenImage.digest(),
+        slot.progress);
   }
 }

@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * Storage} out. It is not thread-safe. Operator requests throw {@link RefusedException}.
  */
 public final class WormholeCore {
+  private static final long PROGRESS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final CoreSettings settings;
   private final WormholePorts ports;
   private final CellState state;
@@ -40,6 +43,7 @@ public final class WormholeCore {
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
   private @Nullable GroupCoordinator coordinator;
   private long ordersRefusedAtNanos = Long.MIN_VALUE;
+  private long progressCheckAtNanos = Long.MIN_VALUE;
 
   /** The replicas that have a deadline, which few have at any time. */
   private final Set<LocalReplica> waitingReplicas = new LinkedHashSet<>();
@@ -108,8 +112,13 @@ public final class WormholeCore {
     }
     long nowNanos = ports.getNanos();
 
+    long deadlineNanos = orders.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
     long replicaDeadlineNanos = pollReplicas(nowNanos);
-    long deadlineNanos = Math.min(barriers.sendIfDue(nowNanos), orders.sendIfDue(nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
+    if (nowNanos >= progressCheckAtNanos) { // The log's timers drive it.
+      progressCheckAtNanos = nowNanos + PROGRESS_CHECK_INTERVAL_NANOS;
+      replicas.values().forEach(replica -> replica.reportProgress(nowNanos));
+    }
     outbox.flush();
     if (coordinator != null) {
       coordinator.poll(nowNanos);
@@ -127,9 +136,9 @@ public final class WormholeCore {
   }
 
   /** See {@code AdminClient#pinImage}. */
-  public void pinImage(Digest image) {
+  public long pinImage(Image image, boolean ignoresFailures) {
     requireCoordinator();
-    orders.pinImage(image);
+    return orders.pinImage(image, ignoresFailures);
   }
 
   /** See {@code AdminClient#forceColdStart}. */

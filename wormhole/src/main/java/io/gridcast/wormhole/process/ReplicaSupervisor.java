@@ -58,7 +58,7 @@ final class ReplicaSupervisor {
         () -> loop.execute(() -> core.onReplicaExited(launch.group(), launch.incarnation()));
     worker.execute(
         () -> {
-          Digest image = launch.image().equals(Digest.ZERO) ? config.imageDigest() : launch.image();
+          Digest image = launch.image();
           try {
             verifyImageSince(image, orderedAtNanos);
           } catch (RefusedException e) {

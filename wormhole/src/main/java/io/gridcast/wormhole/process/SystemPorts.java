@@ -1,9 +1,11 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -25,6 +27,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The core's ports on the operating system. All methods run under the event loop's lock. */
@@ -32,6 +35,7 @@ final class SystemPorts implements WormholePorts {
   /** Beyond this backlog a certificate is dropped, and its clients ask again. */
   private static final int MAX_QUEUED_SIGNATURES = 2048;
 
+  private final HostImages images;
   private final EventLoop loop;
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
@@ -49,6 +53,7 @@ final class SystemPorts implements WormholePorts {
   private @Nullable WormholeCore core;
 
   SystemPorts(
+      HostImages images,
       EventLoop loop,
       ControlChannel channel,
       ReplicaSupervisor supervisor,
@@ -58,6 +63,7 @@ final class SystemPorts implements WormholePorts {
     machineBootId =
         UUID.fromString(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0))
             .getLeastSignificantBits();
+    this.images = images;
     this.loop = loop;
     this.channel = channel;
     this.supervisor = supervisor;
@@ -133,6 +139,16 @@ final class SystemPorts implements WormholePorts {
             loop.execute(() -> deliverCertificate(incarnation, certificate));
           });
     }
+  }
+
+  @Override
+  public Image getConfiguredImage() {
+    return images.readConfiguredImage();
+  }
+
+  @Override
+  public void checkImage(Digest image, Consumer<String> onChecked) {
+    images.checkImage(image, onChecked);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
@@ -27,6 +28,7 @@ public final class Wormhole {
 
   private final ControlChannel channel;
   private final ReplicaSupervisor supervisor;
+  private final HostImages images;
   private final SystemPorts ports;
   private final WormholeCore core;
 
@@ -40,9 +42,15 @@ public final class Wormhole {
     Files.createDirectories(config.logDirectory());
     Executor diskWorker = EventLoop.startWorker("disk");
     supervisor = new ReplicaSupervisor(config, loop);
+    images = new HostImages(config, loop);
     ports =
         new SystemPorts(
-            loop, channel, supervisor, new AuditLog(config.getAuditFile(), diskWorker), keys);
+            images,
+            loop,
+            channel,
+            supervisor,
+            new AuditLog(config.getAuditFile(), diskWorker),
+            keys);
     FileStorage storage =
         new FileStorage(
             config.dataDirectory(),
@@ -92,11 +100,11 @@ public final class Wormhole {
     return switch (request.operation()) {
       case GET_STATUS -> callOnLoop(this::getStatus);
       case ORDER_REBUILD ->
-          callOnLoop(
-              () -> core.orderRebuild(request.group(), request.slot(), request.queueIfUnsafe()));
+          callOnLoop(() -> core.orderRebuild(request.group(), request.slot(), request.force()));
       case PIN_IMAGE -> {
         ReplicaSupervisor.verifyImage(config, request.image());
-        yield runOnLoop(() -> core.pinImage(request.image()));
+        Image image = images.readImage(request.image());
+        yield callOnLoop(() -> core.pinImage(image, request.force()));
       }
       case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
     };

@@ -15,7 +15,6 @@ import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Collections;
@@ -31,7 +30,7 @@ class RebuildTest {
     cell.runFor(1000);
     assertThat(cell.hosts.get(3).launches)
         .last()
-        .isEqualTo(new ReplicaLaunch(0, 2, 0, Digest.ZERO));
+        .isEqualTo(new ReplicaLaunch(0, 2, 0, SimulatedHost.CONFIGURED_IMAGE.digest()));
     assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
     assertThat(cell.getGroup(0).slots().get(3).ageMillis()).isGreaterThan(6000);
   }
@@ -226,19 +225,6 @@ class RebuildTest {
     cell.linkFilter = (sender, receiver) -> true;
     cell.runFor(2000);
     assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::slot).containsExactly(6);
-  }
-
-  @Test
-  void pinnedImageRollsOutByRebuildsOnly() {
-    SimulatedCell cell = SimulatedCell.startCell(1, 1, 3);
-    Digest image = new Digest(9, 9, 9, 9);
-    cell.hosts.get(2).core.pinImage(image);
-    cell.runFor(100);
-    cell.hosts.get(0).core.onReplicaExited(0, 1);
-    cell.runFor(500);
-    assertThat(cell.getReplica(0, 0).launch.image()).isEqualTo(Digest.ZERO);
-    cell.runFor(21_000);
-    assertThat(cell.hosts).allMatch(host -> host.replicas.get(0).launch.image().equals(image));
   }
 
   private static void assertAgesStayBounded(

@@ -3,11 +3,13 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -20,6 +22,9 @@ import java.util.function.Consumer;
 
 /** One host of a {@link SimulatedCell}: a core, its ports and its scripted replicas. */
 final class SimulatedHost implements WormholePorts {
+  static final Image CONFIGURED_IMAGE =
+      new Image(new Digest(1, 1, 1, 1), new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))));
+
   final int index;
   final Map<Integer, ScriptedReplica> replicas = new TreeMap<>();
   final List<ReplicaLaunch> launches = new ArrayList<>();
@@ -32,6 +37,7 @@ final class SimulatedHost implements WormholePorts {
   long syncNanos = 100_000;
   long sentBytes;
   int erasedCount;
+  String imageError = "";
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
 
   private final SimulatedCell cell;
@@ -138,6 +144,16 @@ final class SimulatedHost implements WormholePorts {
   }
 
   @Override
+  public Image getConfiguredImage() {
+    return CONFIGURED_IMAGE;
+  }
+
+  @Override
+  public void checkImage(Digest image, Consumer<String> onChecked) {
+    scheduleEvent(20_000_000, () -> onChecked.accept(imageError));
+  }
+
+  @Override
   public void startReplica(ReplicaLaunch launch) {
     ScriptedReplica replica =
         new ScriptedReplica(
@@ -150,6 +166,18 @@ final class SimulatedHost implements WormholePorts {
     onReplicaStarted.accept(replica);
     VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
     scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key)));
+    scheduleHeartbeat(replica);
+  }
+
+  private void scheduleHeartbeat(ScriptedReplica replica) {
+    scheduleEvent(
+        1_000_000_000,
+        () -> {
+          if (replica.equals(replicas.get(replica.launch.group()))) {
+            replica.sendCall(new WormholeCall.Heartbeat(false));
+            scheduleHeartbeat(replica);
+          }
+        });
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -39,6 +40,7 @@ final class ProcessCell implements AutoCloseable {
       Path base = root.resolve("h" + host);
       Path image = Files.createDirectories(base.resolve("images/new"));
       Files.writeString(image.resolve("code"), "version 1");
+      new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))).write(image);
       Digest digest = ImageDigest.compute(image);
       Files.move(image, image.resolveSibling(digest.toString()));
       WormholeConfig config =

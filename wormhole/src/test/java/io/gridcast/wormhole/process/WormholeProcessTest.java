@@ -103,7 +103,7 @@ class WormholeProcessTest {
     WormholeConfig config = cell.configs.get(3);
     Path code = config.getImageDirectory(config.imageDigest()).resolve("code");
     Files.writeString(code, "altered");
-    assertThatThrownBy(() -> cell.getClient(3).pinImage(config.imageDigest()))
+    assertThatThrownBy(() -> cell.getClient(3).pinImage(config.imageDigest(), false))
         .hasMessageContaining("was altered");
     getReplicaProcess(3).destroyForcibly();
     waitUntil(

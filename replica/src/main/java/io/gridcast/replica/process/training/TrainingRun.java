@@ -6,6 +6,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.File;
 import java.io.IOException;
@@ -41,12 +42,15 @@ public final class TrainingRun {
   private final String imageDirectory;
   private final List<byte[]> updates;
   private final Identity authority = Identity.generate();
-  private final TrainingWormhole wormhole = new TrainingWormhole();
+  private final TrainingWormhole wormhole;
 
-  private TrainingRun(Path directory, String imageDirectory, List<byte[]> updates) {
+  private TrainingRun(Path directory, String imageDirectory, List<byte[]> updates)
+      throws IOException {
     this.directory = directory;
     this.imageDirectory = imageDirectory;
     this.updates = updates;
+    wormhole =
+        new TrainingWormhole(ImageManifest.read(Path.of(imageDirectory)).getTargetApplication());
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {

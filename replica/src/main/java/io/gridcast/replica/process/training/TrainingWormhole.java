@@ -4,6 +4,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
@@ -42,8 +43,13 @@ final class TrainingWormhole {
   private final List<LogEntry> log = new ArrayList<>();
   private final long[] nextNumbersByLane = new long[WormholeCall.Vote.DIRECT_LANE + 1];
   private final long startNanos = BootClock.getNanos();
+  private final Digest application;
   private View view = View.INITIAL;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
+
+  TrainingWormhole(Digest application) {
+    this.application = application;
+  }
 
   VerificationKey getKey() {
     return identity.getKey();
@@ -80,7 +86,9 @@ final class TrainingWormhole {
     if (call instanceof WormholeCall.Hello hello) {
       commitView(slot, new Member(Member.State.JOINING, 1, hello.key()));
       sendNotice(
-          socket, new WormholeNotice.Welcome(HistoryId.UPGRADED, view, log.size(), checkpoint));
+          socket,
+          new WormholeNotice.Welcome(
+              HistoryId.UPGRADED, view, log.size(), checkpoint, application));
       for (LogEntry entry : log.subList((int) checkpoint.index(), log.size())) {
         sendNotice(socket, entry);
       }

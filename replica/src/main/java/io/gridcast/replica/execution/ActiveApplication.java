@@ -1,0 +1,45 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Membership;
+import io.gridcast.api.Message;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.wormhole.api.Digest;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Passes each call to the version that the group has agreed on for the next entry. */
+public final class ActiveApplication implements StateMachine {
+  private final Applications applications;
+  private @Nullable StateMachine active;
+
+  public ActiveApplication(Applications applications) {
+    this.applications = applications;
+  }
+
+  public void activateVersion(Digest version) {
+    active = applications.getApplication(version);
+  }
+
+  @Override
+  public byte[] applyUpdate(Message message, Transaction transaction) {
+    return Objects.requireNonNull(active).applyUpdate(message, transaction);
+  }
+
+  @Override
+  public byte[] answerQuery(Message message, StateReader state) {
+    return Objects.requireNonNull(active).answerQuery(message, state);
+  }
+
+  @Override
+  public void applyView(Membership membership, Transaction transaction) {
+    Objects.requireNonNull(active).applyView(membership, transaction);
+  }
+
+  @Override
+  public boolean mayFollowGroup(ClientId client) {
+    return Objects.requireNonNull(active).mayFollowGroup(client);
+  }
+}

@@ -1,0 +1,10 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.StateMachine;
+import io.gridcast.wormhole.api.Digest;
+
+/** The application versions of a replica's image. */
+public interface Applications {
+  /** Throws if the image lacks {@code version}, which ends the incarnation. */
+  StateMachine getApplication(Digest version);
+}

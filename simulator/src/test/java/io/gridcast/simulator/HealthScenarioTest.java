@@ -1,0 +1,85 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HealthScenarioTest {
+  private static final long DETECTION_NANOS = 4 * Nanos.SECOND;
+
+  private final Scenario scenario = new Scenario();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50})
+  void reportsStallOfFourPausedMembersUntilTheyResume(int messagesPerSecond) {
+    scenario.workload.setRate(messagesPerSecond);
+    assertThat(runUntilStalled(DETECTION_NANOS)).isFalse();
+    Fault pause = pauseReplicas(0, 1, 2, 3);
+    assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
+    assertThat(scenario.getStatus().alarms())
+        .extracting(CellStatus.Alarm::type)
+        .contains(CellStatus.AlarmType.STALLED);
+    pause.end();
+    assertThat(scenario.cell.runUntil(() -> !isStalled(), DETECTION_NANOS)).isTrue();
+  }
+
+  @Test
+  void reportsStallOfIdleGroupWhoseMembersCannotReachEachOther() {
+    scenario.faults.partitionLinks(List.of(0, 1, 2));
+    scenario.faults.partitionLinks(List.of(3, 4));
+    assertThat(runUntilStalled(2 * DETECTION_NANOS)).isTrue();
+  }
+
+  @Test
+  void reportsStallThatTwoHostileMembersDeny() {
+    compromiseTwoMembers(
+        call -> call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(false) : null);
+    scenario.workload.setRate(5);
+    pauseReplicas(2, 3);
+    assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
+    assertThat(scenario.cell.runUntil(() -> !isStalled(), 20 * Nanos.SECOND)).isFalse();
+  }
+
+  @Test
+  void ignoresStallThatTwoHostileMembersClaim() {
+    compromiseTwoMembers(
+        call -> call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(true) : call);
+    scenario.faults.killWormhole(2);
+    assertThat(runUntilStalled(2 * DETECTION_NANOS)).isFalse();
+    assertThat(scenario.getStatus().groups().get(0).slots().get(0).progress())
+        .isEqualTo(Progress.BLOCKED);
+
+    scenario.workload.setRate(20);
+    scenario.faults.killWormhole(3);
+    assertThat(runUntilStalled(2 * DETECTION_NANOS)).isFalse();
+  }
+
+  /** Passes the calls of slots 0 and 1 through {@code filter}, which returns null to drop one. */
+  private void compromiseTwoMembers(UnaryOperator<WormholeCall> filter) {
+    scenario.compromiseReplica(0).setCallFilter(filter);
+    scenario.compromiseReplica(1).setCallFilter(filter);
+  }
+
+  private Fault pauseReplicas(int... slots) {
+    return Fault.combineFaults(
+        IntStream.of(slots).mapToObj(slot -> scenario.faults.pauseReplica(0, slot)).toList());
+  }
+
+  private boolean runUntilStalled(long timeoutNanos) {
+    return scenario.cell.runUntil(this::isStalled, timeoutNanos);
+  }
+
+  private boolean isStalled() {
+    return scenario.getStatus().groups().get(0).stalled();
+  }
+}

@@ -1,0 +1,83 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.simulator.cluster.SimulatedImages;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Each version computes other results, so the history checker sees any entry that two versions
+ * apply.
+ */
+class RolloutScenarioTest {
+  private final Scenario scenario = new Scenario();
+
+  @Test
+  void appliesEachEntryWithOneVersionThroughRolloutAndRollback() {
+    pinVersion(1);
+    scenario.workload.setRate(50);
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    waitForActivation(1);
+    scenario.sendMessages(20);
+    pinVersion(0);
+    waitForActivation(0);
+    scenario.rebuildSlot(3);
+    scenario.waitForConvergence();
+    scenario.assertTimely();
+  }
+
+  @Test
+  void replaysAcrossActivationAfterPowerFailure() {
+    pinVersion(1);
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    long firstActivationIndex = waitForActivation(1);
+    scenario.waitUntil(
+        "the checkpoint at the activation",
+        () ->
+            scenario.group.getLog().getEntries().stream()
+                .anyMatch(
+                    entry ->
+                        entry instanceof LogEntry.CheckpointCommitted commit
+                            && commit.checkpoint().index() == firstActivationIndex));
+    scenario.waitForConvergence();
+
+    scenario.group.getReplicas().forEach(replica -> replica.getWorkerThread().pause());
+    scenario.sendMessages(5);
+    pinVersion(0);
+    long activationIndex = waitForActivation(0);
+    scenario.runTraffic(100, 100 * Nanos.MILLISECOND);
+    assertThat(scenario.group.getLog().getCheckpoint().index()).isLessThan(activationIndex);
+    Fault.combineFaults(
+            Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
+        .end();
+    scenario.sendMessages(20);
+    scenario.waitForConvergence();
+  }
+
+  private void pinVersion(int number) {
+    Image image = scenario.cell.getImages().buildImage(number, false);
+    scenario.faults.pinImage(0, image);
+    scenario.waitUntil(
+        "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
+  }
+
+  private long waitForActivation(int number) {
+    scenario.waitUntil("the activation", () -> findActivation(number).isPresent());
+    return findActivation(number).orElseThrow().index();
+  }
+
+  private Optional<LogEntry> findActivation(int number) {
+    return scenario.group.getLog().getEntries().stream()
+        .filter(
+            entry ->
+                entry instanceof LogEntry.ApplicationActivated activation
+                    && activation.version().equals(SimulatedImages.getVersion(number)))
+        .findFirst();
+  }
+}

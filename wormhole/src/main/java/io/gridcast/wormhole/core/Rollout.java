@@ -1,0 +1,182 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+
+/**
+ * What the cell has agreed about images. It keeps one invariant: the pinned image and every running
+ * incarnation have each application version that the group's retained entries need.
+ */
+final class Rollout implements Encodable {
+  private static final int MAX_TEXT_BYTES = 512;
+
+  Image pinnedImage = Image.NONE;
+
+  /** The image that the hosts are checking, or {@link Image#NONE}. */
+  Image proposedImage = Image.NONE;
+
+  long pinCount;
+
+  /** Why the last proposed pin was refused, or empty. */
+  String refusal = "";
+
+  /** The failure that stopped the pinned image's rollout, or empty. */
+  String failure = "";
+
+  private int confirmedHostMask;
+  private boolean proposalIgnoresFailures;
+  private boolean ignoresFailures;
+
+  /** Writes {@code text}, truncated so that a command fits a record. */
+  static void putText(Encoder encoder, String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.ISO_8859_1);
+    encoder.putBytes(Arrays.copyOf(bytes, Math.min(bytes.length, MAX_TEXT_BYTES)));
+  }
+
+  static String getText(Decoder decoder) {
+    return new String(decoder.getBytes(MAX_TEXT_BYTES), StandardCharsets.ISO_8859_1);
+  }
+
+  boolean hasProposal() {
+    return !proposedImage.equals(Image.NONE);
+  }
+
+  boolean awaitsHost(int host) {
+    return hasProposal() && (confirmedHostMask & 1 << host) == 0;
+  }
+
+  void applyCommand(Command command, Collection<GroupState> groups) {
+    if (command instanceof Command.ProposePin pin && pin.pinCount() == pinCount) {
+      if (pinCount++ == 0) {
+        pinnedImage = pin.image();
+      } else {
+        proposedImage = pin.image();
+        proposalIgnoresFailures = pin.ignoresFailures();
+        confirmedHostMask = 0;
+      }
+    } else if (command instanceof Command.ImageChecked check
+        && check.pinCount() == pinCount
+        && awaitsHost(check.host())) {
+      confirmedHostMask |= 1 << check.host();
+      if (!check.error().isEmpty()) {
+        endProposal("host=" + check.host() + ": " + check.error());
+      }
+    } else if (command instanceof Command.CommitPin commit
+        && commit.pinCount() == pinCount
+        && hasProposal()) {
+      endProposal(findIncompatibility(groups));
+    }
+  }
+
+  /** Returns the image of the slot's next incarnation. A restart after a crash keeps its image. */
+  Image selectImage(GroupState group, int slotIndex, boolean hostReturned) {
+    SlotState slot = group.slots[slotIndex];
+    boolean isRestart = !hostReturned && !slot.wipePending && slot.image.equals(slot.provenImage);
+    if (failure.isEmpty()) {
+      return isRestart && group.canRun(slot.image) ? slot.image : pinnedImage;
+    }
+    // The slot's own last image that worked, or else one that works in another slot.
+    for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
+      int index = (slotIndex + offset) % Thresholds.SLOT_COUNT;
+      Image image =
+          group.view.isMember(index) ? group.slots[index].image : group.slots[index].provenImage;
+      if (group.canRun(image)) {
+        return image;
+      }
+    }
+    return pinnedImage;
+  }
+
+  /**
+   * Stops the rollout if the slot has failed on a newly pinned image before it has worked on it.
+   */
+  void recordFailure(GroupState group, int slotIndex) {
+    SlotState slot = group.slots[slotIndex];
+    if (failure.isEmpty()
+        && !ignoresFailures
+        && slot.image.equals(pinnedImage)
+        && !slot.provenImage.equals(pinnedImage)
+        && pinCount > 1) {
+      failure =
+          "image="
+              + pinnedImage.digest()
+              + " failed in group="
+              + group.id
+              + " slot="
+              + slotIndex
+              + " with cause="
+              + slot.stopCause;
+    }
+  }
+
+  /** A quorum of members shows that the image works before the group comes to depend on it. */
+  boolean canActivate(GroupState group) {
+    Digest version = pinnedImage.manifest().getTargetApplication();
+    return failure.isEmpty()
+        && group.countMembersExcept(-1) >= Thresholds.QUORUM
+        && !version.equals(group.getApplicationAfter(Long.MAX_VALUE))
+        && Arrays.stream(group.slots)
+            .allMatch(slot -> slot.bootId == 0 || slot.image.hasApplication(version));
+  }
+
+  static Rollout readFrom(Decoder decoder) {
+    Rollout rollout = new Rollout();
+    rollout.pinnedImage = Image.readFrom(decoder);
+    rollout.proposedImage = Image.readFrom(decoder);
+    rollout.pinCount = decoder.getLong();
+    rollout.confirmedHostMask = decoder.getByte();
+    rollout.proposalIgnoresFailures = decoder.getBoolean();
+    rollout.ignoresFailures = decoder.getBoolean();
+    rollout.refusal = getText(decoder);
+    rollout.failure = getText(decoder);
+    return rollout;
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.put(pinnedImage).put(proposedImage).putLong(pinCount).putByte(confirmedHostMask);
+    encoder.putBoolean(proposalIgnoresFailures).putBoolean(ignoresFailures);
+    putText(encoder, refusal);
+    putText(encoder, failure);
+  }
+
+  private void endProposal(String reason) {
+    if (reason.isEmpty()) {
+      pinnedImage = proposedImage;
+      ignoresFailures = proposalIgnoresFailures;
+      failure = "";
+    }
+    refusal = reason;
+    proposedImage = Image.NONE;
+  }
+
+  private String findIncompatibility(Collection<GroupState> groups) {
+    int stateVersion = proposedImage.manifest().stateVersion();
+    if (stateVersion != pinnedImage.manifest().stateVersion()) {
+      return "the image has stateVersion="
+          + stateVersion
+          + ", the cell stateVersion="
+          + pinnedImage.manifest().stateVersion()
+          + "; that change needs a full stop and `gridcast upgrade`";
+    }
+    for (GroupState group : groups) {
+      for (Digest version : group.applications.values()) {
+        if (!proposedImage.hasApplication(version)) {
+          return "the image lacks an application version that the log of group="
+              + group.id
+              + " needs; build one with `gridcast image build --keep "
+              + version
+              + "`";
+        }
+      }
+    }
+    return "";
+  }
+}

@@ -1,0 +1,175 @@
+package io.gridcast.wormhole.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RolloutTest {
+  private static final Image FIRST_IMAGE = SimulatedHost.CONFIGURED_IMAGE;
+  private static final Digest OLD_VERSION = FIRST_IMAGE.manifest().getTargetApplication();
+  private static final Digest NEW_VERSION = new Digest(2, 0, 0, 0);
+  private static final Image NEW_IMAGE = createImage(1, NEW_VERSION, OLD_VERSION);
+
+  private final SimulatedCell cell = SimulatedCell.startCell(1, 1, 3);
+
+  @Test
+  void rollsOutByRebuildsAndActivatesOnceEverySlotHasTheVersion() {
+    assertThat(pinImage(NEW_IMAGE)).isEmpty();
+    crashReplica(0);
+    cell.runFor(500);
+    assertThat(cell.getReplica(0, 0).launch.image()).isEqualTo(FIRST_IMAGE.digest());
+    cell.waitUntil(21_000, () -> getVersions().contains(NEW_VERSION));
+    assertThat(countSlots(NEW_IMAGE)).isEqualTo(7);
+    cell.runFor(100);
+    assertThat(cell.hosts)
+        .allMatch(host -> host.replicas.get(0).launch.image().equals(NEW_IMAGE.digest()));
+  }
+
+  @Test
+  void refusesImageThatOneReachableHostCannotStart() {
+    cell.hosts.get(5).imageError = "no such image";
+    assertThat(pinImage(NEW_IMAGE)).isEqualTo("host=5: no such image");
+    assertThat(getRollout().pinnedImage()).isEqualTo(FIRST_IMAGE.digest());
+  }
+
+  @Test
+  void refusesAnotherStateVersion() {
+    assertThat(pinImage(createImage(2, OLD_VERSION)))
+        .contains("stateVersion=2", "gridcast upgrade");
+  }
+
+  @Test
+  void requiresEveryVersionSinceTheOlderCheckpoint() {
+    Image withoutOldVersion = createImage(1, NEW_VERSION);
+    assertThat(pinImage(withoutOldVersion)).contains("--keep " + OLD_VERSION);
+    activateNewVersion();
+    assertThat(pinImage(FIRST_IMAGE)).contains("--keep " + NEW_VERSION);
+    commitCheckpoint();
+    assertThat(pinImage(withoutOldVersion)).contains("--keep " + OLD_VERSION);
+    commitCheckpoint();
+    assertThat(pinImage(withoutOldVersion)).isEmpty();
+  }
+
+  @Test
+  void returnsToEarlierVersionWithoutRebuild() {
+    activateNewVersion();
+    pinImage(createImage(1, OLD_VERSION, NEW_VERSION));
+    cell.runFor(100);
+    assertThat(getVersions()).containsExactly(OLD_VERSION, NEW_VERSION, OLD_VERSION);
+  }
+
+  @Test
+  void activatesWithoutDeadHostWhichReturnsOnTheNewImage() {
+    SimulatedHost host = cell.getFollower(1);
+    host.crash();
+    activateNewVersion();
+    cell.runTraffic(0, 2000);
+    cell.startAllHosts();
+    assertThat(host.replicas.get(0).launch.image()).isEqualTo(NEW_IMAGE.digest());
+    assertThat(host.core.getStatus().rollout()).isEqualTo(getRollout());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000_000, 400_000_000})
+  void haltsAtFirstSlotThatFailsBeforeOrAfterAdmission(long lifetimeNanos) {
+    cell.hosts.forEach(host -> failNewImage(host, lifetimeNanos));
+    pinImage(NEW_IMAGE);
+    cell.runFor(25_000);
+    cell.waitUntil(5000, cell::isComplete);
+    assertThat(cell.hosts)
+        .filteredOn(
+            host ->
+                host.launches.stream()
+                    .anyMatch(launch -> launch.image().equals(NEW_IMAGE.digest())))
+        .hasSize(1);
+    assertThat(countSlots(FIRST_IMAGE)).isEqualTo(7);
+    assertThat(cell.getGroup(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
+    assertThat(cell.getCoordinator().core.getStatus().alarms())
+        .extracting(CellStatus.Alarm::type)
+        .containsExactly(CellStatus.AlarmType.ROLLOUT_HALTED);
+
+    cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
+    activateNewVersion();
+  }
+
+  @Test
+  void recoversFromPowerFailureAfterFaultyPin() {
+    cell.hosts.forEach(host -> failNewImage(host, 100_000_000));
+    pinImage(NEW_IMAGE);
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.startAllHosts();
+    assertThat(countSlots(FIRST_IMAGE)).isEqualTo(7);
+    assertThat(getVersions()).containsExactly(OLD_VERSION);
+  }
+
+  @Test
+  void activatesDespiteFailingSlotIfThePinIgnoresFailures() {
+    failNewImage(cell.hosts.get(6), 100_000_000);
+    cell.getCoordinator().core.pinImage(NEW_IMAGE, true);
+    cell.waitUntil(30_000, () -> getVersions().contains(NEW_VERSION));
+    assertThat(cell.getGroup(0).view().isMember(6)).isFalse();
+  }
+
+  private static Image createImage(int stateVersion, Digest... versions) {
+    ImageManifest manifest = new ImageManifest(stateVersion, List.of(versions));
+    return new Image(Digest.compute(manifest.encode()), manifest);
+  }
+
+  private static void failNewImage(SimulatedHost host, long lifetimeNanos) {
+    host.onReplicaStarted =
+        replica -> {
+          if (replica.launch.image().equals(NEW_IMAGE.digest())) {
+            host.scheduleEvent(
+                lifetimeNanos, () -> host.core.onReplicaExited(0, replica.launch.incarnation()));
+          }
+        };
+  }
+
+  private void crashReplica(int slot) {
+    cell.hosts.get(slot).core.onReplicaExited(0, cell.getReplica(0, slot).launch.incarnation());
+  }
+
+  /** Returns the refusal, or an empty string. */
+  private String pinImage(Image image) {
+    long pinCount = cell.getCoordinator().core.pinImage(image, false);
+    cell.waitUntil(5000, () -> getRollout().pinCount() == pinCount && !getRollout().pinPending());
+    return getRollout().refusal();
+  }
+
+  private void activateNewVersion() {
+    assertThat(pinImage(NEW_IMAGE)).isEmpty();
+    cell.waitUntil(25_000, () -> getVersions().contains(NEW_VERSION));
+  }
+
+  private void commitCheckpoint() {
+    long lastIndex = cell.getGroup(0).lastIndex();
+    cell.waitUntil(
+        5000,
+        () -> {
+          cell.voteForNextBatch(0, 0);
+          return cell.getGroup(0).checkpointIndex() > lastIndex;
+        });
+  }
+
+  private long countSlots(Image image) {
+    return cell.getGroup(0).slots().stream()
+        .filter(slot -> slot.image().equals(image.digest()))
+        .count();
+  }
+
+  private List<Digest> getVersions() {
+    return cell.getGroup(0).applications();
+  }
+
+  private RolloutStatus getRollout() {
+    return cell.getCoordinator().core.getStatus().rollout();
+  }
+}
