@@ -5,6 +5,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.function.Consumer;
@@ -69,8 +70,7 @@ public final class ClientCore {
             completions,
             random,
             nowNanos);
-    subscriptions =
-        new Subscriptions(links, lease.getClock(), completions, this::addInternalMessage);
+    subscriptions = new Subscriptions(access, links, lease, completions, this::addInternalMessage);
     statusSupplier = () -> getStatus(polledAtNanos);
     polledAtNanos = nowNanos;
   }
@@ -206,6 +206,12 @@ public final class ClientCore {
       ranking.demoteFaultySlot(slot);
       pipeline.discardVotes(slot);
       subscriptions.discardVotes(slot);
+    }
+
+    @Override
+    public void onHistoryAdopted(HistoryId historyId) {
+      pipeline.beginHistory(historyId);
+      subscriptions.beginHistory();
     }
 
     @Override

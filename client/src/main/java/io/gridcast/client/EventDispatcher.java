@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * When the listener falls behind it pauses the core, which stops the replicas' window.
  */
 final class EventDispatcher implements Subscription, EventListener {
+  private static final String LOGGER_NAME = "io.gridcast.client";
   private static final int PAUSE_AT_CALLS = 256;
   private static final int RESUME_AT_CALLS = PAUSE_AT_CALLS / 2;
 
@@ -22,8 +24,14 @@ final class EventDispatcher implements Subscription, EventListener {
   private final CoreDriver driver;
   private final StreamId stream;
   private final EventListener listener;
-  private final @Nullable OutboxAcknowledger acknowledger;
+  private final StreamStart start;
+  private final boolean isAcknowledging;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+
+  /** Loop thread only. Null unless events are acknowledged. */
+  private @Nullable OutboxAcknowledger acknowledger;
+
+  private volatile @Nullable HistoryId listenerHistoryId;
 
   // Guarded by this.
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
@@ -35,11 +43,18 @@ final class EventDispatcher implements Subscription, EventListener {
       CoreDriver driver,
       StreamId stream,
       EventListener listener,
-      @Nullable OutboxAcknowledger acknowledger) {
+      StreamStart start,
+      boolean isAcknowledging) {
     this.driver = driver;
     this.stream = stream;
     this.listener = listener;
-    this.acknowledger = acknowledger;
+    this.start = start;
+    this.isAcknowledging = isAcknowledging;
+  }
+
+  /** Returns the last history that the listener has accepted, or null before its start. */
+  @Nullable HistoryId findListenerHistoryId() {
+    return listenerHistoryId;
   }
 
   /** Once this is true, the core unsubscribes before it runs any task that is posted later. */
@@ -65,17 +80,29 @@ final class EventDispatcher implements Subscription, EventListener {
       hasEnded = true;
       driver.postTask(core -> core.unsubscribe(stream));
       calls.clear();
-      calls.add(
-          cause == null
-              ? () -> termination.complete(null)
-              : () -> termination.completeExceptionally(cause));
+      calls.add(() -> completeTermination(cause));
     }
     scheduleCalls();
   }
 
   @Override
-  public void onStart(long nextSequence) {
-    addCall(() -> listener.onStart(nextSequence));
+  public void onStart(StreamCursor cursor) {
+    replaceAcknowledger(cursor);
+    addCall(
+        () -> {
+          listenerHistoryId = cursor.historyId();
+          listener.onStart(cursor);
+        });
+  }
+
+  @Override
+  public void onHistoryChange(StreamCursor cursor) {
+    replaceAcknowledger(cursor);
+    addCall(
+        () -> {
+          reportDiscontinuity(() -> listener.onHistoryChange(cursor));
+          listenerHistoryId = cursor.historyId();
+        });
   }
 
   @Override
@@ -102,12 +129,42 @@ final class EventDispatcher implements Subscription, EventListener {
 
   @Override
   public void onGap(long firstMissing, long nextSequence) {
-    addCall(() -> listener.onGap(firstMissing, nextSequence));
+    addCall(() -> reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence)));
   }
 
   @Override
   public void onView(Event event, View view) {
     addEventCall(event, () -> listener.onView(event, view));
+  }
+
+  private void replaceAcknowledger(StreamCursor cursor) {
+    acknowledger =
+        isAcknowledging ? new OutboxAcknowledger(driver.getCore(), cursor.historyId()) : null;
+  }
+
+  private void reportDiscontinuity(Runnable call) {
+    try {
+      call.run();
+    } catch (StreamGapException | HistoryChangedException e) {
+      if (!isAcknowledging || start != StreamStart.OLDEST) {
+        throw e;
+      }
+      // This consumer asked for whatever is pending, and an outbox drops no pending event.
+      System.getLogger(LOGGER_NAME).log(System.Logger.Level.WARNING, "outbox: " + e.getMessage());
+    }
+  }
+
+  private void completeTermination(@Nullable Throwable cause) {
+    if (cause == null) {
+      termination.complete(null);
+      return;
+    }
+    if (termination.getNumberOfDependents() == 0 && !(cause instanceof ClientClosedException)) {
+      // Nobody has asked for the termination, so the program would wait for events unawares.
+      System.getLogger(LOGGER_NAME)
+          .log(System.Logger.Level.ERROR, "the subscription to stream=" + stream + " ended", cause);
+    }
+    termination.completeExceptionally(cause);
   }
 
   private void addEventCall(Event event, Runnable call) {

@@ -5,10 +5,15 @@ import io.gridcast.wormhole.api.View;
 
 /**
  * Receives a stream. Calls are made one at a time, and cover each sequence number from the start
- * exactly once and in order.
+ * exactly once and in order. By default a discontinuity throws, which ends the subscription.
  */
 public interface EventListener {
-  /** The first call: the subscription starts at {@code nextSequence}. */
+  /** The first call: the subscription starts at {@code cursor}. */
+  default void onStart(StreamCursor cursor) {
+    onStart(cursor.nextSequence());
+  }
+
+  /** Called by {@link #onStart(StreamCursor)}, for a listener that saves no cursor. */
   default void onStart(long nextSequence) {}
 
   /** An event on which 3 members agree, and which has not expired. */
@@ -17,8 +22,24 @@ public interface EventListener {
   /** An event that may have expired. The subscriber must not act on it. */
   default void onExpired(Event event) {}
 
-  /** The stream dropped the events from {@code firstMissing} to {@code nextSequence - 1}. */
-  default void onGap(long firstMissing, long nextSequence) {}
+  /**
+   * The stream dropped the events from {@code firstMissing} to {@code nextSequence - 1}.
+   *
+   * @throws StreamGapException unless it is overridden
+   */
+  default void onGap(long firstMissing, long nextSequence) {
+    throw new StreamGapException(firstMissing, nextSequence);
+  }
+
+  /**
+   * The cell began another history, which may lack events that were delivered and reuse their
+   * sequence numbers. The subscription continues at {@code cursor}, the oldest retained event.
+   *
+   * @throws HistoryChangedException unless it is overridden
+   */
+  default void onHistoryChange(StreamCursor cursor) {
+    throw new HistoryChangedException(cursor.historyId());
+  }
 
   /** A view, at its position in the group stream. */
   default void onView(Event event, View view) {}

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
@@ -36,6 +37,11 @@ public record GroupAccess(Credential credential, GroupDescriptor descriptor) imp
 
   public int getGroup() {
     return descriptor.group();
+  }
+
+  /** Returns 16 hexadecimal digits that identify the deployment by its authority's key. */
+  public String getDeploymentId() {
+    return Digest.compute(descriptor.authorityKey().encode()).toString().substring(0, 16);
   }
 
   static GroupAccess readFrom(Decoder decoder) {

@@ -5,6 +5,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.HistoryId;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -102,9 +103,24 @@ public final class GroupClient implements AutoCloseable {
     return submit(Operations.createRevoke(client, minGeneration), options);
   }
 
-  /** Removes this client's outbox events through {@code sequence}. */
+  /** Removes this client's outbox events through {@code sequence}; see {@link #bindToOutbox}. */
   public CompletableFuture<Result> acknowledge(long sequence) {
-    return submit(Operations.createAcknowledge(sequence), SendOptions.DEFAULT);
+    return submit(Operations.createAcknowledge(sequence), bindToOutbox(SendOptions.DEFAULT));
+  }
+
+  /**
+   * Returns {@code options} for a message that refers to an outbox event. Unless they name a
+   * history, they get that of the events which this client's last outbox listener receives, if
+   * there was one.
+   */
+  public SendOptions bindToOutbox(SendOptions options) {
+    synchronized (dispatchers) {
+      EventDispatcher dispatcher = dispatchers.get(StreamId.OUTBOX);
+      HistoryId historyId = dispatcher == null ? null : dispatcher.findListenerHistoryId();
+      return historyId == null || options.historyId() != null
+          ? options
+          : options.withHistoryId(historyId);
+    }
   }
 
   /**
@@ -115,20 +131,18 @@ public final class GroupClient implements AutoCloseable {
    * @throws IllegalStateException if this client already follows {@code stream}
    */
   public Subscription subscribe(StreamId stream, StreamStart start, EventListener listener) {
-    return startSubscription(stream, start, new EventDispatcher(driver, stream, listener, null));
+    return startSubscription(stream, start, listener, false);
   }
 
   /**
    * Follows this client's outbox like {@link #subscribe}, and acknowledges each event after the
    * listener has returned from it. If the process ends before that commits, the next one gets the
-   * event again, unless it starts from a saved cursor.
+   * event again, unless it starts from a saved cursor. From {@link StreamStart#OLDEST} it misses no
+   * pending event, so it logs a gap or a change of history that the listener does not handle, and
+   * continues.
    */
   public Subscription consumeOutbox(StreamStart start, EventListener listener) {
-    OutboxAcknowledger acknowledger = new OutboxAcknowledger(driver.getCore());
-    return startSubscription(
-        StreamId.OUTBOX,
-        start,
-        new EventDispatcher(driver, StreamId.OUTBOX, listener, acknowledger));
+    return startSubscription(StreamId.OUTBOX, start, listener, true);
   }
 
   /**
@@ -141,8 +155,10 @@ public final class GroupClient implements AutoCloseable {
   }
 
   private Subscription startSubscription(
-      StreamId stream, StreamStart start, EventDispatcher dispatcher) {
+      StreamId stream, StreamStart start, EventListener listener, boolean isAcknowledging) {
     Objects.requireNonNull(start, "start");
+    EventDispatcher dispatcher =
+        new EventDispatcher(driver, stream, listener, start, isAcknowledging);
     boolean isPosted;
     synchronized (dispatchers) {
       EventDispatcher previous = dispatchers.get(stream);

@@ -5,12 +5,14 @@ import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,7 @@ final class Lease {
   private final RandomGenerator random;
   private final CellClock clock = new CellClock();
   private final ArrayDeque<Nonce> nonces = new ArrayDeque<>();
+  private @Nullable HistoryId historyId;
   private View view = View.INITIAL;
   private long expiryNanos = Long.MIN_VALUE;
   private long committedIndex;
@@ -34,6 +37,15 @@ final class Lease {
     this.descriptor = descriptor;
     this.verifier = verifier;
     this.random = random;
+  }
+
+  /** Returns the history of the view, or null before the first grant. */
+  @Nullable HistoryId findHistoryId() {
+    return historyId;
+  }
+
+  HistoryId getHistoryId() {
+    return Objects.requireNonNull(historyId, "no lease was granted yet");
   }
 
   View getView() {
@@ -90,13 +102,17 @@ final class Lease {
   void acceptGrant(ReplicaFrame.LeaseGrant grant, long nowNanos) {
     ViewCertificate certificate = grant.certificate();
     Nonce nonce = findNonce(grant.nonce());
-    if (nonce == null || certificate.epochMicros() < clock.getEpochMicros()) {
+    if (nonce == null || isObsolete(certificate, nonce, nowNanos)) {
       acceptView(certificate);
       return;
     }
     if (!NonceTree.computeRoot(nonce.value, grant.proof()).equals(certificate.nonceRoot())) {
       throw new MalformedDataException(
           "the certificate's root does not cover nonce=" + nonce.value);
+    }
+    verifyCertificate(certificate);
+    if (!certificate.historyId().equals(historyId)) {
+      beginHistory(certificate);
     }
     adoptCertificate(certificate);
     nonces.removeIf(other -> other.createdAtNanos <= nonce.createdAtNanos);
@@ -105,12 +121,14 @@ final class Lease {
   }
 
   /**
-   * Adopts the view of {@code certificate} if it is newer. An older one costs no signature check.
+   * Adopts the view of {@code certificate} if it is a newer one of the current history. Any other
+   * costs no signature check. Only a fresh nonce shows that another history is the later one.
    *
    * @throws MalformedDataException if it is forged
    */
   void acceptView(ViewCertificate certificate) {
-    if (certificate.view().number() > view.number()) {
+    if (certificate.historyId().equals(historyId) && certificate.view().number() > view.number()) {
+      verifyCertificate(certificate);
       adoptCertificate(certificate);
     }
   }
@@ -133,13 +151,31 @@ final class Lease {
     return null;
   }
 
-  private void adoptCertificate(ViewCertificate certificate) {
+  private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
+    return certificate.historyId().equals(historyId)
+        ? certificate.epochMicros() < clock.getEpochMicros()
+        : nowNanos - nonce.createdAtNanos >= Budgets.LEASE_NANOS;
+  }
+
+  private void beginHistory(ViewCertificate certificate) {
+    historyId = certificate.historyId();
+    nonces.clear(); // The replaced history may have certified any of them.
+    view = View.INITIAL;
+    committedIndex = 0;
+    certifiedMicros = 0;
+    clock.beginEpoch(certificate.epochMicros());
+  }
+
+  private void verifyCertificate(ViewCertificate certificate) {
     VerificationKey signerKey = descriptor.wormholeKeys().get(certificate.signerHost());
     if (certificate.group() != descriptor.group()
         || !verifier.verify(signerKey, certificate.getSignedBytes(), certificate.signature())) {
       throw new MalformedDataException(
           "invalid certificate for view=" + certificate.view().number());
     }
+  }
+
+  private void adoptCertificate(ViewCertificate certificate) {
     if (certificate.epochMicros() > clock.getEpochMicros()) {
       clock.beginEpoch(certificate.epochMicros());
       expiryNanos = Long.MIN_VALUE;

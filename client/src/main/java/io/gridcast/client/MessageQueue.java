@@ -6,7 +6,9 @@ import io.gridcast.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that no request carries yet, in submission order. */
 final class MessageQueue {
@@ -107,9 +109,20 @@ final class MessageQueue {
   }
 
   void failAll(GridcastException failure) {
-    while (!messages.isEmpty()) {
-      countMessage(messages.getFirst(), -1);
-      completions.failMessage(messages.removeFirst(), failure);
+    failMatching(message -> failure);
+  }
+
+  /** Fails each message for which {@code check} returns a failure. */
+  void failMatching(Function<PendingMessage, @Nullable GridcastException> check) {
+    for (int count = messages.size(); count > 0; count--) {
+      PendingMessage message = messages.removeFirst();
+      GridcastException failure = check.apply(message);
+      if (failure == null) {
+        messages.addLast(message);
+      } else {
+        countMessage(message, -1);
+        completions.failMessage(message, failure);
+      }
     }
   }
 

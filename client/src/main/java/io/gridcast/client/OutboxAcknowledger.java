@@ -1,16 +1,21 @@
 package io.gridcast.client;
 
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.HistoryId;
 
-/** Acknowledges handled outbox events, with one message in flight. Loop thread only. */
+/**
+ * Acknowledges handled outbox events of one history, with one message in flight. Loop thread only.
+ */
 final class OutboxAcknowledger implements ResultListener {
   private final ClientCore core;
+  private final SendOptions options;
   private long handledSequence;
   private long sentSequence;
   private boolean isInFlight;
 
-  OutboxAcknowledger(ClientCore core) {
+  OutboxAcknowledger(ClientCore core, HistoryId historyId) {
     this.core = core;
+    this.options = SendOptions.DEFAULT.withHistoryId(historyId);
   }
 
   void acknowledge(long sequence) {
@@ -20,10 +25,7 @@ final class OutboxAcknowledger implements ResultListener {
       sentSequence = handledSequence;
       core.addInternalMessage(
           new PendingMessage(
-              Operations.createAcknowledge(sentSequence),
-              SendOptions.DEFAULT,
-              BootClock.getNanos(),
-              this));
+              Operations.createAcknowledge(sentSequence), options, BootClock.getNanos(), this));
     }
   }
 

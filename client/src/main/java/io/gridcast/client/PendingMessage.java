@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Operation;
+import io.gridcast.wormhole.api.HistoryId;
+import org.jspecify.annotations.Nullable;
 
 /** A submitted message, until its listener has been told the outcome. */
 final class PendingMessage {
@@ -25,5 +27,13 @@ final class PendingMessage {
   /** Returns the earliest expiry that the message accepts in order to share a request. */
   long getEarliestExpiryNanos() {
     return expiryNanos - options.expiry().toNanos() / 16;
+  }
+
+  /** Returns the failure of a message that must not be applied in {@code historyId}, or null. */
+  @Nullable HistoryChangedException checkHistory(@Nullable HistoryId historyId) {
+    HistoryId expected = options.historyId();
+    return expected == null || historyId == null || expected.equals(historyId)
+        ? null
+        : new HistoryChangedException(historyId);
   }
 }

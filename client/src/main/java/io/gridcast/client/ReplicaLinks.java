@@ -8,12 +8,14 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -41,6 +43,9 @@ final class ReplicaLinks implements LinkListener {
 
     /** The incarnation that was the member in {@code slot} is no longer in the view. */
     void onMemberLeft(int slot);
+
+    /** The lease names its first history, or another one than before. */
+    void onHistoryAdopted(HistoryId historyId);
 
     void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos);
   }
@@ -152,6 +157,7 @@ final class ReplicaLinks implements LinkListener {
       return;
     }
     View oldView = lease.getView();
+    HistoryId oldHistoryId = lease.findHistoryId();
     ReplicaFrame frame;
     try {
       frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
@@ -164,7 +170,11 @@ final class ReplicaLinks implements LinkListener {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
     }
-    if (lease.getView().number() != oldView.number()) {
+    boolean isNewHistory = !Objects.equals(oldHistoryId, lease.findHistoryId());
+    if (isNewHistory) {
+      listener.onHistoryAdopted(lease.getHistoryId());
+    }
+    if (isNewHistory || lease.getView().number() != oldView.number()) {
       applyView(oldView, nowNanos);
     }
     updateActiveMask(nowNanos);

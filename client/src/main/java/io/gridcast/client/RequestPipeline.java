@@ -6,6 +6,7 @@ import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
@@ -63,6 +64,11 @@ final class RequestPipeline {
   }
 
   void addMessage(PendingMessage message) {
+    HistoryChangedException refusal = message.checkHistory(lease.findHistoryId());
+    if (refusal != null) {
+      completions.failMessage(message, refusal);
+      return;
+    }
     ranking.countMessage(message.submittedAtNanos);
     queue.addLast(message);
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
@@ -104,6 +110,11 @@ final class RequestPipeline {
         links.send(slotMask, request.frame, true, nowNanos);
       }
     }
+  }
+
+  void beginHistory(HistoryId historyId) {
+    session.beginHistory(historyId);
+    queue.failMatching(message -> message.checkHistory(historyId));
   }
 
   void discardVotes(int slot) {
@@ -183,7 +194,9 @@ final class RequestPipeline {
     ProposerOrder order = ranking.getOrder(links.getMemberMask(), nowNanos);
     SignedRequest signed =
         SignedRequest.sign(
-            session.createRequest(messages, order, lease.getClock(), nowNanos), signer);
+            session.createRequest(messages, order, lease.getClock(), nowNanos),
+            lease.getHistoryId(),
+            signer);
     long resendDelayNanos = pacer.getResendDelayNanos();
     int activeMask = links.getActiveMask();
     InFlightRequest request =

@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.HistoryId;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of one message. Both durations count from the call that submits it.
@@ -12,8 +14,12 @@ import java.time.Duration;
  * @param urgent whether the message is sent without waiting for coalescing, and, for a console,
  *     voted on directly and proposed before other clients' requests. It never overtakes its own
  *     client's messages.
+ * @param historyId the only history of the cell in which the message may be applied, or null for
+ *     any. A message that refers to an event needs it, since another history reuses the event's
+ *     numbers.
  */
-public record SendOptions(Duration expiry, Duration timeout, boolean urgent) {
+public record SendOptions(
+    Duration expiry, Duration timeout, boolean urgent, @Nullable HistoryId historyId) {
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   /** An expiry of 10 s and a timeout of 15 s. */
@@ -25,16 +31,24 @@ public record SendOptions(Duration expiry, Duration timeout, boolean urgent) {
     checkDuration("timeout", timeout);
   }
 
+  public SendOptions(Duration expiry, Duration timeout, boolean urgent) {
+    this(expiry, timeout, urgent, null);
+  }
+
   public SendOptions withExpiry(Duration value) {
-    return new SendOptions(value, timeout, urgent);
+    return new SendOptions(value, timeout, urgent, historyId);
   }
 
   public SendOptions withTimeout(Duration value) {
-    return new SendOptions(expiry, value, urgent);
+    return new SendOptions(expiry, value, urgent, historyId);
   }
 
   public SendOptions withUrgent(boolean value) {
-    return new SendOptions(expiry, timeout, value);
+    return new SendOptions(expiry, timeout, value, historyId);
+  }
+
+  public SendOptions withHistoryId(HistoryId value) {
+    return new SendOptions(expiry, timeout, urgent, value);
   }
 
   private static void checkDuration(String name, Duration value) {

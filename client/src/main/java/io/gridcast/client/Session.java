@@ -7,6 +7,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -128,6 +129,13 @@ final class Session {
       closeSession(
           new OutcomeUnknownException("outcome unknown: session=" + id + " was never answered"));
     }
+  }
+
+  /** Leaves the session. The new history may or may not include the requests in flight. */
+  void beginHistory(HistoryId historyId) {
+    closeSession(
+        new OutcomeUnknownException(
+            "outcome unknown: the cell began history=" + historyId + " before the reply arrived"));
   }
 
   /** Fails every message in flight; the next request opens a new session. */

@@ -21,7 +21,7 @@ final class StreamFollower {
   private final ReplicaLinks links;
   private final CellClock clock;
   private final EventTally tally;
-  private boolean hasStarted;
+
   private boolean isPaused;
   private boolean hasNews = true;
   private long statedSequence;
@@ -70,10 +70,6 @@ final class StreamFollower {
 
   /** Calls the listener, and returns the next deadline. */
   long poll(long nowNanos) {
-    if (!hasStarted) {
-      hasStarted = true;
-      listener.onStart(tally.getNextSequence());
-    }
     if (hasNews) {
       deliverEvents(nowNanos);
     }

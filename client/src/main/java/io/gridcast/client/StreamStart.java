@@ -1,36 +1,58 @@
 package io.gridcast.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** The position at which a subscription starts. */
 public final class StreamStart {
   /** The oldest event that the stream retains; for an outbox, the first unacknowledged one. */
-  public static final StreamStart OLDEST = new StreamStart(0);
+  public static final StreamStart OLDEST = new StreamStart(0, null);
 
   /** The first event after the subscription's own position in the group's order. */
-  public static final StreamStart NOW = new StreamStart(0);
+  public static final StreamStart NOW = new StreamStart(0, null);
 
   private static final long MAX_SEQUENCE = 1L << 61;
 
   private final long nextSequence;
+  private final @Nullable StreamCursor cursor;
 
-  private StreamStart(long nextSequence) {
+  private StreamStart(long nextSequence, @Nullable StreamCursor cursor) {
     this.nextSequence = nextSequence;
+    this.cursor = cursor;
   }
 
-  /** Resumes from a saved cursor: the sequence number after that of the last handled event. */
+  /**
+   * Resumes from a saved cursor. The subscription fails with {@link InvalidCursorException} unless
+   * the cursor is a position of the subscribed stream in the cell's current history.
+   */
+  public static StreamStart at(StreamCursor cursor) {
+    return new StreamStart(checkSequence(cursor.nextSequence()), cursor);
+  }
+
+  /**
+   * Starts at a sequence number of the cell's current history, whichever that is. The subscription
+   * fails with {@link InvalidCursorException} if the number is past the stream's end.
+   */
   public static StreamStart at(long nextSequence) {
+    return new StreamStart(checkSequence(nextSequence), null);
+  }
+
+  /** Returns whether this is sequence 1, which every stream has, so that it needs no locating. */
+  boolean isFirstSequence() {
+    return nextSequence == 1;
+  }
+
+  /** Chooses the start in the stream that retains {@code firstSequence} and ends at {@code end}. */
+  StreamCursor resolveCursor(long firstSequence, StreamCursor end) {
+    if (cursor != null) {
+      return cursor;
+    }
+    return this == NOW ? end : end.withNextSequence(this == OLDEST ? firstSequence : nextSequence);
+  }
+
+  private static long checkSequence(long nextSequence) {
     if (nextSequence < 1 || nextSequence > MAX_SEQUENCE) {
       throw new IllegalArgumentException("nextSequence=" + nextSequence + " is outside 1..2^61");
     }
-    return new StreamStart(nextSequence);
-  }
-
-  /** Returns the cursor, or 0 if the group must locate it. */
-  long getNextSequence() {
     return nextSequence;
-  }
-
-  /** Chooses the start from the result of {@code LOCATE_STREAM}. */
-  long resolveSequence(long firstSequence, long endSequence) {
-    return this == NOW ? endSequence : firstSequence;
   }
 }

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 public interface Subscription extends AutoCloseable {
   /**
    * Returns a future that completes after the listener's last call. It completes normally after
-   * {@link #close}, and otherwise with the cause: a {@link SubscriptionDeniedException}, a {@link
-   * ClientClosedException}, or what the listener threw.
+   * {@link #close}, and otherwise with the cause: a {@link SubscriptionDeniedException}, an {@link
+   * InvalidCursorException}, a {@link ClientClosedException}, or what the listener threw.
    */
   CompletableFuture<Void> getTermination();
 

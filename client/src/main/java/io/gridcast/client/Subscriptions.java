@@ -11,14 +11,17 @@ import org.jspecify.annotations.Nullable;
 final class Subscriptions {
   private static final StreamId[] STREAMS = StreamId.values();
 
-  /** A subscription. It has no follower until its start is located. */
+  /** A subscription within one history. It has no follower until its start is located. */
   private final class Entry implements ResultListener {
     final StreamId stream;
     final StreamStart start;
     final EventListener listener;
     final Consumer<GridcastException> failureListener;
     @Nullable StreamFollower follower;
-    boolean needsLocate;
+    boolean needsLocate = true;
+
+    /** Whether the listener was started, in this history or an earlier one. */
+    boolean hasStarted;
 
     Entry(
         StreamId stream,
@@ -31,8 +34,29 @@ final class Subscriptions {
       this.failureListener = failureListener;
     }
 
-    void follow(long nextSequence) {
-      follower = new StreamFollower(stream, nextSequence, listener, links, clock);
+    /**
+     * Starts to follow a stream that has reached {@code endSequence}, unless the start is invalid.
+     */
+    void startFollower(long firstSequence, long endSequence) {
+      StreamCursor end = StreamCursor.create(access, lease.getHistoryId(), stream, endSequence);
+      StreamCursor cursor = start.resolveCursor(firstSequence, end);
+      String mismatch = cursor.findMismatch(end);
+      if (mismatch != null) {
+        failEntry(this, new InvalidCursorException(mismatch));
+        return;
+      }
+      follower =
+          new StreamFollower(stream, cursor.nextSequence(), listener, links, lease.getClock());
+      if (hasStarted) {
+        listener.onHistoryChange(cursor);
+      } else {
+        hasStarted = true;
+        listener.onStart(cursor);
+      }
+    }
+
+    boolean isCurrent() {
+      return equals(entries[stream.ordinal()]);
     }
 
     @Override
@@ -42,7 +66,9 @@ final class Subscriptions {
         return;
       }
       Decoder decoder = new Decoder(result.value());
-      follow(start.resolveSequence(decoder.getLong(), decoder.getLong()));
+      if (isCurrent()) {
+        startFollower(decoder.getLong(), decoder.getLong());
+      }
     }
 
     @Override
@@ -58,20 +84,23 @@ final class Subscriptions {
     }
   }
 
+  private final GroupAccess access;
   private final ReplicaLinks links;
-  private final CellClock clock;
+  private final Lease lease;
   private final Completions completions;
   private final Consumer<PendingMessage> submitter;
   private final @Nullable Entry[] entries = new Entry[STREAMS.length];
   private int endedMask;
 
   Subscriptions(
+      GroupAccess access,
       ReplicaLinks links,
-      CellClock clock,
+      Lease lease,
       Completions completions,
       Consumer<PendingMessage> submitter) {
+    this.access = access;
     this.links = links;
-    this.clock = clock;
+    this.lease = lease;
     this.completions = completions;
     this.submitter = submitter;
   }
@@ -84,11 +113,22 @@ final class Subscriptions {
     if (entries[stream.ordinal()] != null) {
       throw new IllegalStateException("stream=" + stream + " already has a subscription");
     }
-    Entry entry = new Entry(stream, start, listener, failureListener);
-    entries[stream.ordinal()] = entry;
-    entry.needsLocate = start.getNextSequence() == 0;
-    if (!entry.needsLocate) {
-      entry.follow(start.getNextSequence());
+    entries[stream.ordinal()] = new Entry(stream, start, listener, failureListener);
+  }
+
+  /** Discards every position and copy of the previous history. */
+  void beginHistory() {
+    for (Entry entry : entries) {
+      if (entry != null) {
+        Entry successor =
+            new Entry(
+                entry.stream,
+                entry.hasStarted ? StreamStart.OLDEST : entry.start,
+                entry.listener,
+                entry.failureListener);
+        successor.hasStarted = entry.hasStarted;
+        entries[entry.stream.ordinal()] = successor;
+      }
     }
   }
 
@@ -155,11 +195,16 @@ final class Subscriptions {
   }
 
   private long pollEntry(Entry entry, long nowNanos) {
-    if (entry.needsLocate) {
+    if (entry.needsLocate && lease.findHistoryId() != null) {
       entry.needsLocate = false;
-      submitter.accept(
-          new PendingMessage(
-              Operations.createLocate(entry.stream), SendOptions.DEFAULT, nowNanos, entry));
+      if (entry.start.isFirstSequence()) {
+        entry.startFollower(1, 1);
+      } else {
+        // Ordered, so neither a hostile nor a lagging member can understate the stream's end.
+        submitter.accept(
+            new PendingMessage(
+                Operations.createLocate(entry.stream), SendOptions.DEFAULT, nowNanos, entry));
+      }
     }
     if (entry.follower == null) {
       return Long.MAX_VALUE;

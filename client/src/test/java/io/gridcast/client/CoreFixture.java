@@ -50,6 +50,10 @@ final class CoreFixture implements Network {
   final Scheduler scheduler = new Scheduler(-5 * ScriptedGroup.SECOND);
 
   final ScriptedGroup group = new ScriptedGroup(scheduler);
+  final GroupAccess access =
+      group.createAccess(
+          Collections.nCopies(
+              Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("unused", 1)));
 
   /** What each slot's address leads to. */
   IntFunction<ScriptedReplica> router = slot -> group.replicas[slot];
@@ -68,9 +72,7 @@ final class CoreFixture implements Network {
     Verifier verifier = new Ed25519Verifier();
     core =
         new ClientCore(
-            group.createAccess(
-                Collections.nCopies(
-                    Thresholds.SLOT_COUNT, InetSocketAddress.createUnresolved("unused", 1))),
+            access,
             settings,
             this,
             group.clientIdentity,

@@ -43,6 +43,11 @@ class EventRecorder implements EventListener {
   }
 
   @Override
+  public void onHistoryChange(StreamCursor cursor) {
+    calls.add("history change " + cursor.nextSequence());
+  }
+
+  @Override
   public void onView(Event event, View view) {
     calls.add("view " + view.number());
   }

@@ -13,14 +13,17 @@ import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -169,6 +172,63 @@ class GroupClientTest {
   }
 
   @Test
+  void endsSubscriptionAtGapThatListenerDoesNotHandle() {
+    runInGroup(
+        () -> {
+          group.emitEvents(3);
+          group.firstSequence = 3;
+        });
+    Subscription subscription =
+        runtime
+            .connect(bundle, 0)
+            .subscribe(
+                StreamId.ROLE,
+                StreamStart.at(1),
+                event -> {
+                  throw new AssertionError("the gap was silent");
+                });
+    assertThatThrownBy(() -> subscription.getTermination().join())
+        .hasCauseInstanceOf(StreamGapException.class);
+  }
+
+  @Test
+  void acknowledgesNoEventOfNewHistoryForEventOfEarlierOne() throws InterruptedException {
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore permits = new Semaphore(0);
+    Semaphore calls = new Semaphore(0);
+    runInGroup(() -> group.emitEvents(1));
+    client.consumeOutbox(
+        StreamStart.OLDEST,
+        event -> {
+          calls.release();
+          permits.acquireUninterruptibly();
+        });
+    calls.acquire();
+    changeHistory(client);
+    assertThatThrownBy(() -> client.acknowledge(1).join())
+        .hasCauseInstanceOf(HistoryChangedException.class);
+    permits.release();
+    calls.acquire(); // The listener now holds the new history's first event.
+    client.query(new byte[4]).join();
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations)))
+        .noneMatch(operation -> operation.kind() == Operation.Kind.ACKNOWLEDGE);
+    client.acknowledge(1).join();
+    permits.release();
+  }
+
+  @Test
+  void endsSubscriptionAtHistoryChangeThatListenerDoesNotHandle() {
+    GroupClient client = runtime.connect(bundle, 0);
+    CompletableFuture<Event> received = new CompletableFuture<>();
+    runInGroup(() -> group.emitEvents(1));
+    CompletableFuture<Void> termination =
+        client.subscribe(StreamId.ROLE, StreamStart.OLDEST, received::complete).getTermination();
+    received.join();
+    changeHistory(client);
+    assertThatThrownBy(termination::join).hasCauseInstanceOf(HistoryChangedException.class);
+  }
+
+  @Test
   void allowsOneSubscriptionPerStreamAtOnce() {
     GroupClient client = runtime.connect(bundle, 0);
     Subscription first = client.subscribe(StreamId.ROLE, StreamStart.at(1), event -> {});
@@ -230,5 +290,18 @@ class GroupClientTest {
             },
             groupLoop)
         .join();
+  }
+
+  /** Returns once {@code client} has adopted a new history. */
+  private void changeHistory(GroupClient client) {
+    runInGroup(
+        () -> {
+          group.historyId = new HistoryId(2);
+          group.view = group.view.replaceSlot(0, group.view.slots().get(0));
+          Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
+        });
+    while (!callGroup(() -> group.view).equals(client.getStatus().view())) {
+      LockSupport.parkNanos(ScriptedGroup.MILLI);
+    }
   }
 }

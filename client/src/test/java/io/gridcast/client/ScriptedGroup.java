@@ -48,6 +48,7 @@ final class ScriptedGroup {
   /** The content of every stream. */
   final List<Event> events = new ArrayList<>();
 
+  HistoryId historyId = new HistoryId(1);
   View view = View.INITIAL;
   long epochMicros;
   LongSupplier commitNanos = () -> 2 * MILLI;
@@ -88,15 +89,7 @@ final class ScriptedGroup {
 
   ViewCertificate certifyView(Digest nonceRoot) {
     return new ViewCertificate(
-            HistoryId.UPGRADED,
-            0,
-            view,
-            logIndex,
-            getCellMicros(),
-            epochMicros,
-            nonceRoot,
-            0,
-            new byte[0])
+            historyId, 0, view, logIndex, getCellMicros(), epochMicros, nonceRoot, 0, new byte[0])
         .signWith(wormhole);
   }
 
@@ -108,6 +101,24 @@ final class ScriptedGroup {
         view.replaceSlot(
             slot, new Member(Member.State.MEMBER, incarnation, replicas[slot].identity.getKey()));
     return replicas[slot];
+  }
+
+  /** Begins a history with an empty state and new incarnations, without telling the client. */
+  void formatCell() {
+    historyId = new HistoryId(historyId.value() + 1);
+    view = View.INITIAL;
+    replaceIncarnations(replicas.length);
+    appliedOperations.clear();
+    replies.clear();
+    nextSequences.clear();
+    events.clear();
+    logIndex = 0;
+  }
+
+  void replaceIncarnations(int count) {
+    for (int index = 0; index < count; index++) {
+      replaceIncarnation(index % replicas.length);
+    }
   }
 
   void announceView() {

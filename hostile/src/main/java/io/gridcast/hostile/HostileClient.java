@@ -8,13 +8,17 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
@@ -78,6 +82,7 @@ public final class HostileClient implements LinkListener {
   private final long[] dialNanos = new long[Thresholds.SLOT_COUNT];
   private final long[] sequences = new long[Thresholds.SLOT_COUNT];
   private final AtomicLong actionCount = new AtomicLong();
+  private HistoryId historyId = HistoryId.UPGRADED;
   private int tacticIndex = -1;
   private long firstSession = FIRST_SESSION;
   private long nextTacticNanos = Long.MIN_VALUE;
@@ -141,7 +146,15 @@ public final class HostileClient implements LinkListener {
   }
 
   @Override
-  public void onFrame(Link link, byte[] frame, long nowNanos) {}
+  public void onFrame(Link link, byte[] frame, long nowNanos) {
+    try {
+      if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.ViewUpdate update) {
+        historyId = update.certificate().historyId();
+      }
+    } catch (MalformedDataException e) {
+      // A hostile replica sent it. The other links announce the history.
+    }
+  }
 
   @Override
   public void onClose(Link link, long nowNanos) {
@@ -243,7 +256,8 @@ public final class HostileClient implements LinkListener {
             true,
             ProposerOrder.startAt(firstSlot),
             operations);
-    lastSubmission = new ClientFrame.Submit(SignedRequest.sign(request, signer)).encode();
+    lastSubmission =
+        new ClientFrame.Submit(SignedRequest.sign(request, historyId, signer)).encode();
     return lastSubmission;
   }
 

@@ -4,29 +4,32 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Verifier;
 import java.nio.charset.StandardCharsets;
 
 /**
- * A request with its client's signature.
+ * A request with its client's signature. The signature also covers the cell's history, since
+ * another history lacks the sessions that would recognize a replay.
  *
  * @param body the encoding of {@code request}
  * @param digest the digest of {@code body}, which the signature covers and a reply names
  */
 public record SignedRequest(Request request, byte[] body, Digest digest, byte[] signature)
     implements Encodable {
-  private static final byte[] CONTEXT = "gridcast request 1".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] CONTEXT = "gridcast request 2".getBytes(StandardCharsets.US_ASCII);
 
-  public static SignedRequest sign(Request request, Signer signer) {
+  public static SignedRequest sign(Request request, HistoryId historyId, Signer signer) {
     byte[] body = request.encode();
     Digest digest = Digest.compute(body);
-    return new SignedRequest(request, body, digest, signer.sign(getSignedBytes(digest)));
+    return new SignedRequest(request, body, digest, signer.sign(getSignedBytes(historyId, digest)));
   }
 
   /** Checks the signature against the credential's key, but not the credential itself. */
-  public boolean hasValidSignature(Verifier verifier) {
-    return verifier.verify(request.credential().key(), getSignedBytes(digest), signature);
+  public boolean hasValidSignature(HistoryId historyId, Verifier verifier) {
+    return verifier.verify(
+        request.credential().key(), getSignedBytes(historyId, digest), signature);
   }
 
   public int getEncodedSize() {
@@ -47,7 +50,11 @@ public record SignedRequest(Request request, byte[] body, Digest digest, byte[] 
     encoder.putBytes(body).putFixedBytes(signature);
   }
 
-  private static byte[] getSignedBytes(Digest digest) {
-    return new Encoder(CONTEXT.length + Digest.BYTES).putFixedBytes(CONTEXT).put(digest).toBytes();
+  private static byte[] getSignedBytes(HistoryId historyId, Digest digest) {
+    return new Encoder(CONTEXT.length + Long.BYTES + Digest.BYTES)
+        .putFixedBytes(CONTEXT)
+        .put(historyId)
+        .put(digest)
+        .toBytes();
   }
 }

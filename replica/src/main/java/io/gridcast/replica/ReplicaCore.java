@@ -51,6 +51,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final Executor executor;
   private final ReadPredictor readPredictor;
   private final RequestPool pool;
+  private final Authenticator authenticator;
   private final Peers peers;
   private final DirectVotePolicy directPolicy;
   private final DirectVoter directVoter;
@@ -79,7 +80,7 @@ public final class ReplicaCore implements ReplicaHandler {
         new Executor(
             ports.stateStore(), application, settings.group(), settings.checkpointIntervalMicros());
     readPredictor = new ReadPredictor(application);
-    Authenticator authenticator = new Authenticator(settings, ports.verifier());
+    authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     DelayEstimate syncTime = new DelayEstimate();
     directPolicy = new DirectVotePolicy(context, peers, syncTime);
@@ -145,6 +146,7 @@ public final class ReplicaCore implements ReplicaHandler {
       clients.onCertificate(signed.certificate());
     } else if (notice instanceof WormholeNotice.Welcome welcome) {
       welcomeNanos = nowNanos;
+      authenticator.setHistoryId(welcome.historyId());
       installView(welcome.view(), nowNanos);
       delivery =
           new DeliveryQueue(

@@ -5,46 +5,52 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.StreamCursor;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.Optional;
 
-/** The saved position of {@code watch}. It names its stream, so that it cannot resume another. */
+/**
+ * The saved position of {@code watch}. It names its stream and history, so that it cannot resume
+ * another.
+ */
 final class CursorFile {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int RELEASE_0_1_VERSION = 1;
   private static final int MAX_FILE_BYTES = 4096;
+  private static final String VERSION_KEY = "version";
+  private static final String HISTORY_KEY = "history";
   private static final String SEQUENCE_KEY = "next_sequence";
 
   private final Path file;
+  private final GroupAccess access;
+  private final StreamId stream;
   private final ObjectNode identity;
 
   CursorFile(Path file, GroupAccess access, StreamId stream) {
     this.file = file;
+    this.access = access;
+    this.stream = stream;
     identity =
         JsonOutput.createObject()
-            .put("version", VERSION)
-            .put(
-                "deployment",
-                Digest.compute(access.descriptor().authorityKey().encode())
-                    .toString()
-                    .substring(0, 16))
+            .put("deployment", access.getDeploymentId())
             .put("group", access.getGroup())
             .put("client", access.credential().client().toString())
             .put("stream", Values.formatEnum(stream));
   }
 
   /** Returns the saved position, or nothing if the file is absent or empty. */
-  OptionalLong readSequence() throws IOException {
+  Optional<StreamCursor> readCursor() throws IOException {
     if (!Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
       throw new IOException("cursor file " + file + ": its directory does not exist");
     }
     if (!Files.exists(file) || (Files.isRegularFile(file) && Files.size(file) == 0)) {
-      return OptionalLong.empty();
+      return Optional.empty();
     }
     JsonNode json = parseFile();
     for (Map.Entry<String, JsonNode> expected : identity.properties()) {
@@ -61,12 +67,29 @@ final class CursorFile {
                 + expected.getValue());
       }
     }
-    return OptionalLong.of(json.get(SEQUENCE_KEY).longValue());
+    return Optional.of(
+        StreamCursor.create(
+            access, parseHistoryId(json), stream, json.get(SEQUENCE_KEY).longValue()));
   }
 
-  void writeSequence(long nextSequence) throws IOException {
-    FileTrees.writePrivateFile(
-        file.toAbsolutePath(), identity.deepCopy().put(SEQUENCE_KEY, nextSequence) + "\n");
+  void writeCursor(StreamCursor cursor) throws IOException {
+    ObjectNode json = JsonOutput.createObject().put(VERSION_KEY, VERSION).setAll(identity);
+    json.put(HISTORY_KEY, cursor.historyId().toString()).put(SEQUENCE_KEY, cursor.nextSequence());
+    FileTrees.writePrivateFile(file.toAbsolutePath(), json + "\n");
+  }
+
+  private HistoryId parseHistoryId(JsonNode json) throws IOException {
+    JsonNode version = json.path(VERSION_KEY);
+    if (version.intValue() == RELEASE_0_1_VERSION) {
+      return HistoryId.UPGRADED;
+    }
+    String history = json.path(HISTORY_KEY).asText();
+    if (version.intValue() != VERSION || !history.matches("\\p{XDigit}{16}")) {
+      throw new IOException(
+          "cursor file %s has version=%s and history=%s, expected %s and 16 hexadecimal digits"
+              .formatted(file, version, history, VERSION));
+    }
+    return HistoryId.parseHex(history);
   }
 
   private JsonNode parseFile() throws IOException {
@@ -76,7 +99,8 @@ final class CursorFile {
     }
     try {
       JsonNode json = new ObjectMapper().readTree(Files.readAllBytes(file));
-      if (!json.path(SEQUENCE_KEY).isIntegralNumber()) {
+      if (!json.path(SEQUENCE_KEY).isIntegralNumber()
+          || !json.path(SEQUENCE_KEY).canConvertToLong()) {
         throw new IOException(problem);
       }
       return json;

@@ -3,6 +3,7 @@ package io.gridcast.cli.grid;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.client.EventListener;
+import io.gridcast.client.StreamCursor;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.protocol.Event;
@@ -11,6 +12,8 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
 final class EventPrinter implements EventListener {
@@ -18,6 +21,7 @@ final class EventPrinter implements EventListener {
 
   // Guarded by this.
   private long remainingCount;
+  private @Nullable StreamCursor start;
   private long nextSequence;
   private boolean stopped;
 
@@ -27,8 +31,9 @@ final class EventPrinter implements EventListener {
   }
 
   @Override
-  public synchronized void onStart(long firstSequence) {
-    nextSequence = firstSequence;
+  public synchronized void onStart(StreamCursor cursor) {
+    start = cursor;
+    nextSequence = cursor.nextSequence();
     notifyAll();
   }
 
@@ -60,6 +65,11 @@ final class EventPrinter implements EventListener {
           .put("incarnation", member.incarnation());
     }
     printLine(json, event.sequence() + 1);
+  }
+
+  /** Returns the cursor at {@code sequence}, once the subscription has started. */
+  synchronized StreamCursor getCursor(long sequence) {
+    return Objects.requireNonNull(start).withNextSequence(sequence);
   }
 
   /** Writes no further line. */

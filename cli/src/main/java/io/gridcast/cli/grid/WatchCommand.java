@@ -3,6 +3,9 @@ package io.gridcast.cli.grid;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.HistoryChangedException;
+import io.gridcast.client.InvalidCursorException;
+import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.protocol.StreamId;
@@ -10,7 +13,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -77,9 +80,8 @@ public final class WatchCommand extends GridSubcommand {
       StreamId stream = chooseStream(group.getClientId());
       CursorFile cursor =
           cursorPath == null ? null : new CursorFile(cursorPath, connection.getAccess(), stream);
-      OptionalLong saved = cursor == null ? OptionalLong.empty() : cursor.readSequence();
-      StreamStart position =
-          saved.isPresent() ? StreamStart.at(saved.getAsLong()) : parseStart(stream);
+      Optional<StreamCursor> saved = cursor == null ? Optional.empty() : cursor.readCursor();
+      StreamStart position = saved.map(StreamStart::at).orElseGet(() -> parseStart(stream));
       waitUntilReady(connection);
 
       EventPrinter printer =
@@ -90,9 +92,24 @@ public final class WatchCommand extends GridSubcommand {
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());
       followStream(connection, printer, cursor);
       subscription.close();
-      connection.awaitResult(termination);
+      awaitTermination(connection, termination);
       return 0;
     }
+  }
+
+  private void awaitTermination(Connection connection, CompletableFuture<Void> termination)
+      throws IOException {
+    Throwable cause =
+        termination.handle((result, failure) -> failure == null ? null : failure.getCause()).join();
+    if (cause instanceof InvalidCursorException || cause instanceof HistoryChangedException) {
+      throw new IOException(
+          connection.describeFailure(cause)
+              + "; to read all that the stream retains, "
+              + (cursorPath == null ? "" : "delete " + cursorPath + " and ")
+              + "use --from oldest",
+          cause);
+    }
+    connection.awaitResult(termination);
   }
 
   /** Saves and acknowledges a position only after its lines are flushed, so no event is lost. */
@@ -108,7 +125,7 @@ public final class WatchCommand extends GridSubcommand {
           next != savedSequence;
           next = printer.awaitProgress(savedSequence)) {
         if (cursor != null) {
-          cursor.writeSequence(next);
+          cursor.writeCursor(printer.getCursor(next));
         }
         if (acknowledge && next > 1) {
           connection.awaitResult(connection.getGroupClient().acknowledge(next - 1));

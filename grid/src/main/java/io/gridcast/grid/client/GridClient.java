@@ -8,6 +8,7 @@ import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
@@ -59,6 +60,8 @@ public final class GridClient {
       Duration lifetime = Duration.ofMillis(command.lifetimeMillis());
       updateOptions =
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
+    } else if (update instanceof CommandClaim || update instanceof CommandResult) {
+      updateOptions = group.bindToOutbox(options);
     }
     return group
         .update(update.encode(), updateOptions)

@@ -3,9 +3,12 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Checks credentials and request signatures. All correct replicas reach the same verdicts. */
 public final class Authenticator {
@@ -14,10 +17,15 @@ public final class Authenticator {
   private final ReplicaSettings settings;
   private final Verifier verifier;
   private final Set<Credential> validCredentials = new HashSet<>();
+  private @Nullable HistoryId historyId;
 
   public Authenticator(ReplicaSettings settings, Verifier verifier) {
     this.settings = settings;
     this.verifier = verifier;
+  }
+
+  public void setHistoryId(HistoryId historyId) {
+    this.historyId = historyId;
   }
 
   public boolean isValid(Credential credential) {
@@ -36,6 +44,11 @@ public final class Authenticator {
   }
 
   boolean isAuthentic(SignedRequest request) {
-    return isValid(request.request().credential()) && request.hasValidSignature(verifier);
+    return isValid(request.request().credential()) && hasValidSignature(request);
+  }
+
+  /** Checks the signature alone. It changes nothing, so any thread may call it. */
+  boolean hasValidSignature(SignedRequest request) {
+    return request.hasValidSignature(Objects.requireNonNull(historyId), verifier);
   }
 }

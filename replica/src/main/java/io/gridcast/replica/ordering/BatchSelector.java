@@ -6,7 +6,6 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.Request;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.execution.Sessions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -62,12 +61,12 @@ final class BatchSelector {
   /** Has a busy proposer's signature check done beside it. The link has proved the credential. */
   void prepareEntry(RequestPool.Entry entry) {
     if (pool.getQueues().size() >= MIN_CLIENTS_FOR_SPARE_THREAD && isPreferred(entry)) {
-      ReplicaPorts ports = context.getPorts();
-      ports
+      context
+          .getPorts()
           .spareThread()
           .execute(
               () -> {
-                if (!entry.isVerified && entry.signed.hasValidSignature(ports.verifier())) {
+                if (!entry.isVerified && authenticator.hasValidSignature(entry.signed)) {
                   entry.isVerified = true;
                 }
               });

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 /** An authorized client that sends whatever frames it is told to, to any slots. */
 public final class RawClient {
   private final Environment environment;
+  private final SimulatedGroup group;
   private final Signer signer;
   private final Credential credential;
   private final SimulatedProcess process;
@@ -33,6 +34,7 @@ public final class RawClient {
 
   RawClient(Environment environment, SimulatedGroup group, Credential credential, Signer signer) {
     this.environment = environment;
+    this.group = group;
     this.credential = credential;
     this.signer = signer;
     process =
@@ -71,6 +73,7 @@ public final class RawClient {
             false,
             ProposerOrder.startAt(preferredSlot),
             List.of(operation)),
+        group.getHistoryId(),
         signer);
   }
 

@@ -10,6 +10,7 @@ import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
@@ -37,6 +38,7 @@ public final class SimulatedGroup {
   private final int id;
   private final Signer authority;
   private final GroupDescriptor descriptor;
+  private HistoryId historyId = HistoryId.UPGRADED;
   private final LogChecker log = new LogChecker(this::handleCommit);
   private final HistoryChecker history;
   private final MembershipChecker membership;
@@ -71,6 +73,15 @@ public final class SimulatedGroup {
 
   public int getId() {
     return id;
+  }
+
+  /** Returns the history that the newest replica was started in. */
+  public HistoryId getHistoryId() {
+    return historyId;
+  }
+
+  void setHistoryId(HistoryId historyId) {
+    this.historyId = historyId;
   }
 
   public LogChecker getLog() {

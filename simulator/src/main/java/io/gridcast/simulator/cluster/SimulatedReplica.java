@@ -191,6 +191,9 @@ public final class SimulatedReplica {
     } else if (notice instanceof LogEntry.ViewCommitted committed) {
       notifiedViewNumber = Math.max(notifiedViewNumber, committed.view().number());
     }
+    if (notice instanceof WormholeNotice.Welcome welcome) {
+      group.setHistoryId(welcome.historyId());
+    }
     Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
         .onNotice(notice, orderingThread.getMonotonicNanos());
   }

@@ -20,6 +20,7 @@ import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -82,7 +83,8 @@ final class TrainingClient implements LinkListener {
             false,
             ProposerOrder.startAt(proposerSlot),
             operations);
-    byte[] frame = new ClientFrame.Submit(SignedRequest.sign(request, identity)).encode();
+    byte[] frame =
+        new ClientFrame.Submit(SignedRequest.sign(request, HistoryId.UPGRADED, identity)).encode();
     loop.execute(() -> links.forEach(link -> link.send(frame)));
     answeredRequests.acquire();
   }

@@ -1,0 +1,16 @@
+package io.gridcast.client;
+
+import io.gridcast.wormhole.api.HistoryId;
+
+/**
+ * The cell began another history, in which sequence numbers repeat. A message that fails with this
+ * was bound to an earlier history, and was not applied.
+ */
+public final class HistoryChangedException extends GridcastException {
+  HistoryChangedException(HistoryId historyId) {
+    super(
+        "a format or a forced cold start began history="
+            + historyId
+            + ", in which earlier stream positions are invalid");
+  }
+}

@@ -1,0 +1,110 @@
+package io.gridcast.client;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.HistoryId;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A position in one stream of one history. Save {@link #toString}, and resume with {@link #parse}
+ * and {@link StreamStart#at(StreamCursor)}.
+ *
+ * @param deployment the {@link GroupAccess#getDeploymentId} of the subscriber
+ * @param nextSequence the sequence number after that of the last handled event
+ */
+public record StreamCursor(
+    String deployment,
+    HistoryId historyId,
+    int group,
+    ClientId client,
+    StreamId stream,
+    long nextSequence) {
+  private static final Pattern FORMAT =
+      Pattern.compile("v1/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)");
+
+  public static StreamCursor create(
+      GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
+    return new StreamCursor(
+        access.getDeploymentId(),
+        historyId,
+        access.getGroup(),
+        access.credential().client(),
+        stream,
+        nextSequence);
+  }
+
+  /**
+   * Reads the result of {@link #toString}.
+   *
+   * @throws IllegalArgumentException if {@code text} has another format
+   */
+  public static StreamCursor parse(String text) {
+    Matcher fields = FORMAT.matcher(text.strip());
+    if (!fields.matches()) {
+      throw new IllegalArgumentException("text=" + text + " is not a stream cursor");
+    }
+    return new StreamCursor(
+        fields.group(1),
+        HistoryId.parseHex(fields.group(2)),
+        Integer.parseInt(fields.group(3)),
+        new ClientId(
+            Role.valueOf(fields.group(4).toUpperCase(Locale.ROOT)),
+            Integer.parseInt(fields.group(5))),
+        StreamId.valueOf(fields.group(6)),
+        Long.parseLong(fields.group(7)));
+  }
+
+  public StreamCursor withNextSequence(long value) {
+    return new StreamCursor(deployment, historyId, group, client, stream, value);
+  }
+
+  /**
+   * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
+   */
+  @Nullable String findMismatch(StreamCursor end) {
+    if (!deployment.equals(end.deployment)) {
+      return describeMismatch("deployment", deployment, end.deployment);
+    }
+    if (group != end.group) {
+      return describeMismatch("group", group, end.group);
+    }
+    if (stream != end.stream) {
+      return describeMismatch("stream", stream, end.stream);
+    }
+    boolean isSameStream =
+        switch (stream) {
+          case OUTBOX -> client.equals(end.client);
+          case ROLE -> client.role() == end.client.role();
+          case GROUP -> true;
+        };
+    if (!isSameStream) {
+      return describeMismatch("client", client, end.client);
+    }
+    if (!historyId.equals(end.historyId)) {
+      return describeMismatch("history", historyId, end.historyId)
+          + ": a format or a forced cold start has replaced its stream";
+    }
+    return nextSequence <= end.nextSequence
+        ? null
+        : "sequence="
+            + nextSequence
+            + " is past the end of stream="
+            + stream
+            + ", whose next sequence is "
+            + end.nextSequence;
+  }
+
+  @Override
+  public String toString() {
+    return "v1/%s/%s/%s/%s/%s/%s"
+        .formatted(deployment, historyId, group, client, stream, nextSequence);
+  }
+
+  private static String describeMismatch(String name, Object actual, Object expected) {
+    return "the cursor has " + name + "=" + actual + ", expected " + expected;
+  }
+}

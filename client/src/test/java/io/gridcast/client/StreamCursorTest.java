@@ -1,0 +1,80 @@
+package io.gridcast.client;
+
+import static io.gridcast.client.ScriptedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StreamCursorTest {
+  private final CoreFixture fixture = new CoreFixture();
+  private final EventRecorder recorder = new EventRecorder();
+  private final StreamCursor cursor =
+      StreamCursor.create(fixture.access, fixture.group.historyId, StreamId.ROLE, 3);
+
+  @BeforeEach
+  void emitEvents() {
+    fixture.group.emitEvents(5);
+  }
+
+  @Test
+  void resumesFromTextOfCursorOfAnotherClientOfTheRole() {
+    subscribe(
+        StreamStart.at(
+            StreamCursor.parse(cursor.toString().replace("console-0", "console-7") + "\n")));
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(3, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "v1/\\w+, v1/0123456789abcdef",
+    "/0{15}1/, /0000000000000002/",
+    "/0/, /1/",
+    "console, substation",
+    "ROLE, GROUP",
+    "3$, 7"
+  })
+  void refusesCursorThatDiffersInOneField(String pattern, String replacement) {
+    subscribe(
+        StreamStart.at(StreamCursor.parse(cursor.toString().replaceFirst(pattern, replacement))));
+    assertThat(recorder.calls).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void refusesSequencePastEnd() {
+    subscribe(StreamStart.at(7));
+    assertThat(recorder.calls).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void startsAtEndThatTwoMembersUnderstate() {
+    Outcome emptyStream = new Outcome(true, new Encoder(16).putLong(1).putLong(1).toBytes());
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      if (slot < Thresholds.MAX_HOSTILE) {
+        fixture.getReplica(slot).outputFilter =
+            frame ->
+                frame instanceof ReplicaFrame.Reply reply
+                    ? new ReplicaFrame.Reply(
+                        reply.requestDigest(), 1, 1, 0, reply.status(), List.of(emptyStream))
+                    : frame;
+      } else {
+        fixture.getReplica(slot).sendDelayNanos = SECOND / 100;
+      }
+    }
+    subscribe(StreamStart.at(6));
+    assertThat(recorder.calls).containsExactly("start 6");
+  }
+
+  private void subscribe(StreamStart start) {
+    fixture.core.subscribe(StreamId.ROLE, start, recorder, recorder::recordFailure);
+    fixture.runFor(SECOND);
+  }
+}

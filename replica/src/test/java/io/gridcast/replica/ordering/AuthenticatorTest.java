@@ -1,0 +1,38 @@
+package io.gridcast.replica.ordering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.wormhole.api.HistoryId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AuthenticatorTest {
+  @Test
+  void refusesReplayOfRequestInAnotherHistory() {
+    Identity identity = Identity.generate();
+    Credential credential =
+        Credential.issue(identity, 0, ClientId.ofConsole(0), 0, identity.getKey());
+    SignedRequest signed =
+        SignedRequest.sign(
+            new Request(
+                credential, 1, 1, Long.MAX_VALUE, 0, false, ProposerOrder.startAt(0), List.of()),
+            new HistoryId(1),
+            identity);
+    Authenticator authenticator =
+        new Authenticator(
+            new ReplicaSettings(0, 0, identity.getKey(), 1, 1, 1), new Ed25519Verifier());
+
+    authenticator.setHistoryId(new HistoryId(1));
+    assertThat(authenticator.isAuthentic(signed)).isTrue();
+    authenticator.setHistoryId(new HistoryId(2));
+    assertThat(authenticator.isAuthentic(signed)).isFalse();
+  }
+}
