@@ -69,6 +69,7 @@ class DashboardTest {
               "10 unavailable · 1 degraded · 1 rebuilding · 288 healthy",
               "<span>&lt;img src=x",
               "slot 0: &lt;img src=x",
+              "<strong>silent</strong>",
               "203 of 210 healthy");
     }
   }

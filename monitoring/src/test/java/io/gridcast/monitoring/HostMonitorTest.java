@@ -83,6 +83,19 @@ class HostMonitorTest {
   }
 
   @Test
+  void exportsStalledGroupAsUnavailable() throws IOException {
+    host =
+        StatusFixtures.createBundle(
+            StatusFixtures.createInventory(StatusFixtures.STALLED_GROUP + 1, 1), 0, directory);
+    String series = "gridcast_group_available{cell=\"0\",group=\"%s\",host=\"host-0\"} %s";
+    try (HostMonitor monitor = createMonitor(0)) {
+      assertThat(scrapeMetrics(monitor))
+          .contains(
+              series.formatted(StatusFixtures.STALLED_GROUP, "0.0"), series.formatted(0, "1.0"));
+    }
+  }
+
+  @Test
   void promtoolAcceptsMetricsAndRules() throws Exception {
     try (HostMonitor monitor = createMonitor(1)) {
       ExternalProgram.getOutput(

@@ -34,6 +34,7 @@ final class StatusFixtures {
   static final String MARKUP = "<img src=x onerror=alert(1)>";
   static final int SUSPECT_GROUP = 150;
   static final int REBUILDING_GROUP = 7;
+  static final int STALLED_GROUP = 300;
 
   private StatusFixtures() {}
 
@@ -131,7 +132,7 @@ final class StatusFixtures {
         0,
         0,
         false,
-        false,
+        group == STALLED_GROUP,
         List.of(),
         -1,
         0,

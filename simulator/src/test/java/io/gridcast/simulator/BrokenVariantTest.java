@@ -139,6 +139,21 @@ class BrokenVariantTest {
   }
 
   @Test
+  void scenarioCatchesReplayWithTheNewestApplication() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.core.GroupState",
+            "applications.floorEntry(index)",
+            "applications.lastEntry()");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RolloutScenarioTest.class, "replaysAcrossActivationAfterPowerFailure"))
+        .hasMessageStartingWith("AGREEMENT");
+  }
+
+  @Test
   void patchThatNoLongerAppliesFailsTheTest() {
     assertThatThrownBy(
             () ->

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.wormhole.api.Digest;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,5 +23,13 @@ class ReleasedBundlesTest {
     assertThat(deployment.getHostBundle("north-1").wormholeKeys()).hasSize(7);
     new ImageStore(fleet.resolve("images"))
         .verifyImage(deployment.getHostBundle("north-1").image());
+  }
+
+  @Test
+  void buildsAnImageInTheAdministratorsDirectory() throws Exception {
+    Deployment deployment = Deployment.open(ReleaseFixture.unpackInto(directory).resolve("fleet"));
+    Digest image = deployment.buildImage(null, List.of());
+    assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
+        .hasSize(1);
   }
 }

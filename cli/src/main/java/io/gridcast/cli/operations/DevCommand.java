@@ -7,23 +7,14 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.deployment.files.DirectoryLock;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.deployment.host.ImageCaches;
 import io.gridcast.deployment.host.Isolation;
 import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.wormhole.admin.RolloutStatus;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,7 +29,6 @@ import picocli.CommandLine.Option;
           + " its settings."
     })
 public final class DevCommand extends OperatorCommand {
-  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @Mixin private DeploymentOption deployment = new DeploymentOption();
   @Mixin private MonitorOption monitor = new MonitorOption();
@@ -79,9 +69,7 @@ public final class DevCommand extends OperatorCommand {
       }
       List<HostBundle> hosts = cell.getDeployment().getHostBundles();
       monitor.startMonitors(hosts, this::printNote);
-      switchImage(cell, hosts.get(0));
-      Foreground.waitUntilReady(hosts, this::printNote);
-      deleteUnusedImages(cell.waitForStatus(DevCommand::isActivationOver, TIMEOUT), hosts.get(0));
+      DevRollout.completeRollout(cell, this::printNote);
       printLine("ready");
       return Foreground.waitForSignal();
     }
@@ -108,62 +96,5 @@ public final class DevCommand extends OperatorCommand {
     RecoverySpec recovery = (stored == null ? inventory : stored).recovery();
     return inventory.withRecovery(
         rebuildIntervalSeconds == null ? recovery : recovery.withInterval(rebuildIntervalSeconds));
-  }
-
-  /** Pins the present build, and restarts the hosts, which then start every slot from it. */
-  private void switchImage(LocalCell cell, HostBundle host)
-      throws IOException, InterruptedException {
-    DeploymentStatus status =
-        Foreground.waitForStatus(
-            cell.getDeployment().getHostBundles(), DevCommand::hasPinnedImage, this::printNote);
-    Digest image = host.image();
-    if (getRollout(status).pinnedImage().equals(image)) {
-      return;
-    }
-    List<Digest> requiredVersions =
-        status.groups().stream()
-            .flatMap(group -> group.committed().applications().stream())
-            .toList();
-    if (!host.getImageStore().listApplications(image).containsAll(requiredVersions)) {
-      image = cell.getDeployment().buildImage(null, requiredVersions);
-    }
-    ImageCaches.prepareImage(host.getImageStore(), image, this::printNote);
-    ImagePins.pinImage(selectWormhole(status, 0), image, false);
-    printNote("restarting from the new image=" + image);
-    Host.stopHosts(cell.getHosts());
-    for (Host stoppedHost : cell.getHosts()) {
-      stoppedHost.start();
-    }
-  }
-
-  private static void deleteUnusedImages(DeploymentStatus status, HostBundle host)
-      throws IOException {
-    Set<Digest> images = new HashSet<>(List.of(host.image(), getRollout(status).pinnedImage()));
-    status
-        .groups()
-        .forEach(
-            group ->
-                group
-                    .committed()
-                    .slots()
-                    .forEach(slot -> images.addAll(List.of(slot.image(), slot.fallbackImage()))));
-    host.getImageStore().deleteImagesExcept(images);
-  }
-
-  private static boolean hasPinnedImage(DeploymentStatus status) {
-    return status.hosts().stream().anyMatch(HostReport::hasCoordinator)
-        && getRollout(status).pinCount() > 0;
-  }
-
-  private static boolean isActivationOver(DeploymentStatus status) {
-    return hasPinnedImage(status)
-        && (getRollout(status).halted()
-            || status.groups().stream()
-                .allMatch(
-                    group -> group.getApplication().equals(getRollout(status).application())));
-  }
-
-  private static RolloutStatus getRollout(DeploymentStatus status) {
-    return Objects.requireNonNull(status.cells().get(0)).rollout();
   }
 }

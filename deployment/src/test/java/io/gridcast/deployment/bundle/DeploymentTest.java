@@ -13,6 +13,7 @@ import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -20,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.jar.JarFile;
+import java.util.jar.JarOutputStream;
 import java.util.zip.ZipEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -154,5 +156,31 @@ class DeploymentTest {
     assertThatThrownBy(() -> Deployment.create(directory.resolve("d"), INVENTORY, library))
         .hasMessageContaining("has no META-INF/services/io.gridcast.api.StateMachine");
     assertThat(Deployment.isDeployment(directory.resolve("d"))).isFalse();
+  }
+
+  @Test
+  void keepsEarlierApplicationVersionsNewestFirst(@TempDir Path sources) throws IOException {
+    Path firstJar = writeApplicationJar(sources, "first");
+    Deployment deployment = Deployment.createDevelopment(directory, INVENTORY, firstJar);
+    ImageStore store = deployment.getHostBundle("host-0").getImageStore();
+    Digest firstVersion = store.listApplications(deployment.getConfiguredImage()).get(0);
+
+    Digest secondImage = deployment.buildImage(writeApplicationJar(sources, "second"), List.of());
+    Digest secondVersion = store.listApplications(secondImage).get(0);
+    assertThat(store.listApplications(secondImage)).containsExactly(secondVersion, firstVersion);
+    assertThat(deployment.buildImage(null, List.of())).isEqualTo(secondImage);
+    assertThat(store.listApplications(deployment.buildImage(firstJar, List.of())))
+        .containsExactly(firstVersion, secondVersion);
+    assertThatThrownBy(() -> deployment.buildImage(null, List.of(Digest.ZERO)))
+        .hasMessageContaining("version=" + Digest.ZERO);
+  }
+
+  private static Path writeApplicationJar(Path sources, String name) throws IOException {
+    Path jar = sources.resolve(name + ".jar");
+    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("META-INF/services/io.gridcast.api.StateMachine"));
+      output.write(name.getBytes(StandardCharsets.UTF_8));
+    }
+    return jar;
   }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * #FRAME_BYTES}.
  */
 public sealed interface WormholeCall extends Encodable {
-  int VERSION = 1;
+  int VERSION = 2;
   int FRAME_BYTES = 64;
 
   /** The first call of an incarnation: asks for a view that names it as a joiner. */

@@ -38,11 +38,7 @@ final class ProcessCell implements AutoCloseable {
     List<WormholeKeys> keys = WormholeKeys.generateCell();
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path base = root.resolve("h" + host);
-      Path image = Files.createDirectories(base.resolve("images/new"));
-      Files.writeString(image.resolve("code"), "version 1");
-      new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))).write(image);
-      Digest digest = ImageDigest.compute(image);
-      Files.move(image, image.resolveSibling(digest.toString()));
+      Digest digest = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
               CoreSettings.createDefault(host, groups, Duration.ZERO),
@@ -60,6 +56,15 @@ final class ProcessCell implements AutoCloseable {
       Wormhole.initializeDataDirectory(config);
       configs.add(config);
     }
+  }
+
+  static Digest writeImage(Path imagesDirectory, String code) throws IOException {
+    Path image = Files.createDirectories(imagesDirectory.resolve("new"));
+    Files.writeString(image.resolve("code"), code);
+    new ImageManifest(1, List.of(new Digest(1, 0, 0, 0))).write(image);
+    Digest digest = ImageDigest.compute(image);
+    Files.move(image, image.resolveSibling(digest.toString()));
+    return digest;
   }
 
   static List<String> getJavaCommand(Class<?> mainClass) {

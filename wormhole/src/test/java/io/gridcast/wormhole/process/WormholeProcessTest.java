@@ -8,6 +8,7 @@ import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
@@ -116,6 +117,19 @@ class WormholeProcessTest {
   }
 
   @Test
+  void refusesPinOfImageThatOneHostLacksOrHasNotPrepared() throws Exception {
+    Digest image = Digest.ZERO;
+    for (WormholeConfig config : cell.configs.subList(0, 6)) {
+      image = writeSecondImage(config);
+      Path cache = Files.createDirectory(Path.of(config.getImageDirectory(image) + ".cache"));
+      Files.createFile(cache.resolve("stamp"));
+    }
+    waitForRefusal(image, "host=6: cannot read image=");
+    writeSecondImage(cell.configs.get(6));
+    waitForRefusal(image, "host=6: the image has not started there");
+  }
+
+  @Test
   void appliesBackpressureToFloodingReplica() throws Exception {
     Path floodFile = writeFile(4, JoiningReplicaMain.FLOOD_FILE);
     getReplicaProcess(4).destroyForcibly();
@@ -186,5 +200,14 @@ class WormholeProcessTest {
     try (Stream<Path> entries = Files.list(directory)) {
       return entries.findAny().isEmpty();
     }
+  }
+
+  private static Digest writeSecondImage(WormholeConfig config) throws IOException {
+    return ProcessCell.writeImage(config.imagesDirectory(), "version 2");
+  }
+
+  private static void waitForRefusal(Digest image, String prefix) throws Exception {
+    cell.getClient(0).pinImage(image, false);
+    waitUntil(() -> cell.getClient(0).getStatus().cell().rollout().refusal().startsWith(prefix));
   }
 }
