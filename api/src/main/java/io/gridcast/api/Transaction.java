@@ -18,6 +18,12 @@ public interface Transaction extends StateReader {
   void delete(byte[] key);
 
   /**
+   * Lets this call grow the state beyond its sender's quota, within a bounded reserve. It is for
+   * the messages that must work in a full group, such as commands and alarms.
+   */
+  default void markEssential() {}
+
+  /**
    * Adds an event to the outbox of {@code recipient}, where it stays until it is acknowledged or
    * has expired.
    *
@@ -32,8 +38,9 @@ public interface Transaction extends StateReader {
   }
 
   /**
-   * Adds an event to the stream that all clients of {@code role} share. The stream drops its oldest
-   * events when it is full, and a subscriber that missed them is told of the gap.
+   * Adds an event to the stream that all clients of {@code role} share. A full stream drops the
+   * oldest events of the senders that exceed their share, and a subscriber that missed them is told
+   * of the gap.
    */
   void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros);
 

@@ -6,6 +6,7 @@ import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.config.RecoverySpec;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,6 +14,8 @@ import java.util.List;
 
 /** Derives a deployment's inventory from a workload. */
 final class Inventories {
+  private static final int UNPLANNED_STATE_MIB = 256;
+
   private Inventories() {}
 
   static Inventory createForMachines(Workload workload, DistributedBench.Machines machines) {
@@ -86,11 +89,25 @@ final class Inventories {
         workload);
   }
 
+  /** Returns a limit that admits the workload's records, or 0, the default limit, for few. */
+  private static long computeStateMib(Workload workload) {
+    long recordMib = workload.getMaxStateBytes() >> 20;
+    if (recordMib <= UNPLANNED_STATE_MIB) {
+      return 0;
+    }
+    // Each substation must leave as much free as it uses. A tenth more covers keys and indexes, and
+    // the room of small senders.
+    int substationCount =
+        Math.max(1, workload.topology().substationCount() / workload.topology().groupCount());
+    return (recordMib + recordMib / substationCount) * 11 / 10
+        + 3L * GroupLimits.DEFAULT.streamMib();
+  }
+
   /** Returns the hosts and timers of {@code base} with the workload's clients and schedule. */
   private static Inventory applyWorkload(Inventory base, Workload workload) {
     Topology topology = workload.topology();
     int hostileCount = workload.countHostileClientsBefore(workload.faults().size());
-    long stateMib = (workload.getMaxStateBytes() + (1 << 20) - 1) >> 20;
+    long stateMib = computeStateMib(workload);
     return base.withClients(
             hostileCount == 0
                 ? topology.substationCount()

@@ -64,7 +64,7 @@ class ProductionCellIT {
             1,
             1,
             1,
-            new RecoverySpec(0, 0, 10_000, 4, reimageCommand, List.of()),
+            new RecoverySpec(0, 0, 32, 600, 10_000, 4, reimageCommand, List.of()),
             new IsolationSpec(namespace, IsolationSpec.DEFAULT.firstUserId(), 4096),
             local.hosts());
     Path file =

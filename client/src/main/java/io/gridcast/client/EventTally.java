@@ -4,6 +4,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,6 +18,10 @@ final class EventTally {
   private final Map<Long, Ballot> ballots = new HashMap<>();
   private final TreeMap<Long, Event> matched = new TreeMap<>();
   private final long[] gapEnds = new long[Thresholds.SLOT_COUNT];
+
+  /** For each first missing sequence number after the next one, each slot's end of that gap. */
+  private final TreeMap<Long, long[]> laterGapEnds = new TreeMap<>();
+
   private final long[] streamEnds = new long[Thresholds.SLOT_COUNT];
   private int deniedMask;
   private long nextSequence;
@@ -45,9 +50,15 @@ final class EventTally {
     }
   }
 
-  void addGap(int slot, long firstSequence) {
-    gapEnds[slot] = Math.max(gapEnds[slot], firstSequence);
-    streamEnds[slot] = Math.max(streamEnds[slot], firstSequence);
+  void addGap(int slot, long firstMissing, long endSequence) {
+    streamEnds[slot] = Math.max(streamEnds[slot], endSequence);
+    if (firstMissing < nextSequence + Limits.SUBSCRIPTION_WINDOW) {
+      long[] ends =
+          firstMissing <= nextSequence
+              ? gapEnds
+              : laterGapEnds.computeIfAbsent(firstMissing, unused -> new long[gapEnds.length]);
+      ends[slot] = Math.max(ends[slot], endSequence);
+    }
   }
 
   void addDenial(int slot) {
@@ -57,6 +68,7 @@ final class EventTally {
   void discardSlot(int slot) {
     ballots.values().forEach(ballot -> ballot.discardVote(slot));
     gapEnds[slot] = 0;
+    laterGapEnds.values().forEach(ends -> ends[slot] = 0);
     streamEnds[slot] = 0;
     deniedMask &= ~(1 << slot);
   }
@@ -81,6 +93,10 @@ final class EventTally {
 
   /** Skips the events that a correct member has dropped, and returns whether there were any. */
   boolean skipGap() {
+    while (!laterGapEnds.isEmpty() && laterGapEnds.firstKey() <= nextSequence) {
+      long[] ends = laterGapEnds.pollFirstEntry().getValue();
+      Arrays.setAll(gapEnds, slot -> Math.max(gapEnds[slot], ends[slot]));
+    }
     long gapEnd = Slots.getThirdHighest(gapEnds);
     if (gapEnd <= nextSequence) {
       return false;

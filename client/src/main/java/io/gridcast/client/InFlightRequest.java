@@ -84,7 +84,9 @@ final class InFlightRequest {
         completions.failMessage(
             message,
             new OutcomeUnknownException(
-                "3 members agree on outcomeCount="
+                "the request was applied at logIndex="
+                    + reply.logIndex()
+                    + ", but the group keeps outcomeCount="
                     + reply.outcomes().size()
                     + " for messageCount="
                     + messages.size()));

@@ -105,7 +105,9 @@ final class StreamFollower {
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
       if (event == null) {
-        idleRestartNanos = nowNanos; // The copies after the gap may have been outside the window.
+        if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
+          idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
+        }
         listener.onGap(sequence, tally.getNextSequence());
       } else {
         if (idleRestartNanos > nowNanos) {

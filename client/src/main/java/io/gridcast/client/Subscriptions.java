@@ -149,7 +149,7 @@ final class Subscriptions {
     if (frame instanceof ReplicaFrame.Delivery delivery) {
       editTally(delivery.stream(), tally -> tally.addCopy(slot, delivery.event(), frameBytes));
     } else if (frame instanceof ReplicaFrame.Gap gap) {
-      editTally(gap.stream(), tally -> tally.addGap(slot, gap.firstSequence()));
+      editTally(gap.stream(), tally -> tally.addGap(slot, gap.firstMissing(), gap.nextSequence()));
     } else if (frame instanceof ReplicaFrame.SubscriptionDenied denied) {
       editTally(denied.stream(), tally -> tally.addDenial(slot));
     }

@@ -80,7 +80,7 @@ final class ScriptedReplica implements LinkListener {
     long windowEnd = subscription.nextSequence() + Limits.SUBSCRIPTION_WINDOW;
     if (nextSequence < Math.min(group.firstSequence, windowEnd)) {
       nextSequence = group.firstSequence;
-      send(new ReplicaFrame.Gap(subscription.stream(), nextSequence));
+      send(new ReplicaFrame.Gap(subscription.stream(), 1, nextSequence));
     }
     while (nextSequence < Math.min(windowEnd, group.events.size() + 1)) {
       send(

@@ -62,7 +62,7 @@ class SubscriptionTest {
       fixture.getReplica(slot).outputFilter =
           frame ->
               frame instanceof ReplicaFrame.Gap gap
-                  ? new ReplicaFrame.Gap(gap.stream(), 1L << 62)
+                  ? new ReplicaFrame.Gap(gap.stream(), 1, 1L << 62)
                   : frame;
     }
     group.emitEvents(3001);
@@ -178,7 +178,7 @@ class SubscriptionTest {
         group.createEvent(1 + Limits.SUBSCRIPTION_WINDOW, Event.Kind.APPLICATION, 0, new byte[0]);
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       tally.addCopy(slot, event, event.encode());
-      tally.addGap(slot, event.sequence());
+      tally.addGap(slot, 1, event.sequence());
     }
 
     assertThat(tally.skipGap()).isTrue();
@@ -221,7 +221,7 @@ class SubscriptionTest {
 
   private void forgeAllFrames(int slot) {
     fixture.getReplica(slot).injectFrame(Forgeries.createDelivery(StreamId.GROUP, 1));
-    fixture.getReplica(slot).injectFrame(new ReplicaFrame.Gap(StreamId.GROUP, 100));
+    fixture.getReplica(slot).injectFrame(new ReplicaFrame.Gap(StreamId.GROUP, 1, 100));
     fixture.getReplica(slot).injectFrame(new ReplicaFrame.SubscriptionDenied(StreamId.GROUP));
   }
 }

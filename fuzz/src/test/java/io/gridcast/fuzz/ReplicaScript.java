@@ -10,6 +10,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ProposerOrder;
@@ -112,7 +113,13 @@ final class ReplicaScript implements Network {
     core =
         new ReplicaCore(
             new ReplicaSettings(
-                1, OWN_SLOT, Samples.KEY, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS, 1_000_000, 40),
+                1,
+                OWN_SLOT,
+                Samples.KEY,
+                ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
+                1_000_000,
+                40,
+                GroupLimits.DEFAULT),
             new ReplicaPorts(
                 getKey(OWN_SLOT),
                 this,
@@ -228,7 +235,7 @@ final class ReplicaScript implements Network {
     core.onNotice(
         new WormholeNotice.Welcome(HistoryId.UPGRADED, view, 1, Checkpoint.INITIAL, Digest.ZERO),
         nowNanos);
-    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view), nowNanos);
+    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view, 0), nowNanos);
     pollReplica();
     commitView();
     pollReplica();
@@ -322,7 +329,7 @@ final class ReplicaScript implements Network {
     view = view.replaceSlot(OWN_SLOT, new Member(Member.State.MEMBER, 1, getKey(OWN_SLOT)));
     Arrays.fill(nextNumbers, 0);
     proposalCount = 0;
-    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view), nowNanos);
+    core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view, 0), nowNanos);
   }
 
   private void pollReplica() {

@@ -76,7 +76,9 @@ final class Lie implements Behaviour {
                     corruptPayload(event.payload()))));
       }
       if (event.sequence() % EVENTS_PER_FALSE_GAP == 0) {
-        sendFrame(client, new ReplicaFrame.Gap(delivery.stream(), event.sequence() + 3));
+        sendFrame(
+            client,
+            new ReplicaFrame.Gap(delivery.stream(), event.sequence(), event.sequence() + 3));
       }
       return false;
     }

@@ -15,7 +15,10 @@ import java.util.List;
 public sealed interface ReplicaFrame extends Encodable {
   /** What became of a request. */
   enum Status {
-    /** There is one outcome for each operation. */
+    /**
+     * There is one outcome for each operation, or none in a retry's reply if the client's newer
+     * replies have displaced them.
+     */
     APPLIED,
     /** It committed after its expiry. It consumed its sequence number and did nothing else. */
     EXPIRED,
@@ -44,6 +47,10 @@ public sealed interface ReplicaFrame extends Encodable {
       Status status,
       List<Outcome> outcomes)
       implements ReplicaFrame {
+    public Reply withoutOutcomes() {
+      return new Reply(requestDigest, logIndex, timestampMicros, lane, status, List.of());
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder
@@ -82,11 +89,11 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /** The stream has dropped every event before {@code firstSequence}; delivery continues there. */
-  record Gap(StreamId stream, long firstSequence) implements ReplicaFrame {
+  /** The stream has dropped the events from {@code firstMissing} to {@code nextSequence - 1}. */
+  record Gap(StreamId stream, long firstMissing, long nextSequence) implements ReplicaFrame {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(4).putEnum(stream).putLong(firstSequence);
+      encoder.putByte(4).putEnum(stream).putLong(firstMissing).putLong(nextSequence);
     }
   }
 
@@ -116,7 +123,8 @@ public sealed interface ReplicaFrame extends Encodable {
               decoder.getList(NonceTree.MAX_DEPTH, Digest::readFrom));
       case 2 -> new ViewUpdate(ViewCertificate.readFrom(decoder));
       case 3 -> new Delivery(decoder.getEnum(StreamId.values()), Event.readFrom(decoder));
-      case 4 -> new Gap(decoder.getEnum(StreamId.values()), decoder.getCounter());
+      case 4 ->
+          new Gap(decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getCounter());
       case 5 -> new SubscriptionDenied(decoder.getEnum(StreamId.values()));
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };

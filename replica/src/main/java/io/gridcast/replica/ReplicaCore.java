@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -159,7 +160,10 @@ public final class ReplicaCore implements ReplicaHandler {
     pollNanos = nowNanos;
     if (!hasSentHello) {
       hasSentHello = true;
-      ports.wormhole().send(new WormholeCall.Hello(ports.key()));
+      ports
+          .wormhole()
+          .send(
+              new WormholeCall.Hello(ports.key(), context.getSettings().declaredLimits().toBits()));
     }
     if (context.isDue(nextTickNanos, nowNanos)) {
       runTick(nowNanos);
@@ -275,6 +279,13 @@ public final class ReplicaCore implements ReplicaHandler {
         }
         clients.sendReply(request.request(), reply);
         proposer.reofferRequests(request.request().getClient(), pollNanos);
+      }
+    }
+
+    @Override
+    public void onWorkCharged(ClientId sender, long workNanos) {
+      if (context.isMember()) {
+        pool.chargeWork(sender, workNanos, pollNanos);
       }
     }
 

@@ -1,5 +1,6 @@
 package io.gridcast.replica;
 
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.concurrent.TimeUnit;
 
@@ -12,6 +13,7 @@ import java.util.concurrent.TimeUnit;
  *     use the same value
  * @param maxDirectRequestsPerSecond above this load the group uses its lanes for all but commands,
  *     until the load has halved
+ * @param declaredLimits this host's; they apply once a quorum of slots has declared them
  */
 public record ReplicaSettings(
     int group,
@@ -19,7 +21,8 @@ public record ReplicaSettings(
     VerificationKey authorityKey,
     long hedgeDelayNanos,
     long checkpointIntervalMicros,
-    int maxDirectRequestsPerSecond) {
+    int maxDirectRequestsPerSecond,
+    GroupLimits declaredLimits) {
   public static final int DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND = 400;
   public static final long DEFAULT_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   public static final long DEFAULT_CHECKPOINT_INTERVAL_MICROS = TimeUnit.SECONDS.toMicros(10);

@@ -9,6 +9,7 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
@@ -101,7 +102,8 @@ class DeliveryTest {
                 key,
                 3 * MILLISECOND,
                 CHECKPOINT_INTERVAL_MICROS,
-                ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND),
+                ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND,
+                GroupLimits.DEFAULT),
             new ReplicaPorts(
                 key,
                 network,

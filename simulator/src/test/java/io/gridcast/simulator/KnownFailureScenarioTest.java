@@ -239,7 +239,7 @@ class KnownFailureScenarioTest {
       scenario
           .getReplica(slot)
           .injectCall(
-              new WormholeCall.Hello(scenario.environment.getKeys().createSigner().getKey()));
+              new WormholeCall.Hello(scenario.environment.getKeys().createSigner().getKey(), 0));
       castVotes(scenario, List.of(slot, slot), vote);
     }
 

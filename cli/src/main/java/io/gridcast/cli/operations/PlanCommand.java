@@ -77,6 +77,8 @@ public final class PlanCommand extends OperatorCommand {
         new RecoverySpec(
             Objects.requireNonNullElse(rebuildIntervalSeconds, base.rebuildIntervalSeconds()),
             Objects.requireNonNullElse(stateMib, base.stateMib()),
+            base.streamMib(),
+            base.retentionSeconds(),
             linkMbitPerSecond == null ? base.linkMbitPerSecond() : linkMbitPerSecond.doubleValue(),
             transfersPerHost == null ? base.transfersPerHost() : transfersPerHost.intValue(),
             List.of(),

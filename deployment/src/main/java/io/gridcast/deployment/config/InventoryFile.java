@@ -1,5 +1,6 @@
 package io.gridcast.deployment.config;
 
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.wormhole.api.Thresholds;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -44,6 +45,8 @@ public final class InventoryFile {
         [recovery]
         rebuild_interval_s = %s
         state_mib = %s
+        stream_mib = %s
+        retention_s = %s
         link_mbit_s = %s
         transfers_per_host = %s
         reimage_command = %s
@@ -63,6 +66,8 @@ public final class InventoryFile {
                 formatNumber(inventory.roundTripMillis()),
                 formatNumber(recovery.rebuildIntervalSeconds()),
                 recovery.stateMib(),
+                recovery.streamMib(),
+                recovery.retentionSeconds(),
                 formatNumber(recovery.linkMbitPerSecond()),
                 recovery.transfersPerHost(),
                 formatStrings(recovery.reimageCommand()),
@@ -171,6 +176,9 @@ public final class InventoryFile {
             RecoverySpec.MAX_INTERVAL_SECONDS,
             defaults.rebuildIntervalSeconds()),
         section.getLong("state_mib", 0, RecoverySpec.MAX_STATE_MIB, defaults.stateMib()),
+        section.getInt(
+            "stream_mib", GroupLimits.MIN_STREAM_MIB, GroupLimits.MAX_VALUE, defaults.streamMib()),
+        section.getInt("retention_s", 1, GroupLimits.MAX_VALUE, defaults.retentionSeconds()),
         section.getDouble(
             "link_mbit_s", 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND, defaults.linkMbitPerSecond()),
         section.getInt(

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.config;
 
+import io.gridcast.protocol.GroupLimits;
 import java.time.Duration;
 import java.util.List;
 
@@ -7,7 +8,9 @@ import java.util.List;
  * The rebuild schedule, and the figures that determine whether rebuilds meet their deadline.
  *
  * @param rebuildIntervalSeconds the time between a group's planned rebuilds; 0 disables them
- * @param stateMib the largest state of one replica
+ * @param stateMib the limit of a group's state; 0 plans for no state, and applies the default limit
+ * @param streamMib see {@link GroupLimits}
+ * @param retentionSeconds see {@link GroupLimits}
  * @param linkMbitPerSecond a host's rate on the ordinary network
  * @param transfersPerHost the rebuilds that one host runs concurrently
  * @param reimageCommand runs between a replica's wipe and its start; empty for none
@@ -17,17 +20,27 @@ import java.util.List;
 public record RecoverySpec(
     double rebuildIntervalSeconds,
     long stateMib,
+    int streamMib,
+    int retentionSeconds,
     double linkMbitPerSecond,
     int transfersPerHost,
     List<String> reimageCommand,
     List<String> replicaWrapper) {
   public static final int MAX_INTERVAL_SECONDS = 7 * 24 * 3600;
-  public static final long MAX_STATE_MIB = 1 << 20;
+  public static final long MAX_STATE_MIB = GroupLimits.MAX_VALUE;
   public static final int MAX_LINK_MBIT_PER_SECOND = 1_000_000;
   public static final int MIN_TRANSFERS_PER_HOST = 2;
   public static final int MAX_TRANSFERS_PER_HOST = 64;
   public static final RecoverySpec DEFAULT =
-      new RecoverySpec(180, 4096, 10_000, 4, List.of(), List.of());
+      new RecoverySpec(
+          180,
+          GroupLimits.DEFAULT.stateMib(),
+          GroupLimits.DEFAULT.streamMib(),
+          GroupLimits.DEFAULT.retentionSeconds(),
+          10_000,
+          4,
+          List.of(),
+          List.of());
 
   public RecoverySpec {
     reimageCommand = List.copyOf(reimageCommand);
@@ -38,15 +51,31 @@ public record RecoverySpec(
     return Duration.ofMillis((long) Math.ceil(rebuildIntervalSeconds * 1000));
   }
 
+  public GroupLimits getGroupLimits() {
+    return new GroupLimits(
+        stateMib == 0 ? GroupLimits.DEFAULT.stateMib() : (int) stateMib,
+        streamMib,
+        retentionSeconds);
+  }
+
   public RecoverySpec withInterval(double seconds) {
     return new RecoverySpec(
-        seconds, stateMib, linkMbitPerSecond, transfersPerHost, reimageCommand, replicaWrapper);
+        seconds,
+        stateMib,
+        streamMib,
+        retentionSeconds,
+        linkMbitPerSecond,
+        transfersPerHost,
+        reimageCommand,
+        replicaWrapper);
   }
 
   public RecoverySpec withStateMib(long mib) {
     return new RecoverySpec(
         rebuildIntervalSeconds,
         mib,
+        streamMib,
+        retentionSeconds,
         linkMbitPerSecond,
         transfersPerHost,
         reimageCommand,

@@ -58,7 +58,8 @@ final class HostConfigurator {
       new ReplicaConfig(
               bundle.getGroupDescriptor(group),
               bundle.inventory().getHedgeDelayNanos(),
-              ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS)
+              ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
+              bundle.inventory().recovery().getGroupLimits())
           .write(directory.resolve(ReplicaConfig.getFileName(group)));
     }
     FileTrees.makeReadable(directory);

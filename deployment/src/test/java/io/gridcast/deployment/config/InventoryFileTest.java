@@ -25,7 +25,8 @@ class InventoryFileTest {
     Inventory inventory =
         InventoryFile.read(SAMPLE)
             .withRecovery(
-                new RecoverySpec(90.5, 7, 1000, 3, List.of("a \"b\"", "c\\d"), List.of("é")));
+                new RecoverySpec(
+                    90.5, 7, 32, 600, 1000, 3, List.of("a \"b\"", "c\\d"), List.of("é")));
     assertThat(readText(InventoryFile.format(inventory))).isEqualTo(inventory);
   }
 

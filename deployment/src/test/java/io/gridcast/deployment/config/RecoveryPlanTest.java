@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class RecoveryPlanTest {
   @Test
   void computesBoundAndBandwidthOfDefaultCell() {
-    RecoveryPlan plan = RecoveryPlan.compute(RecoverySpec.DEFAULT, 60);
+    RecoveryPlan plan = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 60);
     assertThat(plan.violations()).isEmpty();
     assertThat(plan.deadlineSeconds()).isEqualTo(60);
     assertThat(plan.exposureBoundSeconds()).isEqualTo(7 * 180 + 60 + 10);
@@ -21,14 +21,14 @@ class RecoveryPlanTest {
   @Test
   void refusesStateThatCannotCrossTheLinkBeforeTheDeadline() {
     RecoveryPlan plan =
-        RecoveryPlan.compute(new RecoverySpec(180, 4096, 500, 4, List.of(), List.of()), 1);
+        RecoveryPlan.compute(new RecoverySpec(180, 4096, 32, 600, 500, 4, List.of(), List.of()), 1);
     assertThatThrownBy(plan::checkFeasible)
         .hasMessageContainingAll("87.4 s", "state_mib=4096", "link_mbit_s=500", "60.0 s");
   }
 
   @Test
   void refusesScheduleThatLeavesNoBandwidthForSuspects() {
-    assertThat(RecoveryPlan.compute(RecoverySpec.DEFAULT, 200).violations())
+    assertThat(RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 200).violations())
         .singleElement()
         .asString()
         .contains("5454 Mbit/s");

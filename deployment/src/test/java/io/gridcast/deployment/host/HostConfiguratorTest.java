@@ -35,7 +35,7 @@ class HostConfiguratorTest {
 
   private List<String> createReplicaCommand(List<String> reimageCommand) throws IOException {
     RecoverySpec recovery =
-        new RecoverySpec(0, 0, 1000, 4, reimageCommand, List.of("echo", "wrapper"));
+        new RecoverySpec(0, 0, 32, 600, 1000, 4, reimageCommand, List.of("echo", "wrapper"));
     HostBundle bundle =
         Deployment.createDevelopment(
                 directory, Inventory.createLocal(1, 9000).withRecovery(recovery), null)

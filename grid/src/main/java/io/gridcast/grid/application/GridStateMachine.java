@@ -25,6 +25,9 @@ public final class GridStateMachine implements StateMachine {
   public byte[] applyUpdate(Message message, Transaction transaction) {
     GridUpdate<?> update = decodePayload(message, GridUpdate::decode);
     long timestampMicros = message.timestampMicros();
+    if (!(update instanceof RecordWrite || update instanceof PointUpdate)) {
+      transaction.markEssential(); // A full group refuses only records and new points.
+    }
     if (update instanceof Command command) {
       int console = requireRole(message, Role.CONSOLE, "send a command");
       return Commands.applyCommand(console, timestampMicros, command, transaction).encode();

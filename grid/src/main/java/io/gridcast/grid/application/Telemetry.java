@@ -33,6 +33,9 @@ final class Telemetry {
     byte[] key = Table.POINTS.createKey(substation, update.point());
     byte[] stored = transaction.get(key);
     PointState previous = stored == null ? null : PointState.readFrom(new Decoder(stored));
+    if (previous != null || update.alarm()) {
+      transaction.markEssential();
+    }
     long version = previous == null ? 1 : previous.version() + 1;
     PointState next =
         new PointState(

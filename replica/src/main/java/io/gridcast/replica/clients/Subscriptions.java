@@ -111,23 +111,34 @@ final class Subscriptions {
     StreamKey stream = subscription.stream;
     Streams.Extent extent = executor.getStreams().getExtent(stream);
     // With its window used up, a subscriber is told nothing until it moves the window.
-    if (subscription.nextSequence < Math.min(extent.firstSequence(), subscription.endSequence)) {
-      subscription.nextSequence = extent.firstSequence();
-      link.send(new ReplicaFrame.Gap(stream.id(), extent.firstSequence()).encode());
-    }
     long endSequence = Math.min(subscription.endSequence, extent.nextSequence());
     if (subscription.nextSequence >= endSequence) {
       return false;
     }
-    for (Event event :
-        executor.getStreams().readEvents(stream, extent, subscription.nextSequence)) {
-      if (event.sequence() < endSequence) {
-        byte[] frame = new ReplicaFrame.Delivery(stream.id(), event).encode();
-        link.send(frame);
-        subscription.link.account.byteBudget.take(frame.length + EVENT_COST_BYTES, nowNanos);
-        subscription.nextSequence++;
+    List<Event> events = executor.getStreams().readEvents(stream, subscription.nextSequence);
+    if (events.isEmpty()) {
+      sendGap(subscription, extent.nextSequence());
+    }
+    for (Event event : events) {
+      sendGap(subscription, event.sequence());
+      if (event.sequence() >= endSequence) {
+        break;
       }
+      byte[] frame = new ReplicaFrame.Delivery(stream.id(), event).encode();
+      link.send(frame);
+      subscription.link.account.byteBudget.take(frame.length + EVENT_COST_BYTES, nowNanos);
+      subscription.nextSequence++;
     }
     return subscription.nextSequence < endSequence;
+  }
+
+  /** Reports the dropped events before {@code retainedSequence}, if there are any. */
+  private static void sendGap(Subscription subscription, long retainedSequence) {
+    long firstMissing = subscription.nextSequence;
+    if (firstMissing < Math.min(retainedSequence, subscription.endSequence)) {
+      subscription.link.link.send(
+          new ReplicaFrame.Gap(subscription.stream.id(), firstMissing, retainedSequence).encode());
+      subscription.nextSequence = retainedSequence;
+    }
   }
 }

@@ -9,6 +9,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.storage.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +21,9 @@ final class BufferedTransaction implements Transaction {
   static final int MAX_EFFECT_BYTES = 8 << 20;
   private static final int EFFECT_OVERHEAD_BYTES = 64;
 
+  /** A scan reads this many rows at a time, so that its budget also bounds its memory. */
+  private static final int ROWS_PER_SCAN = 128;
+
   /** Marks a deletion in {@code writes}; compared by identity. */
   private static final byte[] DELETED = new byte[0];
 
@@ -27,32 +31,32 @@ final class BufferedTransaction implements Transaction {
 
   private final StateStore store;
   private final Streams streams;
+  private final WorkMeter meter;
   private final Origin origin;
   private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Emission> emissions = new ArrayList<>();
   private long effectBytes;
+  private long growthBytes;
+  private boolean isEssential;
+
+  // A write needs the size of the value that it replaces, which the call has usually just read.
+  private byte @Nullable [] lastReadKey;
+  private byte @Nullable [] lastReadValue;
 
   /** A local failure of the store. It ends the replica even if the application catches it. */
   private @Nullable RuntimeException storeFailure;
 
-  BufferedTransaction(StateStore store, Streams streams, Origin origin) {
+  BufferedTransaction(StateStore store, Streams streams, WorkMeter meter, Origin origin) {
     this.store = store;
     this.streams = streams;
+    this.meter = meter;
     this.origin = origin;
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] storeKey = StateKeys.getApplicationKey(key);
-    byte[] value = writes.get(storeKey);
-    if (value == null) {
-      try {
-        value = store.get(storeKey);
-      } catch (RuntimeException e) {
-        throw recordStoreFailure(e);
-      }
-    }
-    return value == null || value == DELETED ? null : value.clone();
+    byte[] value = readValue(StateKeys.getApplicationKey(key));
+    return value == null ? null : value.clone();
   }
 
   @Override
@@ -60,41 +64,41 @@ final class BufferedTransaction implements Transaction {
     byte[] from = StateKeys.getApplicationKey(fromKey);
     byte[] to = StateKeys.getApplicationKey(toKey);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
-    if (maxCount <= 0 || Arrays.compareUnsigned(from, to) >= 0) {
-      return entries;
+    while (entries.size() < maxCount && Arrays.compareUnsigned(from, to) < 0) {
+      int rowCount = Math.min(maxCount - entries.size(), ROWS_PER_SCAN);
+      List<Map.Entry<byte[], byte[]>> stored = scanStore(from, to, rowCount);
+      byte[] end =
+          stored.size() < rowCount ? to : StateStore.getNextKey(stored.get(rowCount - 1).getKey());
+      Collection<Map.Entry<byte[], byte[]>> rows = overlayWrites(stored, writes.subMap(from, end));
+      long byteCount = 0;
+      for (Map.Entry<byte[], byte[]> row : rows) {
+        byte[] key = row.getKey();
+        byteCount += key.length + row.getValue().length;
+        if (row.getValue() != DELETED && entries.size() < maxCount) {
+          entries.add(Map.entry(Arrays.copyOfRange(key, 1, key.length), row.getValue().clone()));
+        }
+      }
+      meter.chargeScan(rows.size(), byteCount);
+      meter.checkLimit();
+      from = end;
     }
-    Map<byte[], byte[]> ownWrites = writes.subMap(from, to);
-    // Each own write can hide one stored entry.
-    int storedCount = (int) Math.min(Integer.MAX_VALUE, (long) maxCount + ownWrites.size());
-    TreeMap<byte[], byte[]> merged = new TreeMap<>(Arrays::compareUnsigned);
-    try {
-      store
-          .scan(from, to, storedCount)
-          .forEach(entry -> merged.put(entry.getKey(), entry.getValue()));
-    } catch (RuntimeException e) {
-      throw recordStoreFailure(e);
-    }
-    merged.putAll(ownWrites);
-    merged.forEach(
-        (key, value) -> {
-          if (value != DELETED && entries.size() < maxCount) {
-            entries.add(Map.entry(Arrays.copyOfRange(key, 1, key.length), value.clone()));
-          }
-        });
     return entries;
   }
 
   @Override
   public void put(byte[] key, byte[] value) {
     checkLength("valueLength", value.length, MAX_VALUE_BYTES);
-    countEffect(key.length + value.length);
-    writes.put(StateKeys.getApplicationKey(key), value.clone());
+    writeValue(key, value.clone());
   }
 
   @Override
   public void delete(byte[] key) {
-    countEffect(key.length);
-    writes.put(StateKeys.getApplicationKey(key), DELETED);
+    writeValue(key, DELETED);
+  }
+
+  @Override
+  public void markEssential() {
+    isEssential = true;
   }
 
   @Override
@@ -109,8 +113,10 @@ final class BufferedTransaction implements Transaction {
         payloadBytes += earlier.payload.length;
       }
     }
+    meter.chargeRead((long) emissions.size() * Long.BYTES); // Also if the outbox is full.
+    meter.checkLimit();
     try {
-      if (!streams.makeRoom(outbox, eventCount, payloadBytes, origin.timestampMicros())) {
+      if (!streams.makeRoom(outbox, eventCount, payloadBytes, origin)) {
         return false;
       }
     } catch (RuntimeException e) {
@@ -133,6 +139,15 @@ final class BufferedTransaction implements Transaction {
   void throwStoreFailure() {
     if (storeFailure != null) {
       throw storeFailure;
+    }
+  }
+
+  /**
+   * Charges the sender for the state's growth, or rejects the call. {@link #commit} must follow.
+   */
+  void chargeQuota(StateQuota quota) {
+    if (growthBytes != 0) {
+      quota.chargeGrowth(origin.sender(), growthBytes, isEssential);
     }
   }
 
@@ -161,6 +176,52 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
+  private byte @Nullable [] readValue(byte[] storeKey) {
+    byte[] value = writes.get(storeKey);
+    if (value == null) {
+      if (!Arrays.equals(storeKey, lastReadKey)) {
+        try {
+          lastReadValue = store.get(storeKey);
+        } catch (RuntimeException e) {
+          throw recordStoreFailure(e);
+        }
+        lastReadKey = storeKey;
+      }
+      value = lastReadValue;
+    }
+    meter.chargeRead(value == null ? 0 : value.length);
+    meter.checkLimit();
+    return value == DELETED ? null : value;
+  }
+
+  private void writeValue(byte[] key, byte[] value) {
+    byte[] storeKey = StateKeys.getApplicationKey(key);
+    countEffect(key.length + value.length);
+    growthBytes +=
+        StateQuota.getRowBytes(storeKey, value == DELETED ? null : value)
+            - StateQuota.getRowBytes(storeKey, readValue(storeKey));
+    writes.put(storeKey, value);
+  }
+
+  private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte[] to, int rowCount) {
+    try {
+      return store.scan(from, to, rowCount);
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+  }
+
+  private static Collection<Map.Entry<byte[], byte[]>> overlayWrites(
+      List<Map.Entry<byte[], byte[]>> stored, Map<byte[], byte[]> ownWrites) {
+    if (ownWrites.isEmpty()) {
+      return stored;
+    }
+    TreeMap<byte[], byte[]> merged = new TreeMap<>(Arrays::compareUnsigned);
+    stored.forEach(row -> merged.put(row.getKey(), row.getValue()));
+    merged.putAll(ownWrites);
+    return merged.entrySet();
+  }
+
   private void emitEvent(StreamKey stream, String topic, byte[] payload, long expiryMicros) {
     checkLength("topicLength", topic.length(), MAX_TOPIC_LENGTH);
     for (int index = 0; index < topic.length(); index++) {
@@ -175,6 +236,8 @@ final class BufferedTransaction implements Transaction {
   private void countEffect(int byteCount) {
     effectBytes += EFFECT_OVERHEAD_BYTES + byteCount;
     checkLength("effectBytes", effectBytes, MAX_EFFECT_BYTES);
+    meter.chargeWrite(byteCount);
+    meter.checkLimit();
   }
 
   private RuntimeException recordStoreFailure(RuntimeException failure) {

@@ -22,6 +22,9 @@ final class ClientRecord implements Encodable {
     /** The replies that are not yet in the store, by sequence number modulo the window. */
     final byte[] @Nullable [] unflushedReplies = new byte[Limits.SESSION_WINDOW][];
 
+    /** The length of each kept reply, stored or not. */
+    final int[] replyLengths = new int[Limits.SESSION_WINDOW];
+
     Session(long id, long generation, long nextSequence, long lastUsedIndex) {
       this.id = id;
       this.generation = generation;
@@ -49,6 +52,9 @@ final class ClientRecord implements Encodable {
   /** From the least to the most recently used. */
   final List<Session> sessions = new ArrayList<>();
 
+  /** The sum of its sessions' reply lengths. */
+  int replyBytes;
+
   /** Whether it has changed since the last checkpoint. */
   boolean isDirty;
 
@@ -67,7 +73,22 @@ final class ClientRecord implements Encodable {
     return null;
   }
 
+  void setReplyLength(Session session, int replyIndex, int length) {
+    replyBytes += length - session.replyLengths[replyIndex];
+    session.replyLengths[replyIndex] = length;
+  }
+
   static ClientRecord readFrom(Decoder decoder) {
+    ClientRecord record = readWithoutReplyLengths(decoder);
+    for (Session session : record.sessions) {
+      for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
+        record.setReplyLength(session, replyIndex, decoder.getInt());
+      }
+    }
+    return record;
+  }
+
+  static ClientRecord readWithoutReplyLengths(Decoder decoder) {
     ClientRecord record = new ClientRecord();
     for (int count = decoder.getInt(); count > 0; count--) {
       record.floors.put(decoder.getLong(), decoder.getLong());
@@ -86,5 +107,10 @@ final class ClientRecord implements Encodable {
     encoder.putInt(floors.size());
     floors.forEach((generation, floor) -> encoder.putLong(generation).putLong(floor));
     encoder.putLong(evictedIndex).putLong(minGeneration).putList(sessions);
+    for (Session session : sessions) {
+      for (int length : session.replyLengths) {
+        encoder.putInt(length);
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.Credential;
@@ -28,18 +29,32 @@ public final class Executor {
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
 
+  // Work that differs between replicas, with their caches. It only delays the sender.
+  private static final int DEVICE_READ_NANOS = 100_000;
+  private static final int SKIPPED_KEY_NANOS = 500;
+
+  private static final Outcome OVER_BUDGET =
+      OperationRunner.createFailure(
+          "not applied: the sender's earlier calls have used up its work budget; send it again later");
+
   /** Receives what applying produces. */
   public interface Listener {
     /** {@code reply} is an encoded {@link ReplicaFrame.Reply}. */
     void onReply(SignedRequest request, byte[] reply);
 
     void onStreamChanged(StreamKey stream);
+
+    /** Precedes the reply to a request that took more work than its operations include. */
+    void onWorkCharged(ClientId sender, long workNanos);
   }
 
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
   private final OperationRunner runner;
+  private final AgreedLimits limits = new AgreedLimits();
+  private final WorkMeter meter = new WorkMeter();
+  private final WorkLedger ledger = new WorkLedger();
   private final long checkpointIntervalMicros;
   private final long checkpointPhaseMicros;
 
@@ -55,8 +70,10 @@ public final class Executor {
       StateStore store, StateMachine application, int group, long checkpointIntervalMicros) {
     this.store = store;
     this.sessions = new Sessions(store);
-    this.streams = new Streams(store);
-    this.runner = new OperationRunner(application, store, sessions, streams);
+    this.streams = new Streams(store, meter, limits::getLimits);
+    this.runner =
+        new OperationRunner(
+            application, store, sessions, streams, meter, new StateQuota(store, limits::getLimits));
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's groups over the interval.
     this.checkpointPhaseMicros =
@@ -70,11 +87,17 @@ public final class Executor {
     byte[] metadata = store.get(StateKeys.METADATA);
     if (metadata != null) {
       Decoder decoder = new Decoder(metadata);
+      if (metadata[0] < STATE_VERSION) {
+        throw new IllegalStateException(
+            "the replicated state has version=" + metadata[0] + ": run `gridcast upgrade`");
+      }
       decoder.expectVersion("replicated state", STATE_VERSION);
       appliedMicros = decoder.getLong();
       checkpointMicros = appliedMicros;
       epochMicros = decoder.getLong();
       historyDigest = Digest.readFrom(decoder);
+      limits.restoreFrom(decoder);
+      ledger.restoreFrom(decoder);
     }
   }
 
@@ -85,12 +108,15 @@ public final class Executor {
           "entry index=" + entry.index() + " does not follow appliedIndex=" + appliedIndex);
     }
     if (entry instanceof LogEntry.BatchCommitted batch) {
+      ledger.startEntry(entry.timestampMicros());
       for (SignedRequest request : requests) {
         replayBytes += request.getEncodedSize();
         applyRequest(request, batch, listener);
       }
     } else if (entry instanceof LogEntry.ViewCommitted change) {
       epochMicros = change.epochMicros();
+      limits.applyView(change);
+      meter.startOperation(WorkMeter.MAX_CALL_NANOS);
       runner.runView(
           change.view(), new Origin(entry.index(), entry.timestampMicros(), epochMicros, null));
     }
@@ -115,17 +141,29 @@ public final class Executor {
   public void sealCheckpoint() {
     sessions.flushChanges();
     streams.flushChanges();
+    ledger.removeDebtsRepaidBy(appliedMicros);
     store.put(
         StateKeys.METADATA,
-        new Encoder(49)
-            .putByte(STATE_VERSION)
-            .putLong(appliedMicros)
-            .putLong(epochMicros)
-            .put(historyDigest)
-            .toBytes());
+        encodeMetadata(appliedMicros, epochMicros, historyDigest, limits, ledger));
     replayBytes = 0;
     checkpointIndex = appliedIndex;
     checkpointMicros = appliedMicros;
+  }
+
+  static byte[] encodeMetadata(
+      long appliedMicros,
+      long epochMicros,
+      Digest historyDigest,
+      AgreedLimits limits,
+      WorkLedger ledger) {
+    return new Encoder(256)
+        .putByte(STATE_VERSION)
+        .putLong(appliedMicros)
+        .putLong(epochMicros)
+        .put(historyDigest)
+        .put(limits)
+        .put(ledger)
+        .toBytes();
   }
 
   public boolean maySubscribe(Credential credential, StreamId stream) {
@@ -179,8 +217,9 @@ public final class Executor {
       status = ReplicaFrame.Status.APPLIED;
       Origin origin =
           new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
-      for (Operation operation : request.operations()) {
-        outcomes.add(runner.runOperation(operation, request.getClient(), origin));
+      long workNanos = runOperations(request, origin, outcomes);
+      if (workNanos > 0) {
+        listener.onWorkCharged(request.getClient(), workNanos);
       }
     }
     byte[] reply =
@@ -196,5 +235,31 @@ public final class Executor {
       sessions.consumeSequence(request, entry.index(), reply);
     }
     listener.onReply(signed, reply);
+  }
+
+  /** Adds each operation's outcome to {@code outcomes}, and returns the work to charge. */
+  private long runOperations(Request request, Origin origin, List<Outcome> outcomes) {
+    ClientId sender = request.getClient();
+    long workNanos = -getLocalWorkNanos();
+    for (Operation operation : request.operations()) {
+      long limitNanos = ledger.getLimitNanos(sender);
+      if (limitNanos == 0
+          && (operation.kind() == Operation.Kind.UPDATE
+              || operation.kind() == Operation.Kind.QUERY)) {
+        outcomes.add(OVER_BUDGET);
+        continue;
+      }
+      meter.startOperation(limitNanos);
+      Outcome outcome = runner.runOperation(operation, sender, origin);
+      meter.chargeReply(outcome.value().length);
+      outcomes.add(outcome);
+      workNanos += ledger.chargeOperation(sender, meter.getUsedNanos());
+    }
+    return workNanos + getLocalWorkNanos();
+  }
+
+  private long getLocalWorkNanos() {
+    return DEVICE_READ_NANOS * store.getDeviceReadCount()
+        + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }
 }

@@ -33,16 +33,26 @@ final class OperationRunner {
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
+  private final WorkMeter meter;
+  private final StateQuota quota;
 
   // Created once, since C1 allocates a capturing lambda through a call of the VM.
   private final BiFunction<Message, Transaction, byte[]> updateCall;
   private final BiFunction<Message, Transaction, byte[]> queryCall;
 
-  OperationRunner(StateMachine application, StateStore store, Sessions sessions, Streams streams) {
+  OperationRunner(
+      StateMachine application,
+      StateStore store,
+      Sessions sessions,
+      Streams streams,
+      WorkMeter meter,
+      StateQuota quota) {
     this.application = application;
     this.store = store;
     this.sessions = sessions;
     this.streams = streams;
+    this.meter = meter;
+    this.quota = quota;
     this.updateCall = application::applyUpdate;
     this.queryCall = application::answerQuery;
   }
@@ -116,7 +126,7 @@ final class OperationRunner {
 
   private <T> Outcome callApplication(
       Origin origin, boolean isUpdate, BiFunction<T, Transaction, byte[]> call, T argument) {
-    BufferedTransaction transaction = new BufferedTransaction(store, streams, origin);
+    BufferedTransaction transaction = new BufferedTransaction(store, streams, meter, origin);
     Outcome outcome;
     try {
       byte[] result = call.apply(argument, transaction);
@@ -134,6 +144,11 @@ final class OperationRunner {
     }
     transaction.throwStoreFailure();
     if (isUpdate && outcome.succeeded()) {
+      try {
+        transaction.chargeQuota(quota);
+      } catch (RejectedMessageException e) {
+        return createFailure(String.valueOf(e.getMessage()));
+      }
       transaction.commit();
     }
     return outcome;
@@ -151,8 +166,7 @@ final class OperationRunner {
   }
 
   private Outcome acknowledgeEvents(ClientId sender, long sequence) {
-    streams.dropOldestWhile(
-        StreamKey.resolve(StreamId.OUTBOX, sender), event -> event.sequence() <= sequence);
+    streams.acknowledgeEvents(sender, sequence);
     return new Outcome(true, NO_VALUE);
   }
 
@@ -179,7 +193,7 @@ final class OperationRunner {
         sender, origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), payload.clone());
   }
 
-  private static Outcome createFailure(String reason) {
+  static Outcome createFailure(String reason) {
     int maxLength = StateMachine.MAX_UPDATE_RESULT_BYTES / 3; // A char takes at most 3 bytes.
     return new Outcome(
         false,

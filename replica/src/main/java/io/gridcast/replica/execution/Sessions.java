@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,12 @@ public final class Sessions {
       return this == NEXT || this == EARLY;
     }
   }
+
+  /** It holds one session's largest replies, and a small one in every other position. */
+  static final int MAX_REPLY_BYTES_PER_CLIENT = 4 << 20;
+
+  private static final int SMALL_REPLY_BYTES = 4096;
+  private static final int MAX_REVOKED_REPLY_BYTES = 256;
 
   private static final int MAX_CLEAN_RECORDS = 8192;
 
@@ -79,14 +86,8 @@ public final class Sessions {
     if (session == null) {
       return null;
     }
-    int replyIndex = getReplyIndex(request);
-    byte[] reply = session.unflushedReplies[replyIndex];
-    if (reply == null) {
-      reply = store.get(StateKeys.getReplyKey(client, session, replyIndex));
-    }
-    return reply != null
-            && Decoder.decode(reply, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply decoded
-            && decoded.requestDigest().equals(signed.digest())
+    byte[] reply = readReply(client, session, getReplyIndex(request));
+    return reply != null && decodeReply(reply).requestDigest().equals(signed.digest())
         ? reply
         : null;
   }
@@ -110,10 +111,10 @@ public final class Sessions {
     }
     session.nextSequence++;
     session.lastUsedIndex = logIndex;
-    int replyIndex = getReplyIndex(request);
-    byte[] replaced = session.unflushedReplies[replyIndex];
-    session.unflushedReplies[replyIndex] = reply;
-    unflushedBytes += reply.length + (replaced == null ? WRITE_OVERHEAD_BYTES : -replaced.length);
+    keepReply(record, session, getReplyIndex(request), reply);
+    for (int index = 0; record.replyBytes > MAX_REPLY_BYTES_PER_CLIENT; index++) {
+      discardOutcomes(client, record, record.sessions.get(index), SMALL_REPLY_BYTES);
+    }
   }
 
   /** Returns about how much {@link #flushChanges} would write. It is equal on all replicas. */
@@ -149,6 +150,11 @@ public final class Sessions {
   void revokeBelow(ClientId client, long generation) {
     ClientRecord record = loadRecordForUpdate(client);
     record.minGeneration = Math.max(record.minGeneration, generation);
+    for (ClientRecord.Session session : record.sessions) {
+      if (session.generation < generation) {
+        discardOutcomes(client, record, session, MAX_REVOKED_REPLY_BYTES);
+      }
+    }
     record.floors.headMap(generation).clear();
   }
 
@@ -158,7 +164,37 @@ public final class Sessions {
     record.evictedIndex = Math.max(record.evictedIndex, oldest.lastUsedIndex);
     for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
       store.delete(StateKeys.getReplyKey(client, oldest, replyIndex));
+      record.setReplyLength(oldest, replyIndex, 0);
     }
+  }
+
+  /** Reduces each longer reply to its header, which still tells a retry that it was applied. */
+  private void discardOutcomes(
+      ClientId client, ClientRecord record, ClientRecord.Session session, int maxLength) {
+    for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
+      if (session.replyLengths[replyIndex] > maxLength) {
+        byte[] reply = Objects.requireNonNull(readReply(client, session, replyIndex));
+        keepReply(record, session, replyIndex, decodeReply(reply).withoutOutcomes().encode());
+      }
+    }
+  }
+
+  private void keepReply(
+      ClientRecord record, ClientRecord.Session session, int replyIndex, byte[] reply) {
+    byte[] replaced = session.unflushedReplies[replyIndex];
+    session.unflushedReplies[replyIndex] = reply;
+    record.setReplyLength(session, replyIndex, reply.length);
+    unflushedBytes += reply.length + (replaced == null ? WRITE_OVERHEAD_BYTES : -replaced.length);
+  }
+
+  private byte @Nullable [] readReply(
+      ClientId client, ClientRecord.Session session, int replyIndex) {
+    byte[] reply = session.unflushedReplies[replyIndex];
+    return reply != null ? reply : store.get(StateKeys.getReplyKey(client, session, replyIndex));
+  }
+
+  private static ReplicaFrame.Reply decodeReply(byte[] reply) {
+    return (ReplicaFrame.Reply) Decoder.decode(reply, ReplicaFrame::readFrom);
   }
 
   /** A new reply replaces the one that is a window older. */

@@ -5,16 +5,19 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.wormhole.api.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** The layout of the replicated state. The first byte of a key names its section. */
 final class StateKeys {
   static final byte[] METADATA = {0};
+  static final byte[] TOTAL_USAGE = {8};
 
   private static final int CLIENT = 1;
   private static final int REPLY = 2;
   private static final int STREAM = 3;
   private static final int EVENT = 4;
   private static final int APPLICATION = 5;
+  private static final int USAGE = 9;
 
   private StateKeys() {}
 
@@ -28,6 +31,12 @@ final class StateKeys {
         .putLong(session.id)
         .putByte(replyIndex)
         .toBytes();
+  }
+
+  /** {@code sender} is null for the usage of views. */
+  static byte[] getUsageKey(@Nullable ClientId sender) {
+    Encoder encoder = new Encoder(6).putByte(USAGE);
+    return (sender == null ? encoder : ClientIds.write(encoder, sender)).toBytes();
   }
 
   static byte[] getStreamKey(StreamKey stream) {

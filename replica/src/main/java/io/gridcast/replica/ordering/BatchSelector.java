@@ -120,7 +120,7 @@ final class BatchSelector {
       }
       ownEntries = ownEntries == null ? findProposedEntries(queue) : ownEntries;
       if (canApply(entry.signed.request(), ownEntries)) {
-        long costNanos = budgets.getCostNanos(entry.signed, nowNanos);
+        long costNanos = budgets.estimateShareNanos(entry.signed, nowNanos);
         if (!RequestCosts.fitsShare(shareNanos, costNanos)) {
           nextDueNanos = nowNanos;
           break;

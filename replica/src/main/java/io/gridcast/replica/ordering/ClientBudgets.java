@@ -1,6 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
@@ -29,9 +30,22 @@ final class ClientBudgets {
 
   private static final long SUSPENSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * A nanosecond of applying costs this many of the allowance: a client gets a fifth of the thread.
+   */
+  private static final int WORK_PRICE = 5;
+
+  private static final int CONTENDED_SUBSTATION_WORK_PRICE = 20;
+
   /** The budgets of one client. */
   private static final class Budget {
     final TokenBucket total;
+
+    /** Pays for the work of applying, which is known only afterwards. */
+    final TokenBucket work;
+
+    long lastWorkCostNanos;
+
     final TokenBucket[] lanes = new TokenBucket[Thresholds.SLOT_COUNT];
     long readyNanos = Long.MIN_VALUE;
 
@@ -40,6 +54,7 @@ final class ClientBudgets {
 
     Budget(int ownSlot, long nowNanos) {
       total = new TokenBucket(RATE, BURST, nowNanos);
+      work = new TokenBucket(RATE, BURST, nowNanos);
       Arrays.setAll(
           lanes,
           lane ->
@@ -57,6 +72,7 @@ final class ClientBudgets {
     boolean isIdle(long nowNanos) {
       return readyNanos <= nowNanos - PENALTY_WINDOW_NANOS
           && total.getWaitNanos(BURST, nowNanos) == 0
+          && work.getWaitNanos(BURST, nowNanos) == 0
           && Arrays.stream(lanes).allMatch(lane -> lane.getWaitNanos(BURST, nowNanos) == 0);
     }
   }
@@ -102,6 +118,29 @@ final class ClientBudgets {
         budget.total,
         isPenalized ? RequestCosts.getPenalizedCostNanos(signed) : getCostNanos(signed, nowNanos),
         nowNanos);
+  }
+
+  /** Charges {@code client} for the work of applying and answering one of its requests. */
+  void chargeWork(ClientId client, long workNanos, long nowNanos) {
+    Budget budget = getOrCreateBudget(client, nowNanos);
+    boolean isContended =
+        client.role() == Role.SUBSTATION && contention.isContendedForProposer(client, nowNanos);
+    budget.lastWorkCostNanos =
+        workNanos * (isContended ? CONTENDED_SUBSTATION_WORK_PRICE : WORK_PRICE);
+    budget.charge(budget.work, budget.lastWorkCostNanos, nowNanos);
+  }
+
+  /**
+   * Returns what {@code signed} takes of its client's share of a batch. While the last work is not
+   * paid for, the same is expected again.
+   */
+  long estimateShareNanos(SignedRequest signed, long nowNanos) {
+    Budget budget = budgets.get(signed.request().getClient());
+    return Math.max(
+        getCostNanos(signed, nowNanos),
+        budget == null
+            ? 0
+            : Math.min(budget.lastWorkCostNanos, budget.work.getWaitNanos(BURST, nowNanos)));
   }
 
   /** Returns the end of {@code client}'s last debt. */

@@ -123,6 +123,11 @@ public final class RequestPool {
                 < (totalBytes < MAX_TOTAL_BYTES ? MAX_CLIENT_BYTES : RESERVED_CLIENT_BYTES));
   }
 
+  /** Delays {@code client}'s next requests by the work that applying its last one took. */
+  public void chargeWork(ClientId client, long workNanos, long nowNanos) {
+    budgets.chargeWork(client, workNanos, nowNanos);
+  }
+
   /**
    * Removes an answered request, and any other body for its sequence number.
    *

@@ -1,6 +1,7 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -23,7 +24,10 @@ import java.util.stream.Collectors;
  * secret.
  */
 public record ReplicaConfig(
-    GroupDescriptor descriptor, long hedgeDelayNanos, long checkpointIntervalMicros) {
+    GroupDescriptor descriptor,
+    long hedgeDelayNanos,
+    long checkpointIntervalMicros,
+    GroupLimits limits) {
   private static final int VERSION = 1;
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
@@ -74,6 +78,9 @@ public record ReplicaConfig(
     }
     properties.setProperty("hedge_delay_ns", Long.toString(hedgeDelayNanos));
     properties.setProperty("checkpoint_interval_us", Long.toString(checkpointIntervalMicros));
+    properties.setProperty("state_mib", Integer.toString(limits.stateMib()));
+    properties.setProperty("stream_mib", Integer.toString(limits.streamMib()));
+    properties.setProperty("retention_s", Integer.toString(limits.retentionSeconds()));
 
     StringWriter text = new StringWriter();
     properties.store(text, null);
@@ -93,7 +100,8 @@ public record ReplicaConfig(
         descriptor.authorityKey(),
         hedgeDelayNanos,
         checkpointIntervalMicros,
-        ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND);
+        ReplicaSettings.DEFAULT_MAX_DIRECT_REQUESTS_PER_SECOND,
+        limits);
   }
 
   private static ReplicaConfig parse(NamedValues values) {
@@ -116,7 +124,11 @@ public record ReplicaConfig(
                 wormholeKeys,
                 values.take("authority_key", VerificationKey::parseHex)),
             values.takeNumber("hedge_delay_ns", 1, TimeUnit.MINUTES.toNanos(1)),
-            values.takeNumber("checkpoint_interval_us", 1, TimeUnit.DAYS.toMicros(1)));
+            values.takeNumber("checkpoint_interval_us", 1, TimeUnit.DAYS.toMicros(1)),
+            new GroupLimits(
+                (int) values.takeNumber("state_mib", 1, GroupLimits.MAX_VALUE),
+                (int) values.takeNumber("stream_mib", 1, GroupLimits.MAX_VALUE),
+                (int) values.takeNumber("retention_s", 1, GroupLimits.MAX_VALUE)));
     values.rejectUnknown();
     return config;
   }

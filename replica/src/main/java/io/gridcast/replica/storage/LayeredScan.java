@@ -1,6 +1,5 @@
 package io.gridcast.replica.storage;
 
-import io.gridcast.replica.storage.tree.Memtable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -17,22 +16,15 @@ final class LayeredScan {
     layers.add(new Layer(entries));
   }
 
-  /** Returns the first {@code maxCount} entries that are not deleted. */
-  List<Map.Entry<byte[], byte[]>> collectEntries(int maxCount) {
-    List<Map.Entry<byte[], byte[]>> result = new ArrayList<>();
-    while (result.size() < maxCount) {
-      Map.Entry<byte[], byte[]> first = findFirstEntry();
-      if (first == null) {
-        break;
-      }
-      if (!Memtable.isTombstone(first.getValue())) {
-        result.add(Map.entry(first.getKey(), first.getValue()));
-      }
+  /** Returns the next key with its value or tombstone, or null at the end. */
+  Map.@Nullable Entry<byte[], byte[]> takeEntry() {
+    Map.Entry<byte[], byte[]> first = findFirstEntry();
+    if (first != null) {
       for (Layer layer : layers) {
         layer.skipKey(first.getKey());
       }
     }
-    return result;
+    return first;
   }
 
   private Map.@Nullable Entry<byte[], byte[]> findFirstEntry() {

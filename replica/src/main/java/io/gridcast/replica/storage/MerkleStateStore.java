@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -24,6 +25,9 @@ public final class MerkleStateStore implements StateStore {
   /** One checkpoint is written while the next waits, which keeps the writer busy. */
   private static final int MAX_FROZEN_MEMTABLES = 2;
 
+  /** Restarting a scan at another key costs about as much as stepping over this many. */
+  private static final int SEEK_COST_KEYS = 8;
+
   private static final long HASH_SEED = new SecureRandom().nextLong();
 
   private final NodeFile nodeFile;
@@ -32,6 +36,8 @@ public final class MerkleStateStore implements StateStore {
   private final CheckpointWriter writer;
   private final StateTransfer transfer;
   private final Deque<Memtable> frozenNewestFirst = new ArrayDeque<>();
+  private final EmptyRanges emptyRanges = new EmptyRanges();
+  private long skippedKeyCount;
   private Memtable memtable = new Memtable(HASH_SEED);
   private @Nullable TreeReader tree;
   private long treeIndex;
@@ -84,16 +90,34 @@ public final class MerkleStateStore implements StateStore {
 
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
-    if (Arrays.compareUnsigned(fromKey, toKey) >= 0) {
-      return List.of();
+    List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
+    LayeredScan scan = startScan(fromKey, toKey);
+    byte[] runStartKey = fromKey;
+    long runStartCount = skippedKeyCount;
+    while (entries.size() < maxCount) {
+      Map.Entry<byte[], byte[]> entry = scan.takeEntry();
+      if (entry != null && Memtable.isTombstone(entry.getValue())) {
+        runStartKey = skippedKeyCount == runStartCount ? entry.getKey() : runStartKey;
+        byte[] endKey = emptyRanges.findEnd(entry.getKey());
+        skippedKeyCount += endKey == null ? 1 : SEEK_COST_KEYS;
+        scan = endKey == null ? scan : startScan(endKey, toKey);
+        continue;
+      }
+      if (skippedKeyCount - runStartCount > SEEK_COST_KEYS) {
+        emptyRanges.addRange(runStartKey, entry == null ? toKey : entry.getKey());
+      }
+      if (entry == null) {
+        break;
+      }
+      runStartCount = skippedKeyCount;
+      entries.add(entry);
     }
-    LayeredScan scan = new LayeredScan();
-    scan.addLayer(memtable.iterateRange(fromKey, toKey));
-    for (Memtable frozen : frozenNewestFirst) {
-      scan.addLayer(frozen.iterateRange(fromKey, toKey));
-    }
-    scan.addLayer(getTree().iterateRange(fromKey, toKey));
-    return scan.collectEntries(maxCount);
+    return entries;
+  }
+
+  @Override
+  public long getSkippedKeyCount() {
+    return skippedKeyCount;
   }
 
   @Override
@@ -122,6 +146,7 @@ public final class MerkleStateStore implements StateStore {
     checkLength("keyBytes", key, MAX_KEY_BYTES);
     checkLength("valueBytes", value, MAX_VALUE_BYTES);
     memtable.put(key, value);
+    emptyRanges.excludeKey(key);
   }
 
   @Override
@@ -168,6 +193,7 @@ public final class MerkleStateStore implements StateStore {
     Checkpoint checkpoint = isRestored() ? switchToSyncedTree() : null;
     if (checkpoint != null) {
       frozenNewestFirst.removeLast();
+      emptyRanges.clear(); // The new tree lacks most of their keys.
     }
     return checkpoint;
   }
@@ -199,6 +225,18 @@ public final class MerkleStateStore implements StateStore {
     cache.removeNodes(synced.replacedNodes());
     treeIndex = synced.index();
     return new Checkpoint(synced.index(), synced.root().digest());
+  }
+
+  private LayeredScan startScan(byte[] fromKey, byte[] toKey) {
+    LayeredScan scan = new LayeredScan();
+    if (Arrays.compareUnsigned(fromKey, toKey) < 0) {
+      scan.addLayer(memtable.iterateRange(fromKey, toKey));
+      for (Memtable frozen : frozenNewestFirst) {
+        scan.addLayer(frozen.iterateRange(fromKey, toKey));
+      }
+      scan.addLayer(getTree().iterateRange(fromKey, toKey));
+    }
+    return scan;
   }
 
   private byte @Nullable [] getFromOlderLayers(byte[] key) {

@@ -2,6 +2,7 @@ package io.gridcast.replica.storage;
 
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -26,6 +27,11 @@ public interface StateStore {
    * @param rejectedCount responses that were malformed or did not match their digest
    */
   record Statistics(long stateBytes, long fetchedBytes, long remainingBytes, long rejectedCount) {}
+
+  /** Returns the smallest key that is greater than {@code key}. */
+  static byte[] getNextKey(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
+  }
 
   /** Sets whom state is served to and fetched from: the members and joiners of {@code view}. */
   void updateView(View view);
@@ -55,6 +61,9 @@ public interface StateStore {
   /** Returns how many reads of the state, by any thread, have waited for the device. */
   long getDeviceReadCount();
 
+  /** Returns how many deleted keys scans have stepped over. It differs between replicas. */
+  long getSkippedKeyCount();
+
   /**
    * Starts to load {@code keys} into the cache, in the background. Returns a condition that holds
    * once that has ended.
@@ -67,7 +76,8 @@ public interface StateStore {
 
   /**
    * Returns the size of the writes that the next checkpoint would take. It depends on the state and
-   * the calls since the last checkpoint alone, so it is equal on all replicas.
+   * the calls since the last checkpoint alone, never on their layout in memory, so it is equal on
+   * all replicas.
    */
   long getMemtableBytes();
 

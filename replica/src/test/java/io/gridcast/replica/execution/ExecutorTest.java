@@ -111,12 +111,7 @@ class ExecutorTest {
     commit(createRequest(CLIENT, 1, 2, Operation.Kind.MULTICAST, new byte[] {2}));
 
     for (int sequence = 1; sequence <= 2; sequence++) {
-      assertThat(
-              executor
-                  .getStreams()
-                  .readEvents(StreamKey.GROUP, getExtent(StreamId.GROUP), sequence)
-                  .get(0)
-                  .payload())
+      assertThat(executor.getStreams().readEvents(StreamKey.GROUP, sequence).get(0).payload())
           .containsExactly(sequence);
     }
   }
@@ -140,7 +135,7 @@ class ExecutorTest {
   @Test
   void expiresRequestOfAnEarlierEpoch() {
     SignedRequest request = createUpdate(1, 1);
-    applyEntry(new LogEntry.ViewCommitted(1, nowMicros, nowMicros, View.INITIAL));
+    applyEntry(new LogEntry.ViewCommitted(1, nowMicros, nowMicros, View.INITIAL, 0));
 
     assertThat(commit(request).get(0).status()).isEqualTo(Status.EXPIRED);
   }
@@ -210,10 +205,10 @@ class ExecutorTest {
         (message, transaction) ->
             results.add(transaction.sendEvent(CLIENT, KEY, message.timestampMicros() + 500));
     int sequence = 1;
-    while (sequence <= Streams.MAX_OUTBOX_EVENTS + 1) {
+    while (sequence <= Outbox.MAX_EVENTS + 1) {
       commit(createUpdate(1, sequence++));
     }
-    assertThat(results.indexOf(false)).isEqualTo(Streams.MAX_OUTBOX_EVENTS);
+    assertThat(results.indexOf(false)).isEqualTo(Outbox.MAX_EVENTS);
     results.clear();
     commit(
         createRequest(
@@ -226,33 +221,7 @@ class ExecutorTest {
     nowMicros += 501;
     commit(createUpdate(1, sequence));
     assertThat(results).containsExactly(true, false, true);
-    assertThat(getExtent(StreamId.OUTBOX).getEventCount()).isEqualTo(1);
-  }
-
-  @Test
-  void boundsTheGroupStream() {
-    for (int sequence = 1; sequence <= 200; sequence++) {
-      commit(createRequest(CLIENT, 1, sequence, Operation.Kind.MULTICAST, new byte[65_536]));
-    }
-    assertThat(getExtent(StreamId.GROUP))
-        .isEqualTo(new Streams.Extent(137, 201, Streams.MAX_SHARED_BYTES));
-    assertThat(store.entries.values().stream().filter(value -> value.length > 65_536)).hasSize(64);
-  }
-
-  @Test
-  void dropsPagesFromBeforeARestoreAndThenItsOwn() {
-    for (int sequence = 1; sequence <= 200; sequence++) {
-      commit(createRequest(CLIENT, 1, sequence, Operation.Kind.MULTICAST, new byte[65_536]));
-      if (sequence == 100) {
-        executor.sealCheckpoint();
-        executor = new Executor(store, counter, 0, 10_000_000);
-        executor.resumeFrom(sequence);
-      }
-    }
-
-    assertThat(getExtent(StreamId.GROUP))
-        .isEqualTo(new Streams.Extent(137, 201, Streams.MAX_SHARED_BYTES));
-    assertThat(store.entries.values().stream().filter(value -> value.length > 65_536)).hasSize(64);
+    assertThat(getExtent(StreamId.OUTBOX)).isEqualTo(new Streams.Extent(258, 259));
   }
 
   @Test
@@ -270,7 +239,7 @@ class ExecutorTest {
     while (sequences.size() < 270) {
       executor
           .getStreams()
-          .readEvents(StreamKey.GROUP, getExtent(StreamId.GROUP), 31L + sequences.size())
+          .readEvents(StreamKey.GROUP, 31L + sequences.size())
           .forEach(event -> sequences.add(event.sequence()));
     }
     assertThat(sequences)
@@ -371,6 +340,9 @@ class ExecutorTest {
 
           @Override
           public void onStreamChanged(StreamKey stream) {}
+
+          @Override
+          public void onWorkCharged(ClientId sender, long workNanos) {}
         });
     return replies;
   }

@@ -78,6 +78,11 @@ final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public long getSkippedKeyCount() {
+    return 0;
+  }
+
+  @Override
   public BooleanSupplier startPrefetch(List<byte[]> keys) {
     return () -> true;
   }

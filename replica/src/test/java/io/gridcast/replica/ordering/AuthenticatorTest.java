@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
@@ -28,7 +29,8 @@ class AuthenticatorTest {
             identity);
     Authenticator authenticator =
         new Authenticator(
-            new ReplicaSettings(0, 0, identity.getKey(), 1, 1, 1), new Ed25519Verifier());
+            new ReplicaSettings(0, 0, identity.getKey(), 1, 1, 1, GroupLimits.DEFAULT),
+            new Ed25519Verifier());
 
     authenticator.setHistoryId(new HistoryId(1));
     assertThat(authenticator.isAuthentic(signed)).isTrue();

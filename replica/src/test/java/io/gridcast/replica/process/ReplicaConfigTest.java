@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -31,7 +32,8 @@ class ReplicaConfigTest {
     return new ReplicaConfig(
         new GroupDescriptor(3, addresses, Collections.nCopies(Thresholds.SLOT_COUNT, key), key),
         5,
-        6);
+        6,
+        GroupLimits.DEFAULT);
   }
 
   @Test

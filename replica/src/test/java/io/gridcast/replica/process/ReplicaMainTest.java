@@ -3,6 +3,7 @@ package io.gridcast.replica.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.replica.process.training.LoopbackAddresses;
 import io.gridcast.replica.process.training.TrainingRun;
@@ -87,7 +88,8 @@ class ReplicaMainTest {
             LoopbackAddresses.findFreePairs(Thresholds.SLOT_COUNT),
             Collections.nCopies(Thresholds.SLOT_COUNT, VerificationKey.NONE),
             VerificationKey.NONE);
-    new ReplicaConfig(descriptor, 1, 1).write(directory.resolve(ReplicaConfig.getFileName(0)));
+    new ReplicaConfig(descriptor, 1, 1, GroupLimits.DEFAULT)
+        .write(directory.resolve(ReplicaConfig.getFileName(0)));
     String path = directory.toString();
     return startJava(
         ReplicaMain.class,

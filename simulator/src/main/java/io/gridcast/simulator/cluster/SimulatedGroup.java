@@ -3,6 +3,7 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.LogChecker;
@@ -169,7 +170,8 @@ public final class SimulatedGroup {
         authority.getKey(),
         environment.getSettings().getHedgeDelayNanos(),
         environment.getSettings().checkpointIntervalMicros(),
-        environment.getSettings().maxDirectRequestsPerSecond());
+        environment.getSettings().maxDirectRequestsPerSecond(),
+        GroupLimits.DEFAULT);
   }
 
   /** Returns whether a fault may explain that {@code slot} lacks the entry at {@code index}. */

@@ -31,12 +31,15 @@ public sealed interface LogEntry extends WormholeNotice {
    *
    * @param epochMicros see {@link ViewCertificate}; every replica restarts when it changes, so a
    *     view precedes the epoch's first batch
+   * @param joinerSettings the opaque settings from the hello of the joiner that it names, or 0
    */
-  record ViewCommitted(long index, long timestampMicros, long epochMicros, View view)
+  record ViewCommitted(
+      long index, long timestampMicros, long epochMicros, View view, long joinerSettings)
       implements LogEntry {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(3).putLong(index).putLong(timestampMicros).putLong(epochMicros).put(view);
+      encoder.putLong(joinerSettings);
     }
   }
 

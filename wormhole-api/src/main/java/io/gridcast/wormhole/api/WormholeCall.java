@@ -12,10 +12,10 @@ public sealed interface WormholeCall extends Encodable {
   int FRAME_BYTES = 64;
 
   /** The first call of an incarnation: asks for a view that names it as a joiner. */
-  record Hello(VerificationKey key) implements WormholeCall {
+  record Hello(VerificationKey key, long settings) implements WormholeCall {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putByte(VERSION).put(key);
+      encoder.putByte(0).putByte(VERSION).put(key).putLong(settings);
     }
   }
 
@@ -110,7 +110,7 @@ public sealed interface WormholeCall extends Encodable {
     return switch (type) {
       case 0 -> {
         decoder.expectVersion("wormhole interface", VERSION);
-        yield new Hello(VerificationKey.readFrom(decoder));
+        yield new Hello(VerificationKey.readFrom(decoder), decoder.getLong());
       }
       case 1 ->
           new Vote(

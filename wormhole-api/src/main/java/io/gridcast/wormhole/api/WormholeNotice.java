@@ -60,7 +60,8 @@ public sealed interface WormholeNotice extends Encodable
               decoder.getCounter(),
               decoder.getCounter(),
               decoder.getCounter(),
-              View.readFrom(decoder));
+              View.readFrom(decoder),
+              decoder.getLong());
       case 4 ->
           new LogEntry.CheckpointCommitted(
               decoder.getCounter(), decoder.getCounter(), Checkpoint.readFrom(decoder));

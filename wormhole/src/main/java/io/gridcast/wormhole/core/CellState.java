@@ -211,7 +211,7 @@ final class CellState {
       slot.wipePending = false;
       slot.joinIndex = group.getNextIndex();
       slot.joinCheckpoint = group.checkpoint;
-      commitView(group, join.slot(), Member.State.JOINING, join.key(), "");
+      commitView(group, join.slot(), Member.State.JOINING, join.key(), join.settings(), "");
     }
   }
 
@@ -219,7 +219,7 @@ final class CellState {
     SlotState slot = group.slots[admit.slot()];
     Member joiner = group.view.slots().get(admit.slot());
     if (slot.isRunning(admit.incarnation()) && joiner.state() == Member.State.JOINING) {
-      commitView(group, admit.slot(), Member.State.MEMBER, joiner.key(), "");
+      commitView(group, admit.slot(), Member.State.MEMBER, joiner.key(), 0, "");
       if (slot.rebuildKind != RebuildKind.NONE) {
         recordAudit(
             AuditEvent.Type.REBUILD_FINISHED, group, admit.slot(), slot.rebuildKind, "NONE");
@@ -261,7 +261,7 @@ final class CellState {
       }
     }
     if (group.view.slots().get(slotIndex).state() != Member.State.DOWN) {
-      commitView(group, slotIndex, Member.State.DOWN, VerificationKey.NONE, ":" + cause);
+      commitView(group, slotIndex, Member.State.DOWN, VerificationKey.NONE, 0, ":" + cause);
     }
   }
 
@@ -351,12 +351,18 @@ final class CellState {
   }
 
   private void commitView(
-      GroupState group, int slot, Member.State state, VerificationKey key, String reasonSuffix) {
+      GroupState group,
+      int slot,
+      Member.State state,
+      VerificationKey key,
+      long joinerSettings,
+      String reasonSuffix) {
     group.view =
         group.view.replaceSlot(slot, new Member(state, group.slots[slot].incarnation, key));
     Arrays.fill(group.nextNumbers, 0);
     group.history.appendEntry(
-        new LogEntry.ViewCommitted(group.getNextIndex(), nowMicros, epochMicros, group.view));
+        new LogEntry.ViewCommitted(
+            group.getNextIndex(), nowMicros, epochMicros, group.view, joinerSettings));
     recordAudit(
         AuditEvent.Type.VIEW, group, slot, group.slots[slot].rebuildKind, state + reasonSuffix);
   }

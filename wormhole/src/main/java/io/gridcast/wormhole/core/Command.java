@@ -58,10 +58,17 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record Join(int group, int slot, long incarnation, VerificationKey key) implements GroupCommand {
+  record Join(int group, int slot, long incarnation, VerificationKey key, long settings)
+      implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putInt(group).putByte(slot).putLong(incarnation).put(key);
+      encoder
+          .putByte(3)
+          .putInt(group)
+          .putByte(slot)
+          .putLong(incarnation)
+          .put(key)
+          .putLong(settings);
     }
   }
 
@@ -247,7 +254,9 @@ sealed interface Command extends Encodable {
       case 0 -> new Batch(in.getInt(), readCall(in, WormholeCall.Vote.class));
       case 1 -> new CommitCheckpoint(in.getInt(), in.getLong(), Checkpoint.readFrom(in));
       case 2 -> new Launch(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
-      case 3 -> new Join(in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in));
+      case 3 ->
+          new Join(
+              in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in), in.getLong());
       case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong());
       case 5 -> new Stop(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(StopCause.values()));
       case 6 ->

@@ -45,6 +45,7 @@ final class ReplicaSession {
   private final Deque<WaitingCertificate> certificates = new ArrayDeque<>();
   private @Nullable Digest overBudgetNonceRoot;
   private @Nullable VerificationKey key;
+  private long settings;
 
   /** The next entry to deliver, or 0 before the welcome. */
   private long nextIndex;
@@ -78,6 +79,7 @@ final class ReplicaSession {
       counters[report.counter()] = report.value();
     } else if (call instanceof Hello hello && key == null) {
       key = hello.key();
+      settings = hello.settings();
     } else if (call instanceof Synced synced && synced.index() < nextIndex) {
       reporter.setSyncedIndex(synced.index());
     } else if (call instanceof CheckpointVote vote && vote.checkpoint().index() < nextIndex) {
@@ -128,7 +130,7 @@ final class ReplicaSession {
       return key == null
           ? Long.MAX_VALUE
           : joinCommand.sendIfDue(
-              new Command.Join(group.id, context.host(), incarnation, key), nowNanos);
+              new Command.Join(group.id, context.host(), incarnation, key, settings), nowNanos);
     }
     deliverNotices(group);
     sendCertificates(group);

@@ -165,7 +165,7 @@ final class SimulatedHost implements WormholePorts {
     launches.add(launch);
     onReplicaStarted.accept(replica);
     VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
-    scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key)));
+    scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key, 0)));
     scheduleHeartbeat(replica);
   }
 

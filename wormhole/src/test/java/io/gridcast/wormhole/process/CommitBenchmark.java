@@ -129,7 +129,7 @@ final class CommitBenchmark {
           .register(
               selector, SelectionKey.OP_READ, new Connection(group, ByteBuffer.allocate(1 << 16)));
 
-      sendCall(socket, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1))));
+      sendCall(socket, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
     }
   }
 

@@ -46,7 +46,7 @@ final class JoiningReplicaMain {
       sendCall(
           socket,
           new WormholeCall.Hello(
-              new VerificationKey(new Digest(ProcessHandle.current().pid(), 0, 0, 0))));
+              new VerificationKey(new Digest(ProcessHandle.current().pid(), 0, 0, 0)), 0));
       while (Files.exists(directory.resolve(FLOOD_FILE))) {
         sendCounter(socket, CERTIFICATE_RECEIVED, false);
       }

@@ -2,6 +2,7 @@ package io.gridcast.replica.process.training;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
@@ -67,7 +68,10 @@ public final class TrainingRun {
             Collections.nCopies(Thresholds.SLOT_COUNT, wormhole.getKey()),
             authority.getKey());
     new ReplicaConfig(
-            descriptor, ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS, CHECKPOINT_INTERVAL_MICROS)
+            descriptor,
+            ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS,
+            CHECKPOINT_INTERVAL_MICROS,
+            GroupLimits.DEFAULT)
         .write(directory.resolve(ReplicaConfig.getFileName(0)));
     List<TrainingClient> clients =
         List.of(

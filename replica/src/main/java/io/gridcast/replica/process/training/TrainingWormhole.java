@@ -138,7 +138,7 @@ final class TrainingWormhole {
   private void commitView(int slot, Member member) throws IOException {
     view = view.replaceSlot(slot, member);
     Arrays.fill(nextNumbersByLane, 0);
-    commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view));
+    commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view, 0));
   }
 
   private void commitEntry(LogEntry entry) throws IOException {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Memtable {
 
-  /** A key's share of {@code slots}, at the mean load. */
-  private static final int SLOT_BYTES_PER_KEY = 24;
+  /** Part of the replicated state's version, since it decides where checkpoints are taken. */
+  private static final int WRITE_OVERHEAD_BYTES = 64;
 
   private final long hashSeed;
   private final RowArena rows = new RowArena();
@@ -26,6 +26,7 @@ public final class Memtable {
   private long[] slots = new long[1024];
 
   private int keyCount;
+  private long byteCount;
   private final TreeSet<byte[]> sortedKeys = new TreeSet<>(Arrays::compareUnsigned);
 
   /**
@@ -57,6 +58,10 @@ public final class Memtable {
     int hash = computeHash(key);
     int index = findSlot(key, hash);
     int address = (int) slots[index];
+    int previousLength = address == 0 ? -1 : rows.getValueLength(address);
+    if (previousLength != value.length || isTombstone(value)) {
+      byteCount += WRITE_OVERHEAD_BYTES + key.length + value.length - Math.max(0, previousLength);
+    }
     if (address != 0) {
       if (rows.tryReplaceValue(address, value)) {
         return;
@@ -80,13 +85,18 @@ public final class Memtable {
   public void remove(byte[] key) {
     int address = findAddress(key);
     if (address != 0) {
+      byteCount -= Math.max(0, rows.getValueLength(address));
       rows.removeRow(address);
       sortedKeys.remove(key);
     }
   }
 
+  /**
+   * Returns the length of the present values, plus the key and a fixed overhead for each write that
+   * did not replace a value of its own length.
+   */
   public long getByteCount() {
-    return rows.getByteCount() + (long) keyCount * SLOT_BYTES_PER_KEY;
+    return byteCount;
   }
 
   /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */

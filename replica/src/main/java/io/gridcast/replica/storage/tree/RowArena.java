@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,15 +33,10 @@ final class RowArena {
   private byte[][] chunks = new byte[4][];
   private final List<byte[]> largeValues = new ArrayList<>();
   private int end = START;
-  private long largeBytes;
 
   /** Returns the address of the next row, unless that row starts a chunk. */
   int getEnd() {
     return end;
-  }
-
-  long getByteCount() {
-    return end - START + largeBytes;
   }
 
   int appendRow(byte[] key, byte[] value) {
@@ -101,6 +97,17 @@ final class RowArena {
       case LARGE -> largeValues.get(ByteBuffer.wrap(chunk).getInt(valueOffset));
       case DELETED -> TOMBSTONE;
       default -> null;
+    };
+  }
+
+  /** Returns the length of the row's value, or -1 if it has none. */
+  int getValueLength(int address) {
+    byte[] chunk = getChunk(address);
+    int offset = getOffset(address);
+    return switch (chunk[offset]) {
+      case INLINE -> chunk[offset + 3] & 0xff;
+      case LARGE -> Objects.requireNonNull(getValue(address)).length;
+      default -> -1;
     };
   }
 
@@ -168,7 +175,7 @@ final class RowArena {
 
   private void setLargeValue(byte[] chunk, int offset, byte[] value) {
     int index = ByteBuffer.wrap(chunk).getInt(getValueOffset(chunk, offset));
-    largeBytes += value.length - largeValues.set(index, value).length;
+    largeValues.set(index, value);
   }
 
   private void addChunk(int index) {

@@ -1,0 +1,108 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.Expiry;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Event;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** One client's events, one in a page. It drops an event only if it is acknowledged or expired. */
+final class Outbox extends EventStream {
+  static final int MAX_EVENTS = 256;
+  static final int MAX_PAYLOAD_BYTES = 2 << 20;
+
+  private final WorkMeter meter;
+  private int eventCount;
+  private long payloadBytes;
+
+  // Lower bounds over the events that expire, so that a full outbox is read only if one may have.
+  private long minIssuedMicros = Long.MAX_VALUE;
+  private long minExpiryMicros = Transaction.NO_EXPIRY;
+
+  Outbox(StateStore store, StreamKey key, WorkMeter meter) {
+    super(store, key);
+    this.meter = meter;
+  }
+
+  @Override
+  void appendEvent(Event event) {
+    addPage(List.of(event));
+  }
+
+  @Override
+  void addPage(List<Event> page) {
+    writePage(page);
+    eventCount++;
+    payloadBytes += page.get(0).payload().length;
+    trackExpiry(page.get(0));
+  }
+
+  /** Returns whether it can take that much more, after dropping the expired events if needed. */
+  boolean makeRoom(int addedCount, long addedBytes, Origin origin) {
+    if (!hasRoom(addedCount, addedBytes) && hasExpired(minIssuedMicros, minExpiryMicros, origin)) {
+      minIssuedMicros = Long.MAX_VALUE;
+      minExpiryMicros = Transaction.NO_EXPIRY;
+      dropEvents(
+          nextSequence, event -> hasExpired(event.timestampMicros(), event.expiryMicros(), origin));
+    }
+    return hasRoom(addedCount, addedBytes);
+  }
+
+  void acknowledgeThrough(long sequence) {
+    dropEvents(sequence, event -> event.sequence() <= sequence);
+  }
+
+  @Override
+  void readHeader(Decoder decoder) {
+    super.readHeader(decoder);
+    eventCount = decoder.getInt();
+    payloadBytes = decoder.getLong();
+    minIssuedMicros = decoder.getLong();
+    minExpiryMicros = decoder.getLong();
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    super.writeTo(encoder);
+    encoder.putInt(eventCount).putLong(payloadBytes);
+    encoder.putLong(minIssuedMicros).putLong(minExpiryMicros);
+  }
+
+  private void dropEvents(long lastSequence, Predicate<Event> isObsolete) {
+    boolean isOldest = true;
+    long sequence = firstSequence;
+    for (int count = eventCount; count > 0 && sequence <= lastSequence; count--) {
+      Event event = readPage(sequence).get(0);
+      meter.chargeRead(event.payload().length);
+      sequence = event.sequence() + 1;
+      if (isObsolete.test(event)) {
+        deletePage(event.sequence());
+        eventCount--;
+        payloadBytes -= event.payload().length;
+        firstSequence = isOldest ? sequence : firstSequence;
+      } else {
+        isOldest = false;
+        trackExpiry(event);
+      }
+    }
+  }
+
+  private void trackExpiry(Event event) {
+    if (event.expiryMicros() != Transaction.NO_EXPIRY) {
+      minIssuedMicros = Math.min(minIssuedMicros, event.timestampMicros());
+      minExpiryMicros = Math.min(minExpiryMicros, event.expiryMicros());
+    }
+  }
+
+  private boolean hasRoom(int addedCount, long addedBytes) {
+    return eventCount + addedCount <= MAX_EVENTS && payloadBytes + addedBytes <= MAX_PAYLOAD_BYTES;
+  }
+
+  private static boolean hasExpired(long issuedMicros, long expiryMicros, Origin origin) {
+    return Expiry.hasPassed(
+        issuedMicros, expiryMicros, origin.timestampMicros(), origin.epochMicros());
+  }
+}

@@ -1,0 +1,189 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The group stream, or the stream of a role. It drops events that are older than the retention
+ * time. When it is full it also drops newer ones, but only of senders that exceed their share.
+ *
+ * <p>It fills a page before it stores it, since a write costs more than a small message does.
+ */
+final class SharedStream extends EventStream {
+  private static final int PAGE_BYTES = 16 * 1024;
+
+  /**
+   * Bytes that may be examined for each byte added. The shares are half of the capacity, so the
+   * stream grows by about an eighth while the eviction passes over them. It starts that much early.
+   */
+  private static final int TRIM_RATIO = 4;
+
+  /** What examining a smaller page counts as. */
+  private static final int MIN_TRIM_BYTES = 1024;
+
+  private final Supplier<GroupLimits> limits;
+  private final List<Event> openPage = new ArrayList<>();
+  private int openPageBytes;
+
+  private final Map<Integer, Long> bytesByShare = new HashMap<>();
+  private long storedBytes;
+
+  /** The pages before this sequence number hold only events that an eviction has spared. */
+  private long evictionSequence;
+
+  /** A cache: the first stored page at or after a sequence number. No result depends on it. */
+  private final TreeMap<Long, PageSummary> summaries = new TreeMap<>();
+
+  SharedStream(StateStore store, StreamKey key, Supplier<GroupLimits> limits) {
+    super(store, key);
+    this.limits = limits;
+  }
+
+  @Override
+  void appendEvent(Event event) {
+    openPage.add(event);
+    openPageBytes += getStoredBytes(event);
+    if (openPageBytes >= PAGE_BYTES) {
+      closePage();
+    }
+  }
+
+  @Override
+  void addPage(List<Event> page) {
+    writePage(page);
+    PageSummary summary = PageSummary.summarizePage(page);
+    summaries.put(summary.firstSequence(), summary);
+    countPage(summary, 1);
+  }
+
+  @Override
+  List<Event> readEvents(long fromSequence) {
+    long openSequence = nextSequence - openPage.size();
+    if (fromSequence >= openSequence) {
+      return openPage.subList((int) (fromSequence - openSequence), openPage.size());
+    }
+    return super.readEvents(fromSequence);
+  }
+
+  @Override
+  void flushChanges() {
+    if (!openPage.isEmpty()) {
+      closePage();
+    }
+    super.flushChanges();
+  }
+
+  @Override
+  void readHeader(Decoder decoder) {
+    super.readHeader(decoder);
+    evictionSequence = decoder.getLong();
+    storedBytes = decoder.getLong();
+    for (int count = decoder.getInt(); count > 0; count--) {
+      bytesByShare.put(decoder.getInt(), decoder.getLong());
+    }
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    super.writeTo(encoder);
+    encoder.putLong(evictionSequence).putLong(storedBytes).putInt(bytesByShare.size());
+    new TreeMap<>(bytesByShare).forEach((id, byteCount) -> encoder.putInt(id).putLong(byteCount));
+  }
+
+  private void closePage() {
+    addPage(openPage);
+    trimBefore(openPage.get(0), TRIM_RATIO * Math.max(openPageBytes, PAGE_BYTES));
+    openPage.clear();
+    openPageBytes = 0;
+  }
+
+  /** Examines about {@code budgetBytes} of the pages that precede {@code newest}. */
+  private void trimBefore(Event newest, int budgetBytes) {
+    long capacityBytes = limits.get().getStreamBytes(key.id(), key.owner().role());
+    long evictionBytes = capacityBytes - capacityBytes / (2 * TRIM_RATIO);
+    long cutoffMicros =
+        newest.timestampMicros() - TimeUnit.SECONDS.toMicros(limits.get().retentionSeconds());
+    while (budgetBytes > 0 && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
+      PageSummary page = getSummary(firstSequence);
+      if (page.lastTimestampMicros() < cutoffMicros) {
+        replacePage(page, List.of());
+      } else if (storedBytes > evictionBytes) {
+        PageSummary next = getSummary(Math.max(evictionSequence, firstSequence));
+        // New senders make the shares smaller, so spared events may need a second pass.
+        page = next.firstSequence() < newest.sequence() ? next : page;
+        evictExcess(page, capacityBytes / (2L * bytesByShare.size()));
+        evictionSequence = page.lastSequence() + 1;
+      } else {
+        return;
+      }
+      budgetBytes -= Math.max(page.byteCount(), MIN_TRIM_BYTES);
+    }
+  }
+
+  /** Drops the events in {@code page} of the senders that hold more than {@code shareBytes}. */
+  private void evictExcess(PageSummary page, long shareBytes) {
+    Set<Integer> sparedIds = new HashSet<>();
+    for (int shareId : page.shareIds()) {
+      if (bytesByShare.getOrDefault(shareId, 0L) <= shareBytes) {
+        sparedIds.add(shareId);
+      }
+    }
+    if (sparedIds.isEmpty()) {
+      replacePage(page, List.of());
+    } else if (sparedIds.size() < page.shareIds().length) {
+      List<Event> spared = new ArrayList<>(readPage(page.lastSequence()));
+      spared.removeIf(event -> !sparedIds.contains(PageSummary.getShareId(event)));
+      replacePage(page, spared);
+    }
+  }
+
+  /** Replaces {@code page}, which is not the newest, with a subset of its events. */
+  private void replacePage(PageSummary page, List<Event> remaining) {
+    deletePage(page.lastSequence());
+    countPage(page, -1);
+    for (Map.Entry<Long, PageSummary> cached;
+        (cached = summaries.floorEntry(page.lastSequence())) != null
+            && cached.getValue().lastSequence() == page.lastSequence(); ) {
+      summaries.remove(cached.getKey());
+    }
+    if (!remaining.isEmpty()) {
+      addPage(remaining);
+    }
+    if (page.firstSequence() == firstSequence) {
+      firstSequence =
+          remaining.isEmpty()
+              ? getSummary(page.lastSequence() + 1).firstSequence()
+              : remaining.get(0).sequence();
+    }
+  }
+
+  private PageSummary getSummary(long fromSequence) {
+    return summaries.computeIfAbsent(
+        fromSequence, sequence -> PageSummary.summarizePage(readPage(sequence)));
+  }
+
+  private void countPage(PageSummary page, long sign) {
+    storedBytes += sign * page.byteCount();
+    for (int index = 0; index < page.shareIds().length; index++) {
+      bytesByShare.merge(
+          page.shareIds()[index], sign * page.shareBytes()[index], SharedStream::addOrRemove);
+    }
+  }
+
+  private static @Nullable Long addOrRemove(long byteCount, long deltaBytes) {
+    return byteCount + deltaBytes == 0 ? null : byteCount + deltaBytes;
+  }
+}

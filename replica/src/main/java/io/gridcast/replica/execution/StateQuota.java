@@ -1,0 +1,116 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the application's rows within {@code state_mib}. A sender's usage is the net growth that
+ * its calls have caused. It may use as much as it leaves free, so one sender gets at most half and
+ * many together nearly all, without the group having to know how many there are.
+ */
+final class StateQuota {
+  /** The two lengths that a tree node stores with each row. */
+  private static final int ROW_OVERHEAD_BYTES = 8;
+
+  /** The last sixteenth of the capacity is for senders that use at most a 32nd of that. */
+  private static final int SMALL_POOL_DIVISOR = 16;
+
+  private static final int SMALL_POOL_SENDERS = 32;
+
+  /** What one sender's essential calls may add beyond its quota. */
+  private static final long MIN_RESERVE_BYTES = 16 << 20;
+
+  private static final int RESERVE_DIVISOR = 64;
+
+  /**
+   * The usage of one sender, or of all.
+   *
+   * @param reserveBytes the part of {@code usedBytes} that was admitted beyond the quota
+   */
+  record Usage(long usedBytes, long reserveBytes) implements Encodable {
+    Usage addBytes(long deltaBytes, boolean changesReserve) {
+      return new Usage(
+          Math.max(0, usedBytes + deltaBytes),
+          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes);
+    }
+
+    /** A sender whose rows others delete would otherwise accumulate usage without bound. */
+    Usage limitTo(Usage total) {
+      return new Usage(
+          Math.min(usedBytes, total.usedBytes), Math.min(reserveBytes, total.reserveBytes));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putLong(usedBytes).putLong(reserveBytes);
+    }
+  }
+
+  private final StateStore store;
+  private final Supplier<GroupLimits> limits;
+
+  StateQuota(StateStore store, Supplier<GroupLimits> limits) {
+    this.store = store;
+    this.limits = limits;
+  }
+
+  /** Returns what a row counts as, or 0 if {@code value} is null. */
+  static int getRowBytes(byte[] storeKey, byte @Nullable [] value) {
+    return value == null ? 0 : ROW_OVERHEAD_BYTES + storeKey.length + value.length;
+  }
+
+  /**
+   * Records that a call changes the size of the state. {@code sender} is null for a view.
+   *
+   * @throws RejectedMessageException with nothing recorded, if the growth does not fit
+   */
+  void chargeGrowth(@Nullable ClientId sender, long deltaBytes, boolean isEssential) {
+    byte[] senderKey = StateKeys.getUsageKey(sender);
+    Usage total = readUsage(StateKeys.TOTAL_USAGE);
+    Usage own = readUsage(senderKey).limitTo(total);
+    long capacityBytes = limits.get().getApplicationBytes();
+    boolean exceedsQuota =
+        deltaBytes > 0
+            && !fitsQuota(own.usedBytes + deltaBytes, total.usedBytes + deltaBytes, capacityBytes);
+    long maxReserveBytes = Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR);
+    if (exceedsQuota && !(isEssential && own.reserveBytes + deltaBytes <= maxReserveBytes)) {
+      throw new RejectedMessageException(
+          "state quota exceeded: "
+              + sender
+              + " has usedBytes="
+              + own.usedBytes
+              + " and cannot add "
+              + deltaBytes
+              + ", since the group has usedBytes="
+              + total.usedBytes
+              + " of capacityBytes="
+              + capacityBytes
+              + " and keeps room for other clients; delete data, or raise state_mib="
+              + limits.get().stateMib());
+    }
+    boolean changesReserve = exceedsQuota || deltaBytes < 0;
+    store.put(senderKey, own.addBytes(deltaBytes, changesReserve).encode());
+    store.put(StateKeys.TOTAL_USAGE, total.addBytes(deltaBytes, changesReserve).encode());
+  }
+
+  private static boolean fitsQuota(long ownBytes, long totalBytes, long capacityBytes) {
+    long freeBytes = capacityBytes - totalBytes;
+    long smallPoolBytes = capacityBytes / SMALL_POOL_DIVISOR;
+    return ownBytes <= freeBytes - smallPoolBytes
+        || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
+  }
+
+  private Usage readUsage(byte[] key) {
+    byte[] stored = store.get(key);
+    return stored == null
+        ? new Usage(0, 0)
+        : Decoder.decode(stored, in -> new Usage(in.getLong(), in.getLong()));
+  }
+}
