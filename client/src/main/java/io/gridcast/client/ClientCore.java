@@ -179,6 +179,10 @@ public final class ClientCore {
     addReservedMessage(message);
   }
 
+  long getEpochMicros() {
+    return lease.getClock().getEpochMicros();
+  }
+
   /** Returns a time that the cell has certainly not passed. Valid once an event was delivered. */
   long getLatestCellMicros(long nowNanos) {
     return lease.getClock().getLatestMicros(nowNanos);

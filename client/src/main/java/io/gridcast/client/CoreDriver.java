@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.api.Expiry;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -39,6 +40,7 @@ final class CoreDriver {
   /** The upper bound on the cell's time less the local clock; unbounded before the first lease. */
   private volatile long cellOffsetMicros = Long.MAX_VALUE / 2;
 
+  private volatile long epochMicros;
   private volatile boolean isClosing;
   private volatile ClientStatus status;
   private boolean wasReady;
@@ -86,9 +88,10 @@ final class CoreDriver {
     return status;
   }
 
-  /** Returns a time that the cell has not passed. Thread-safe. */
-  long getLatestCellMicros() {
-    return cellOffsetMicros + BootClock.getNanos() / 1000;
+  /** Thread-safe. */
+  boolean mayHaveExpired(long issuedMicros, long expiryMicros) {
+    long latestMicros = cellOffsetMicros + BootClock.getNanos() / 1000;
+    return Expiry.hasPassed(issuedMicros, expiryMicros, latestMicros, epochMicros);
   }
 
   long getSentBytes() {
@@ -184,6 +187,7 @@ final class CoreDriver {
     isPacing = core.isPacing();
     status = core.getStatus(nowNanos);
     if (status.leased()) {
+      epochMicros = core.getEpochMicros();
       cellOffsetMicros = core.getLatestCellMicros(nowNanos) - nowNanos / 1000;
     }
     if (!wasReady && status.isReady()) {

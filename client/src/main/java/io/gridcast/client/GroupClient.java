@@ -52,11 +52,11 @@ public final class GroupClient implements AutoCloseable {
   }
 
   /**
-   * Returns false only if the cell's agreed time has certainly not reached {@code expiryMicros}. It
-   * sends nothing, and does not depend on this machine's wall clock.
+   * Returns whether the agreed time {@code expiryMicros}, which was set at {@code issuedMicros},
+   * may have passed. It sends nothing, and does not depend on this machine's wall clock.
    */
-  public boolean mayHaveExpired(long expiryMicros) {
-    return driver.getLatestCellMicros() >= expiryMicros;
+  public boolean mayHaveExpired(long issuedMicros, long expiryMicros) {
+    return driver.mayHaveExpired(issuedMicros, expiryMicros);
   }
 
   /** Sends an update with {@link SendOptions#DEFAULT}. */

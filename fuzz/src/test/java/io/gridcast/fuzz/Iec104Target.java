@@ -3,6 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.grid.iec104.Asdu;
 import io.gridcast.grid.iec104.LinkLayer;
 import io.gridcast.grid.iec104.LinkParameters;
+import io.gridcast.grid.iec104.MonitorObject;
 import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
@@ -43,8 +44,9 @@ final class Iec104Target {
     ByteBuffer buffer = ByteBuffer.wrap(input);
     for (Asdu asdu; (asdu = link.receiveAsdu(buffer, 0)) != null; ) {
       MonitorType type = MonitorType.findType(asdu.typeId());
-      for (PointUpdate update :
-          type == null ? List.<PointUpdate>of() : type.decodeUpdates(asdu, ZONE)) {
+      for (MonitorObject object :
+          type == null ? List.<MonitorObject>of() : type.decodeObjects(asdu, ZONE)) {
+        PointUpdate update = object.update();
         FuzzTarget.checkCanonical(update.encode(), GridUpdate.decode(update.encode()).encode());
       }
       link.releaseFrame();

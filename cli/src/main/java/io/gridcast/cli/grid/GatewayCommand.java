@@ -142,11 +142,18 @@ public final class GatewayCommand extends GridSubcommand {
           line -> spec.commandLine().getErr().println(Instant.now() + " " + line);
       ClientGroupPort port =
           new ClientGroupPort(connection.getGroupClient(), connection.getSendOptions());
-      try (Gateway gateway = Gateway.start(settings, port, log);
-          Subscription subscription = port.forwardCommands(gateway, log)) {
-        CompletableFuture.anyOf(gateway.getTermination(), subscription.getTermination()).get();
-      }
+      runGateway(settings, port, log);
       return 0;
+    }
+  }
+
+  private static void runGateway(
+      GatewaySettings settings, ClientGroupPort port, Consumer<String> log)
+      throws ExecutionException, InterruptedException {
+    try (Gateway gateway = Gateway.start(settings, port, log);
+        Subscription subscription = port.forwardCommands(gateway, log)) {
+      Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "gateway-shutdown"));
+      CompletableFuture.anyOf(gateway.getTermination(), subscription.getTermination()).get();
     }
   }
 
@@ -164,7 +171,7 @@ public final class GatewayCommand extends GridSubcommand {
             sendWindow,
             receiveWindow),
         new CommandEncoder(commonAddress, format, timeTaggedCommands, zone),
-        parseAlarmAddresses()::get,
+        parseAlarmAddresses(),
         interrogationSeconds == 0
             ? Duration.ZERO
             : parseTimer("--interrogation-interval", interrogationSeconds),

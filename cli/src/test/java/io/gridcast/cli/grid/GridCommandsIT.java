@@ -2,15 +2,24 @@ package io.gridcast.cli.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.client.ClientRuntime;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
+import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,6 +172,59 @@ class GridCommandsIT {
   }
 
   @Test
+  void reportsGrantThatArrivesAfterExpiryAsExpired() throws Exception {
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    try (ClientRuntime runtime = ClientRuntime.start();
+        ClientRuntime delayedRuntime = ClientRuntime.start(1, callbacks::add)) {
+      GridClient console = connectClient(runtime, ClientId.ofConsole(0));
+      GridClient substation = connectClient(delayedRuntime, ClientId.ofSubstation(7));
+      Command command =
+          new Command(7, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
+              .withLifetime(3000);
+      console.readCommand(7, 1).join(); // Connects, which must not consume the lifetime.
+      CommandClaim.Receipt receipt;
+      do { // Repeats if the claim itself was too late for a grant.
+        Command.Receipt issued = console.submitUpdate(command).join().value();
+        var claim = substation.submitUpdate(new CommandClaim(issued.commandNumber()));
+        GridQuery.ReadCommand query = new GridQuery.ReadCommand(7, issued.commandNumber());
+        while (console.submitQuery(query).join().position().timestampMicros()
+            <= issued.expiryMicros()) {
+          Thread.sleep(100);
+        }
+        while (!claim.isDone()) {
+          callbacks.take().run();
+        }
+        receipt = claim.join().value();
+      } while (receipt.expiryMicros() == 0);
+      assertThat(receipt.status()).isEqualTo(CommandClaim.Status.EXPIRED);
+    }
+  }
+
+  @Test
+  void watchOmitsSecondResult() throws Exception {
+    runCommand("command --substation 8 1 on --expiry 100");
+    String input =
+        """
+        {"command": 1, "status": "failed"}
+        {"command": 1, "status": "succeeded"}
+        {"message": "last"}
+        """;
+    try (CommandRun watch = startCommand("watch").waitForNotice("following")) {
+      CommandRun publish =
+          CommandRun.runWithInput(input, () -> startCommand("publish --substation 8"));
+      assertThat(publish.expectExitCode(0).getLines().get(1)).contains("\"result\":\"duplicate\"");
+      while (watch.getLines().stream().noneMatch(line -> line.contains("\"last\""))) {
+        Thread.sleep(10);
+      }
+      assertThat(watch.getLines())
+          .filteredOn(line -> line.contains("\"type\":\"result\""))
+          .singleElement()
+          .asString()
+          .contains("failed");
+    }
+  }
+
+  @Test
   void timesOutAndSaysSoWhenGroupIsNotRunning() throws Exception {
     Path idle = directory.resolve("idle");
     Deployment.createDevelopment(
@@ -175,6 +237,12 @@ class GridCommandsIT {
                   new CommandRun(command + " --substation 0 --timeout 0.3 --dir", idle.toString()));
       assertThat(run.expectExitCode(2).getErrors()).contains("timed out").hasLineCount(1);
     }
+  }
+
+  private static GridClient connectClient(ClientRuntime runtime, ClientId client)
+      throws IOException {
+    return new GridClient(
+        runtime.connect(Deployment.openClientBundle(directory.resolve("cell"), client), 0));
   }
 
   private static CommandRun runCommand(String commandLine, String... extraArguments)

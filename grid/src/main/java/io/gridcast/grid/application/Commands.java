@@ -1,6 +1,7 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
@@ -22,7 +23,8 @@ final class Commands {
   private Commands() {}
 
   static Command.Receipt applyCommand(
-      int console, long timestampMicros, Command command, Transaction transaction) {
+      int console, Message message, Command command, Transaction transaction) {
+    long timestampMicros = message.timestampMicros();
     long expiryMicros = command.computeExpiry(timestampMicros);
     if (expiryMicros <= timestampMicros) {
       throw new RejectedMessageException(
@@ -36,10 +38,14 @@ final class Commands {
       countUnseenSubstation(console, transaction);
     }
     long commandNumber = account.allocateCommandNumber();
+    Command stored = command.withAttachment(NO_ATTACHMENT);
+    if (expiryMicros - command.lifetimeMillis() * 1000L < message.epochMicros()) {
+      // With its early deadline, hasExpired would date the command before the current epoch.
+      stored = stored.withLifetime((int) Math.max(1, (expiryMicros - timestampMicros) / 1000));
+    }
     GridEvent.CommandIssued retained =
-        new GridEvent.CommandIssued(
-            commandNumber, console, expiryMicros, command.withAttachment(NO_ATTACHMENT));
-    Selections selections = new Selections(transaction, command.substation(), timestampMicros);
+        new GridEvent.CommandIssued(commandNumber, console, expiryMicros, stored);
+    Selections selections = new Selections(transaction, command.substation(), message);
     selections.applyCommand(retained);
 
     ClientId recipient = ClientId.ofSubstation(command.substation());
@@ -60,13 +66,12 @@ final class Commands {
   }
 
   static CommandClaim.Receipt applyClaim(
-      int substation, long timestampMicros, CommandClaim claim, Transaction transaction) {
+      int substation, Message message, CommandClaim claim, Transaction transaction) {
     CommandState state = readCommand(substation, claim.commandNumber(), transaction);
-    CommandClaim.Status status = decideClaim(state, timestampMicros);
+    CommandClaim.Status status = decideClaim(state, message);
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
-      new GatewayLease(transaction, substation, timestampMicros)
-          .checkNoOtherHolder(claim.leaseId());
+      new GatewayLease(transaction, substation, message).checkNoOtherHolder(claim.leaseId());
     }
     if (status != CommandClaim.Status.GRANTED) {
       throw new RejectedMessageException(status.getRejectionReason());
@@ -74,23 +79,30 @@ final class Commands {
     transaction.put(
         Table.COMMANDS.createKey(substation, claim.commandNumber()),
         new CommandState(state.issued(), true, null).encode());
-    return new CommandClaim.Receipt(status, timestampMicros, state.issued().expiryMicros());
+    return new CommandClaim.Receipt(
+        status, message.timestampMicros(), state.issued().expiryMicros());
   }
 
-  private static CommandClaim.Status decideClaim(CommandState state, long timestampMicros) {
+  /** The row has no commit time; the expiry less the lifetime is a lower bound for it. */
+  static boolean hasExpired(GridEvent.CommandIssued issued, Message message) {
+    long issuedMicros = issued.expiryMicros() - issued.command().lifetimeMillis() * 1000L;
+    return message.hasExpired(issuedMicros, issued.expiryMicros() - 1); // The expiry is exclusive.
+  }
+
+  private static CommandClaim.Status decideClaim(CommandState state, Message message) {
     if (state.result() != null) {
       return CommandClaim.Status.COMPLETED;
     }
     if (state.claimed()) {
       return CommandClaim.Status.ALREADY_CLAIMED;
     }
-    return state.issued().expiryMicros() <= timestampMicros
+    return hasExpired(state.issued(), message)
         ? CommandClaim.Status.EXPIRED
         : CommandClaim.Status.GRANTED;
   }
 
   static CommandResult.Receipt applyResult(
-      int substation, long timestampMicros, CommandResult result, Transaction transaction) {
+      int substation, Message message, CommandResult result, Transaction transaction) {
     CommandState state = readCommand(substation, result.commandNumber(), transaction);
     if (state.result() != null) {
       throw new RejectedMessageException(CommandResult.DUPLICATE_REASON);
@@ -101,13 +113,13 @@ final class Commands {
         new CommandState(issued, state.claimed(), result).encode());
     if (issued.command().action() == Command.Action.SELECT
         && result.status() != CommandResult.Status.SUCCEEDED) {
-      Selections selections = new Selections(transaction, substation, timestampMicros);
+      Selections selections = new Selections(transaction, substation, message);
       selections.releaseSelection(result.commandNumber());
       selections.save();
     }
     GridEvent.CommandCompleted completed = new GridEvent.CommandCompleted(issued, result);
     SubstationAccount account = new SubstationAccount(transaction, substation);
-    account.appendHistory(timestampMicros, completed);
+    account.appendHistory(message.timestampMicros(), completed);
     account.save();
     // A full outbox does not refuse the result: an absent console must not block a substation.
     boolean delivered =
@@ -115,7 +127,7 @@ final class Commands {
             ClientId.ofConsole(issued.console()),
             GridEvent.TOPIC,
             completed.encode(),
-            timestampMicros + RESULT_LIFETIME_MICROS);
+            message.timestampMicros() + RESULT_LIFETIME_MICROS);
     return delivered ? CommandResult.Receipt.DELIVERED : CommandResult.Receipt.RECORDED;
   }
 

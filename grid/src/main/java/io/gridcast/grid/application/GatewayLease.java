@@ -1,6 +1,7 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
@@ -21,19 +22,22 @@ final class GatewayLease {
   private final int substation;
   private final long timestampMicros;
   private long leaseId;
+  private long renewalMicros;
   private long expiryMicros;
   private boolean hasStandby;
   private long reportCount;
   private long acknowledgedReportCount;
 
-  GatewayLease(StateReader state, int substation, long timestampMicros) {
+  GatewayLease(StateReader state, int substation, Message message) {
     this.substation = substation;
-    this.timestampMicros = timestampMicros;
+    this.timestampMicros = message.timestampMicros();
     byte[] stored = state.get(Table.GATEWAY_LEASES.createKey(substation));
     if (stored != null) {
       Decoder decoder = GridFormat.checkVersion(new Decoder(stored));
       leaseId = decoder.getCounter();
-      expiryMicros = decoder.getCounter();
+      renewalMicros = decoder.getCounter();
+      long storedExpiryMicros = decoder.getCounter();
+      expiryMicros = message.hasExpired(renewalMicros, storedExpiryMicros) ? 0 : storedExpiryMicros;
       hasStandby = decoder.getBoolean();
       reportCount = decoder.getCounter();
       acknowledgedReportCount = decoder.getCounter();
@@ -107,6 +111,7 @@ final class GatewayLease {
 
   private void extendLease(long candidateId) {
     checkCurrent(candidateId);
+    renewalMicros = timestampMicros;
     expiryMicros = timestampMicros + GatewayLeaseState.DURATION_MICROS;
   }
 
@@ -125,8 +130,13 @@ final class GatewayLease {
   }
 
   private void save(Transaction transaction) {
-    Encoder encoder = GridFormat.putVersion(new Encoder(34)).putLong(leaseId).putLong(expiryMicros);
-    encoder.putBoolean(hasStandby).putLong(reportCount).putLong(acknowledgedReportCount);
+    Encoder encoder =
+        GridFormat.putVersion(new Encoder(42)).putLong(leaseId).putLong(renewalMicros);
+    encoder
+        .putLong(expiryMicros)
+        .putBoolean(hasStandby)
+        .putLong(reportCount)
+        .putLong(acknowledgedReportCount);
     transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
   }
 

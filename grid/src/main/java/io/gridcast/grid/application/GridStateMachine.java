@@ -24,31 +24,30 @@ public final class GridStateMachine implements StateMachine {
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     GridUpdate<?> update = decodePayload(message, GridUpdate::decode);
-    long timestampMicros = message.timestampMicros();
     if (!(update instanceof RecordWrite || update instanceof PointUpdate)) {
       transaction.markEssential(); // A full group refuses only records and new points.
     }
     if (update instanceof Command command) {
       int console = requireRole(message, Role.CONSOLE, "send a command");
-      return Commands.applyCommand(console, timestampMicros, command, transaction).encode();
+      return Commands.applyCommand(console, message, command, transaction).encode();
     }
     // No other update names a substation: it applies to its authenticated sender's own state.
     int substation = requireRole(message, Role.SUBSTATION, "write points, results or records");
     if (update instanceof PointUpdate pointUpdate) {
-      return Telemetry.applyUpdate(substation, timestampMicros, pointUpdate, transaction).encode();
+      return Telemetry.applyUpdate(substation, message, pointUpdate, transaction).encode();
     }
     if (update instanceof CommandClaim claim) {
-      return Commands.applyClaim(substation, timestampMicros, claim, transaction).encode();
+      return Commands.applyClaim(substation, message, claim, transaction).encode();
     }
     if (update instanceof CommandResult result) {
-      return Commands.applyResult(substation, timestampMicros, result, transaction).encode();
+      return Commands.applyResult(substation, message, result, transaction).encode();
     }
     if (update instanceof GatewayLeaseUpdate leaseUpdate) {
-      GatewayLease lease = new GatewayLease(transaction, substation, timestampMicros);
+      GatewayLease lease = new GatewayLease(transaction, substation, message);
       return lease.applyUpdate(leaseUpdate, transaction).encode();
     }
     if (update instanceof RecordWrite write) {
-      return Records.writeRecord(substation, timestampMicros, write, transaction).encode();
+      return Records.writeRecord(substation, message.timestampMicros(), write, transaction).encode();
     }
     long recordNumber = ((RecordDeletion) update).recordNumber();
     return GridResults.encodeOptional(Records.deleteRecord(substation, recordNumber, transaction));
@@ -63,13 +62,13 @@ public final class GridStateMachine implements StateMachine {
           message.sender() + " may not read substation-" + substation);
     }
     if (query instanceof GridQuery.ReadPoint read) {
-      return GridResults.encodeList(Telemetry.readPoint(read, message.timestampMicros(), state));
+      return GridResults.encodeList(Telemetry.readPoint(read, message, state));
     }
     if (query instanceof GridQuery.ListPoints list) {
-      return GridResults.encodeList(Telemetry.listPoints(list, message.timestampMicros(), state));
+      return GridResults.encodeList(Telemetry.listPoints(list, message, state));
     }
     if (query instanceof GridQuery.ReadGatewayLease) {
-      return new GatewayLease(state, substation, message.timestampMicros()).getState().encode();
+      return new GatewayLease(state, substation, message).getState().encode();
     }
     if (query instanceof GridQuery.ListGatewayReports list) {
       int maxCount = GridQuery.ListGatewayReports.RETAINED_COUNT;

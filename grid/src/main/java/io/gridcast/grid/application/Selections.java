@@ -1,5 +1,6 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
@@ -19,13 +20,13 @@ final class Selections {
   private final List<GridEvent.CommandIssued> selections = new ArrayList<>();
   private boolean changed;
 
-  Selections(Transaction transaction, int substation, long timestampMicros) {
+  Selections(Transaction transaction, int substation, Message message) {
     this.transaction = transaction;
     key = Table.SELECTIONS.createKey(substation);
     byte[] stored = transaction.get(key);
     if (stored != null) {
       selections.addAll(GridFormat.decode(stored, Selections::readSelections));
-      changed = selections.removeIf(selection -> selection.expiryMicros() <= timestampMicros);
+      changed = selections.removeIf(selection -> Commands.hasExpired(selection, message));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
@@ -7,6 +8,7 @@ import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.wormhole.api.Decoder;
@@ -24,11 +26,10 @@ final class Telemetry {
 
   /** Costs one get and one put, except for a new point, an alarm or a gateway's update. */
   static PointUpdate.Receipt applyUpdate(
-      int substation, long timestampMicros, PointUpdate update, Transaction transaction) {
+      int substation, Message message, PointUpdate update, Transaction transaction) {
     GatewayOrigin origin = update.origin();
     if (origin != null) {
-      new GatewayLease(transaction, substation, timestampMicros)
-          .admitPointUpdate(origin, transaction);
+      new GatewayLease(transaction, substation, message).admitPointUpdate(origin, transaction);
     }
     byte[] key = Table.POINTS.createKey(substation, update.point());
     byte[] stored = transaction.get(key);
@@ -43,7 +44,7 @@ final class Telemetry {
             update.value(),
             update.quality(),
             update.sourceTimeMicros(),
-            timestampMicros,
+            message.timestampMicros(),
             version,
             update.type());
     transaction.put(
@@ -60,24 +61,23 @@ final class Telemetry {
         GridEvent.Alarm alarm = new GridEvent.Alarm(substation, version, update.withOrigin(null));
         transaction.broadcastEvent(
             Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
-        account.appendAlarm(timestampMicros, alarm);
+        account.appendAlarm(message.timestampMicros(), alarm);
       }
       account.save();
     }
     return new PointUpdate.Receipt(
-        version, previous == null ? 0 : previous.value(), timestampMicros);
+        version,
+        previous == null ? 0 : previous.value(),
+        message.timestampMicros(),
+        previous == null ? PointType.UNSPECIFIED : previous.type());
   }
 
-  static List<byte[]> readPoint(
-      GridQuery.ReadPoint query, long timestampMicros, StateReader state) {
+  static List<byte[]> readPoint(GridQuery.ReadPoint query, Message message, StateReader state) {
     byte[] row = state.get(Table.POINTS.createKey(query.substation(), query.point()));
-    return row == null
-        ? List.of()
-        : encodeStates(List.of(row), query.substation(), timestampMicros, state);
+    return row == null ? List.of() : encodeStates(List.of(row), query.substation(), message, state);
   }
 
-  static List<byte[]> listPoints(
-      GridQuery.ListPoints query, long timestampMicros, StateReader state) {
+  static List<byte[]> listPoints(GridQuery.ListPoints query, Message message, StateReader state) {
     int substation = query.substation();
     byte[] fromKey = Table.POINTS.createKey(substation);
     if (query.afterPoint() != null) {
@@ -86,12 +86,12 @@ final class Telemetry {
     }
     List<byte[]> rows =
         Table.POINTS.scanValues(state, substation, fromKey, GridQuery.ListPoints.PAGE_SIZE);
-    return encodeStates(rows, substation, timestampMicros, state);
+    return encodeStates(rows, substation, message, state);
   }
 
   /** A gateway that was killed cannot mark its points, so the read derives that from the lease. */
   private static List<byte[]> encodeStates(
-      List<byte[]> rows, int substation, long timestampMicros, StateReader state) {
+      List<byte[]> rows, int substation, Message message, StateReader state) {
     List<byte[]> states = new ArrayList<>(rows.size());
     GatewayLease lease = null;
     for (byte[] row : rows) {
@@ -102,7 +102,7 @@ final class Telemetry {
         continue;
       }
       if (lease == null) {
-        lease = new GatewayLease(state, substation, timestampMicros);
+        lease = new GatewayLease(state, substation, message);
       }
       if (!lease.isHeldBy(decoder.getCounter())) {
         point = point.withQuality(point.quality().withFlag(Quality.Flag.NOT_TOPICAL));

@@ -76,7 +76,7 @@ public final class GridClient {
    */
   public CommandClaim.Receipt revalidateClaim(CommandClaim.Receipt receipt) {
     return receipt.status() == CommandClaim.Status.GRANTED
-            && group.mayHaveExpired(receipt.expiryMicros())
+            && group.mayHaveExpired(receipt.timestampMicros(), receipt.expiryMicros())
         ? new CommandClaim.Receipt(
             CommandClaim.Status.EXPIRED, receipt.timestampMicros(), receipt.expiryMicros())
         : receipt;

@@ -8,6 +8,7 @@ import io.gridcast.client.Subscription;
 import io.gridcast.grid.client.Committed;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
@@ -22,6 +23,16 @@ public final class ClientGroupPort implements GroupPort {
   public ClientGroupPort(GroupClient group, SendOptions options) {
     this.group = group;
     this.grid = new GridClient(group, options);
+  }
+
+  @Override
+  public int getSubstation() {
+    return group.getClientId().index();
+  }
+
+  @Override
+  public <R> CompletableFuture<R> submitQuery(GridQuery<R> query) {
+    return grid.submitQuery(query).thenApply(Committed::value);
   }
 
   @Override
@@ -42,16 +53,15 @@ public final class ClientGroupPort implements GroupPort {
         new EventListener() {
           @Override
           public void onEvent(Event event) {
-            if (event.topic().equals(GridEvent.TOPIC)
-                && GridEvent.decode(event.payload()) instanceof GridEvent.CommandIssued issued) {
-              gateway.enqueueCommand(event.sequence(), issued);
+            if (event.topic().equals(GridEvent.TOPIC)) {
+              gateway.enqueueEvent(event.sequence(), GridEvent.decode(event.payload()));
             }
           }
 
+          /** The claim decides on expiry, and tells whether an earlier run sent the command. */
           @Override
           public void onExpired(Event event) {
-            onEvent(
-                event); // The claim decides on expiry, and tells whether an earlier run sent it.
+            onEvent(event);
           }
 
           @Override

@@ -11,10 +11,17 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One claimed command on its way to the outstation, and the outstation's responses to it. */
 final class CommandExchange {
+  /** How long a response that may be a copy of an earlier one waits for a contradiction. */
+  private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final String CONTRADICTION_DETAIL =
+      "the outstation both confirmed and refused the command";
+
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
   private final GatewaySettings settings;
@@ -23,6 +30,9 @@ final class CommandExchange {
   private long frameNumber;
   private long sendNanos;
   private boolean confirmed;
+  private @Nullable Asdu lastConfirmation;
+  private @Nullable Asdu repeatedConfirmation;
+  private long repeatedConfirmationNanos;
 
   /** {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry. */
   CommandExchange(GridEvent.CommandIssued issued, long expiryNanos, GatewaySettings settings) {
@@ -39,6 +49,11 @@ final class CommandExchange {
     return result;
   }
 
+  /** Returns the last positive or negative confirmation, or null. */
+  @Nullable Asdu getLastConfirmation() {
+    return lastConfirmation;
+  }
+
   /** Sends the command if it can, and throws when only a reset of the connection is safe. */
   void advanceTime(LinkLayer link) throws IOException {
     if (sentRequest == null) {
@@ -46,6 +61,12 @@ final class CommandExchange {
       return;
     }
     long nowNanos = BootClock.getNanos();
+    if (repeatedConfirmation != null) {
+      if (nowNanos - repeatedConfirmationNanos >= REPEAT_TIMEOUT_NANOS) {
+        acceptRepeatedConfirmation();
+      }
+      return;
+    }
     if (nowNanos - expiryNanos >= 0 && !link.isAcknowledged(frameNumber)) {
       // The reset stops TCP from retransmitting the command after its expiry.
       throw new SocketTimeoutException(
@@ -62,33 +83,48 @@ final class CommandExchange {
     }
   }
 
-  void handleResponse(Asdu response) {
-    if (sentRequest == null || !response.isResponseTo(sentRequest)) {
-      return;
+  /**
+   * Returns whether {@code response} answers this command. One whose frame does not acknowledge the
+   * command's frame was sent before the outstation had the command.
+   */
+  boolean isAnsweredBy(Asdu response, LinkLayer link) {
+    if (sentRequest == null
+        || !link.isAcknowledged(frameNumber)
+        || !response.isResponseTo(sentRequest)) {
+      return false;
     }
-    boolean termination = response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION;
-    if (termination && !confirmed) {
-      return; // It belongs to an earlier command to the same point.
-    }
-    String refusal = response.describeRefusal();
-    Command.Action action = getCommand().action();
     int confirmationCause =
-        action == Command.Action.CANCEL
+        getCommand().action() == Command.Action.CANCEL
             ? Asdu.CAUSE_DEACTIVATION_CONFIRMATION
             : Asdu.CAUSE_ACTIVATION_CONFIRMATION;
-    if (refusal != null && confirmed) {
-      completeWith(
-          Status.UNKNOWN, "the outstation accepted the command, then terminated it negatively");
-    } else if (refusal != null) {
-      completeWith(Status.FAILED, "the outstation refused the command: " + refusal);
-    } else if (termination) {
-      completeWith(Status.SUCCEEDED, "");
-    } else if (response.getCause() == confirmationCause) {
-      confirmed = true;
-      boolean execute = action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE;
-      if (!(execute && settings.awaitTermination())) {
-        completeWith(Status.SUCCEEDED, "");
+    return response.getCause() == confirmationCause
+        || response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION
+        || response.hasUnknownFieldCause();
+  }
+
+  /**
+   * Handles a response that answers this command.
+   *
+   * @param repeated whether an earlier command of the connection got one with the same objects
+   */
+  void handleResponse(Asdu response, boolean repeated) {
+    if (repeated && sentRequest != null && !response.hasSameObjects(sentRequest)) {
+      return; // It has the time tag of the earlier response.
+    }
+    if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      handleTermination(response);
+      return;
+    }
+    lastConfirmation = response;
+    if (repeatedConfirmation != null) {
+      if (response.causeOctet() != repeatedConfirmation.causeOctet()) {
+        completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
       }
+    } else if (repeated && !confirmed) {
+      repeatedConfirmation = response;
+      repeatedConfirmationNanos = BootClock.getNanos();
+    } else {
+      handleConfirmation(response);
     }
   }
 
@@ -106,6 +142,45 @@ final class CommandExchange {
     int length = Math.min(printable.length(), CommandResult.MAX_DETAIL_BYTES);
     result.complete(
         new CommandResult(issued.commandNumber(), status, printable.substring(0, length)));
+  }
+
+  private void acceptRepeatedConfirmation() {
+    if (repeatedConfirmation != null) {
+      handleConfirmation(repeatedConfirmation);
+      repeatedConfirmation = null;
+    }
+  }
+
+  private void handleConfirmation(Asdu response) {
+    String refusal = response.describeRefusal();
+    if (refusal != null && confirmed) {
+      completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
+    } else if (refusal != null) {
+      completeWith(Status.FAILED, "the outstation refused the command: " + refusal);
+    } else if (awaitsTermination()) {
+      confirmed = true;
+    } else {
+      completeWith(Status.SUCCEEDED, "");
+    }
+  }
+
+  /** A termination before the confirmation belongs to an earlier command to the same point. */
+  private void handleTermination(Asdu response) {
+    if (awaitsTermination()) {
+      acceptRepeatedConfirmation();
+    }
+    if (confirmed && response.describeRefusal() != null) {
+      completeWith(
+          Status.UNKNOWN, "the outstation accepted the command, then terminated it negatively");
+    } else if (confirmed) {
+      completeWith(Status.SUCCEEDED, "");
+    }
+  }
+
+  private boolean awaitsTermination() {
+    Command.Action action = getCommand().action();
+    return settings.awaitTermination()
+        && (action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE);
   }
 
   private void sendCommand(LinkLayer link) throws IOException {

@@ -1,46 +1,44 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.RejectedException;
-import io.gridcast.client.RevokedException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.wormhole.api.BootClock;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries out one command at a time, at most once each: claim, send, report, acknowledge. A command
- * whose sequence was interrupted is delivered again, and its claim tells how far it got.
+ * Carries out one command at a time, at most once each: claim, send, report. A command whose
+ * sequence was interrupted is delivered again, and its claim tells how far it got. A standby
+ * gateway keeps each command until it has a result, in case it has to take over.
  */
 final class CommandExecutor {
-  private static final long RETRY_DELAY_MILLIS = 200;
+  /** How long a command may lack a result before a standby probes the active gateway. */
+  private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** How long another gateway gets to take over, or to report a result, before this one reports. */
+  private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final GatewaySettings settings;
-  private final GroupPort group;
-  private final Consumer<CommandExchange> outstation;
+  private final GroupCalls group;
+  private final GatewayRole role;
   private final Consumer<String> log;
 
   CommandExecutor(
-      GatewaySettings settings,
-      GroupPort group,
-      Consumer<CommandExchange> outstation,
-      Consumer<String> log) {
+      GatewaySettings settings, GroupCalls group, GatewayRole role, Consumer<String> log) {
     this.settings = settings;
     this.group = group;
-    this.outstation = outstation;
+    this.role = role;
     this.log = log;
   }
 
-  void executeCommand(long outboxSequence, GridEvent.CommandIssued issued)
+  /** Returns whether this gateway has reported a result. */
+  boolean executeCommand(GridEvent.CommandIssued issued, long arrivalNanos)
       throws InterruptedException {
     Command command = issued.command();
     String label =
@@ -56,59 +54,83 @@ final class CommandExecutor {
             + issued.console()
             + "): ";
     try {
-      CommandResult result = claimAndSend(issued);
+      CommandResult result = obtainResult(issued, arrivalNanos);
       if (result != null) {
         log.accept((label + result.status() + " " + result.detail()).strip());
-        callUntilAnswered(() -> group.submitUpdate(result));
+        if (group.callUpdate(result) == CommandResult.Receipt.DUPLICATE) {
+          log.accept(label + "the group keeps an earlier result");
+        }
+        return true;
       }
     } catch (RejectedException e) {
       log.accept(label + e.getMessage());
     }
-    callUntilAnswered(() -> group.acknowledgeOutbox(outboxSequence));
+    return false;
   }
 
   /** Returns null if the command already has a result. */
-  private @Nullable CommandResult claimAndSend(GridEvent.CommandIssued issued)
+  private @Nullable CommandResult obtainResult(GridEvent.CommandIssued issued, long arrivalNanos)
       throws InterruptedException {
     long number = issued.commandNumber();
-    long claimNanos = BootClock.getNanos();
-    CommandClaim.Receipt claim =
-        callUntilAnswered(() -> group.submitUpdate(new CommandClaim(number)));
+    long deadlineNanos = arrivalNanos + PROBE_DELAY_NANOS;
+    while (true) {
+      boolean connected = role.waitUntilConnected(deadlineNanos);
+      long claimNanos = BootClock.getNanos();
+      long takeoverNanos = claimNanos - TAKEOVER_TIMEOUT_NANOS;
+      if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
+        CommandClaim.Receipt claim =
+            group.callFencedUpdate(new CommandClaim(number, role.getLeaseId()));
+        if (claim != null) {
+          return handleClaim(issued, claim, claimNanos);
+        }
+        role.handleNotice(); // If this gateway has lost the lease unawares, the renewal fails.
+        TimeUnit.NANOSECONDS.sleep(PROBE_DELAY_NANOS);
+      } else if (hasResult(number)) {
+        return null;
+      } else {
+        role.requestProbe();
+      }
+      deadlineNanos = claimNanos + PROBE_DELAY_NANOS;
+    }
+  }
+
+  private boolean hasResult(long number) throws InterruptedException {
+    return group
+        .callQuery(substation -> new GridQuery.ReadCommand(substation, number))
+        .map(state -> state.result() != null)
+        .orElse(true);
+  }
+
+  private @Nullable CommandResult handleClaim(
+      GridEvent.CommandIssued issued, CommandClaim.Receipt claim, long claimNanos)
+      throws InterruptedException {
+    long number = issued.commandNumber();
     return switch (claim.status()) {
       case COMPLETED -> null;
       case EXPIRED -> new CommandResult(number, Status.EXPIRED, "");
-      case ALREADY_CLAIMED ->
-          new CommandResult(
-              number,
-              Status.UNKNOWN,
-              "an earlier attempt was interrupted, and the command is not repeated");
+      case ALREADY_CLAIMED -> {
+        TimeUnit.NANOSECONDS.sleep(TAKEOVER_TIMEOUT_NANOS); // The claimant may know the result.
+        yield hasResult(number)
+            ? null
+            : new CommandResult(
+                number,
+                Status.UNKNOWN,
+                "an earlier attempt was interrupted, and the command is not repeated");
+      }
       case GRANTED -> {
         // The claim was timestamped after claimNanos, so this deadline can only be early.
         long expiryNanos =
             claimNanos
                 + TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.timestampMicros());
         CommandExchange exchange = new CommandExchange(issued, expiryNanos, settings);
-        outstation.accept(exchange);
-        yield callUntilAnswered(exchange::getResult);
+        OutstationConnection connection = role.getConnection();
+        if (connection == null) {
+          exchange.handleDisconnect("the outstation is not connected");
+        } else {
+          connection.submitCommand(exchange);
+        }
+        yield group.callUntilAnswered(exchange::getResult);
       }
     };
-  }
-
-  /** Repeats a call that is safe to repeat, until it succeeds or fails for a permanent cause. */
-  private <T> T callUntilAnswered(Supplier<CompletableFuture<T>> call) throws InterruptedException {
-    while (true) {
-      try {
-        return call.get().get();
-      } catch (ExecutionException e) {
-        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-        if (cause instanceof RejectedException
-            || cause instanceof RevokedException
-            || cause instanceof ClientClosedException) {
-          throw (RuntimeException) cause;
-        }
-        log.accept("retrying a call to the group: " + cause.getMessage());
-        Thread.sleep(RETRY_DELAY_MILLIS);
-      }
-    }
   }
 }

@@ -3,76 +3,87 @@ package io.gridcast.grid.gateway;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one IEC 60870-5-104 outstation to its substation's group. It keeps nothing on disk: the
- * group records which commands were claimed.
+ * group records which gateway is active, which commands were claimed and which alarms were raised.
  */
 public final class Gateway implements AutoCloseable {
   private static final long MIN_RECONNECT_DELAY_MILLIS = 250;
   private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000;
 
-  private record QueuedCommand(long outboxSequence, GridEvent.CommandIssued issued) {}
+  /** The limit of each of the three steps of {@link #close}. */
+  private static final long STOP_STEP_TIMEOUT_MILLIS = 1_500;
+
+  private record QueuedEvent(long outboxSequence, GridEvent event, long arrivalNanos) {}
 
   private interface Task {
     void runTask() throws InterruptedException;
   }
 
   private final GatewaySettings settings;
-  private final GroupPort group;
+  private final GroupCalls group;
+  private final GatewayRole role;
   private final Consumer<String> log;
-  private final BlockingQueue<QueuedCommand> commands =
+  private final String address;
+  private final BlockingQueue<QueuedEvent> events =
       new ArrayBlockingQueue<>(Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
-  private final CountDownLatch firstAttemptEnded = new CountDownLatch(1);
+  private final Set<PointId> rejectedPoints = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final List<Thread> threads = new ArrayList<>();
-  private volatile @Nullable OutstationConnection startedConnection;
+  private final Thread outstationThread =
+      new Thread(() -> runTask(this::maintainConnection), "gateway-outstation");
+  private final Thread commandThread =
+      new Thread(() -> runTask(this::processEvents), "gateway-commands");
+  private volatile boolean stopping;
+  private volatile boolean disconnecting;
 
-  private Gateway(GatewaySettings settings, GroupPort group, Consumer<String> log) {
+  private Gateway(GatewaySettings settings, GroupPort port, Consumer<String> log) {
     this.settings = settings;
-    this.group = group;
     this.log = log;
+    group = new GroupCalls(port, log);
+    role = new GatewayRole(group, log);
+    address = settings.outstation().getHostString() + ":" + settings.outstation().getPort();
   }
 
   /** Starts the gateway's two threads. {@code log} gets one line for each notable event. */
   public static Gateway start(GatewaySettings settings, GroupPort group, Consumer<String> log) {
     Gateway gateway = new Gateway(settings, group, log);
-    gateway.startThread("gateway-outstation", gateway::maintainConnection);
-    gateway.startThread("gateway-commands", gateway::executeCommands);
+    gateway.outstationThread.start();
+    gateway.commandThread.start();
     return gateway;
   }
 
   /**
    * Queues an event of the substation's outbox on which 3 members agree, without blocking. Expired
-   * events are queued too, so that they get a result.
+   * commands are queued too, so that they get a result.
    */
-  public void enqueueCommand(long outboxSequence, GridEvent.CommandIssued issued) {
-    Command command = issued.command().withAttachment(new byte[0]); // IEC 104 has no use for it.
-    GridEvent.CommandIssued stripped =
-        new GridEvent.CommandIssued(
-            issued.commandNumber(), issued.console(), issued.expiryMicros(), command);
-    if (!commands.offer(new QueuedCommand(outboxSequence, stripped))) {
+  public void enqueueEvent(long outboxSequence, GridEvent event) {
+    GridEvent queued = event;
+    if (event instanceof GridEvent.CommandIssued issued) {
+      Command command = issued.command().withAttachment(new byte[0]); // IEC 104 has no use for it.
+      queued =
+          new GridEvent.CommandIssued(
+              issued.commandNumber(), issued.console(), issued.expiryMicros(), command);
+    } else if (event instanceof GridEvent.GatewayNotice) {
+      role.handleNotice();
+    }
+    if (!events.offer(new QueuedEvent(outboxSequence, queued, BootClock.getNanos()))) {
       log.accept(
-          "command "
-              + issued.commandNumber()
-              + " is dropped: "
-              + commands.size()
-              + " commands are waiting");
+          "outbox event " + outboxSequence + " is dropped: " + events.size() + " are waiting");
     }
   }
 
@@ -81,96 +92,121 @@ public final class Gateway implements AutoCloseable {
     return termination;
   }
 
+  /** Finishes the command in progress, acknowledges what is committed, and releases the lease. */
   @Override
-  public void close() {
-    termination.complete(null);
-    threads.forEach(Thread::interrupt);
+  public synchronized void close() {
+    stopping = true;
+    events.offer(new QueuedEvent(0, new GridEvent.GatewayNotice(), 0)); // Wakes the idle thread.
     try {
-      for (Thread thread : threads) {
-        thread.join();
+      try {
+        if (role.getConnection() != null) {
+          commandThread.join(STOP_STEP_TIMEOUT_MILLIS);
+        }
+        disconnecting = true;
+        role.waitUntilLeaseIsReleased(
+            BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(STOP_STEP_TIMEOUT_MILLIS));
+        commandThread.join(STOP_STEP_TIMEOUT_MILLIS);
+      } finally {
+        outstationThread.interrupt();
+        commandThread.interrupt();
+        termination.complete(null);
       }
+      outstationThread.join();
+      commandThread.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private void startThread(String name, Task task) {
-    Thread thread =
-        new Thread(
-            () -> {
-              try {
-                task.runTask();
-              } catch (InterruptedException | RuntimeException e) {
-                termination.completeExceptionally(e);
-              }
-            },
-            name);
-    threads.add(thread);
-    thread.start();
-  }
-
-  private void executeCommands() throws InterruptedException {
-    CommandExecutor executor = new CommandExecutor(settings, group, this::sendToOutstation, log);
-    firstAttemptEnded.await(); // Otherwise the commands that waited for a restart would all fail.
-    while (!termination.isDone()) {
-      QueuedCommand next = commands.take();
-      executor.executeCommand(next.outboxSequence(), next.issued());
+  private void runTask(Task task) {
+    try {
+      task.runTask();
+    } catch (InterruptedException | RuntimeException e) {
+      if (!stopping) {
+        termination.completeExceptionally(e);
+      }
     }
   }
 
-  private void sendToOutstation(CommandExchange exchange) {
-    OutstationConnection connection = startedConnection;
-    if (connection == null) {
-      exchange.handleDisconnect("the outstation is not connected");
-    } else {
-      connection.submitCommand(exchange);
+  private void processEvents() throws InterruptedException {
+    CommandExecutor executor = new CommandExecutor(settings, group, role, log);
+    for (QueuedEvent next = events.take(); !stopping; next = events.take()) {
+      boolean reported =
+          next.event() instanceof GridEvent.CommandIssued issued
+              && executor.executeCommand(issued, next.arrivalNanos());
+      // A standby's acknowledgement could remove a probe before the active gateway has seen it.
+      if (reported || role.getConnection() != null) {
+        group.acknowledgeOutbox(next.outboxSequence());
+      }
     }
   }
 
   private void maintainConnection() throws InterruptedException {
-    TelemetryPublisher publisher = new TelemetryPublisher(settings, group, log);
-    String address = settings.outstation().getHostString() + ":" + settings.outstation().getPort();
     long delayMillis = MIN_RECONNECT_DELAY_MILLIS;
-    while (!termination.isDone()) {
-      long startNanos = BootClock.getNanos();
-      try {
-        connectAndServe(publisher, address);
-      } catch (IOException e) {
-        if (!termination.isDone()) {
-          log.accept(
-              "outstation " + address + ": " + Objects.requireNonNullElse(e.getMessage(), e));
-        }
-      }
-      if (startedConnection != null
-          && BootClock.getNanos() - startNanos > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
+    while (!stopping) {
+      role.waitUntilLeaseIsVacant();
+      long servedNanos = connectAndServe();
+      if (servedNanos > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
         delayMillis = MIN_RECONNECT_DELAY_MILLIS;
       }
-      startedConnection = null;
-      firstAttemptEnded.countDown();
-      publisher.invalidatePoints();
+      role.markDisconnected();
       Thread.sleep(delayMillis);
       delayMillis = Math.min(2 * delayMillis, MAX_RECONNECT_DELAY_MILLIS);
     }
   }
 
-  private void connectAndServe(TelemetryPublisher publisher, String address) throws IOException {
+  /**
+   * Takes the lease after the TCP handshake, so that a gateway that is cut off never holds it, and
+   * before STARTDT, which may stop another gateway's data transfer. Returns the duration of its
+   * own.
+   */
+  private long connectAndServe() throws InterruptedException {
     InetSocketAddress resolved =
         new InetSocketAddress(
             settings.outstation().getHostString(), settings.outstation().getPort());
-    if (resolved.isUnresolved()) {
-      throw new IOException("unknown host");
-    }
+    LeaseHolder lease = null;
+    TelemetryPublisher publisher = null;
+    OutstationConnection connection = null;
     try (SocketChannel channel = SocketChannel.open();
         Selector selector = Selector.open()) {
+      if (resolved.isUnresolved()) {
+        throw new IOException("unknown host");
+      }
       channel.socket().connect(resolved, (int) settings.link().connectTimeout().toMillis());
-      OutstationConnection connection =
-          new OutstationConnection(settings, publisher, log, channel, selector);
+      lease = LeaseHolder.acquireLease(group);
+      if (lease != null) {
+        role.setLease(lease);
+        publisher = new TelemetryPublisher(settings, group, lease, rejectedPoints, log);
+        connection = new OutstationConnection(settings, lease, publisher, log, channel, selector);
+        serveConnection(connection);
+      }
+    } catch (IOException e) {
+      if (!stopping) {
+        log.accept("outstation " + address + ": " + Objects.requireNonNullElse(e.getMessage(), e));
+      }
+    }
+    long servedNanos = connection == null ? 0 : connection.getTransferNanos();
+    if (publisher != null) {
+      publisher.invalidatePoints();
+    }
+    if (lease != null) {
+      lease.releaseLease();
+      role.setLease(null);
+    }
+    return servedNanos;
+  }
+
+  private void serveConnection(OutstationConnection connection) throws IOException {
+    role.markDisconnected();
+    try {
       connection.serveConnection(
           () -> {
-            startedConnection = connection;
-            firstAttemptEnded.countDown();
+            role.setConnection(connection);
             log.accept("connected to outstation " + address);
-          });
+          },
+          () -> disconnecting);
+    } finally {
+      role.setConnection(null);
     }
   }
 }

@@ -4,7 +4,7 @@ import io.gridcast.grid.iec104.CommandEncoder;
 import io.gridcast.grid.iec104.LinkParameters;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.function.IntPredicate;
+import java.util.BitSet;
 
 /**
  * The configuration of a gateway for one outstation.
@@ -20,7 +20,7 @@ public record GatewaySettings(
     InetSocketAddress outstation,
     LinkParameters link,
     CommandEncoder encoder,
-    IntPredicate alarmAddresses,
+    BitSet alarmAddresses,
     Duration interrogationInterval,
     Duration confirmationTimeout,
     boolean awaitTermination) {}

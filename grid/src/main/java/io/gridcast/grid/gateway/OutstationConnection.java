@@ -2,7 +2,9 @@ package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.iec104.Asdu;
+import io.gridcast.grid.iec104.InterrogationSchedule;
 import io.gridcast.grid.iec104.LinkLayer;
+import io.gridcast.grid.iec104.MalformedAsduException;
 import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult.Status;
@@ -18,29 +20,38 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One TCP connection to the outstation. Its methods exclude each other, except while it waits. */
 final class OutstationConnection {
-  /** Bounds the updates in flight, at 127 a frame, for an outstation with a large window. */
-  private static final int MAX_UNCOMMITTED_FRAMES = 64;
+  /** Lets a replay arrive whole, before interrogated values can fill the outstation's window. */
+  private static final long REPLAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** Beyond this count, only each power of two is logged. */
+  private static final int MAX_LOGGED_MALFORMED = 16;
+
+  private static final int RETAINED_CONFIRMATIONS = 64;
   private static final int TIMER_RESOLUTION_MILLIS = 10;
 
   private final GatewaySettings settings;
+  private final LeaseHolder lease;
   private final TelemetryPublisher publisher;
   private final Consumer<String> log;
   private final SocketChannel channel;
   private final Selector selector;
   private final LinkLayer link;
   private final ByteBuffer input = ByteBuffer.allocate(16 * LinkLayer.MAX_FRAME_BYTES).flip();
-  private final Deque<CompletableFuture<?>> uncommittedFrames = new ArrayDeque<>();
+  private final FrameAcknowledger acknowledger;
+  private final InterrogationSchedule interrogations;
+  private final Deque<Asdu> recentConfirmations = new ArrayDeque<>();
   private final BitSet ignoredTypeIds = new BitSet();
 
   /** The points whose selection the outstation has confirmed on this connection, oldest first. */
@@ -48,26 +59,38 @@ final class OutstationConnection {
 
   private @Nullable CommandExchange exchange;
   private @Nullable String closeCause;
-  private boolean interrogationRequired = true;
-  private long lastInterrogationNanos;
+  private long startNanos;
+  private long malformedCount;
 
   /** The caller owns the connected {@code channel} and the {@code selector}. */
   OutstationConnection(
       GatewaySettings settings,
+      LeaseHolder lease,
       TelemetryPublisher publisher,
       Consumer<String> log,
       SocketChannel channel,
       Selector selector) {
     this.settings = settings;
+    this.lease = lease;
     this.publisher = publisher;
     this.log = log;
     this.channel = channel;
     this.selector = selector;
     this.link = new LinkLayer(settings.link(), frame -> writeFrame(channel, frame));
+    acknowledger = new FrameAcknowledger(link, publisher);
+    interrogations =
+        new InterrogationSchedule(
+            settings.interrogationInterval(),
+            BootClock.getNanos() + (publisher.isAwaitingReplay() ? REPLAY_DELAY_NANOS : 0));
   }
 
-  /** Serves the connection until it fails, or until the thread is interrupted. */
-  void serveConnection(Runnable startListener) throws IOException {
+  /** Returns the time since data transfer started, or 0 if it never did. */
+  long getTransferNanos() {
+    return link.isStarted() ? BootClock.getNanos() - startNanos : 0;
+  }
+
+  /** Serves the connection until it fails, or has drained after {@code stopRequested}. */
+  void serveConnection(Runnable startListener, BooleanSupplier stopRequested) throws IOException {
     String cause = "the gateway stopped";
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -78,8 +101,14 @@ final class OutstationConnection {
       while (!Thread.currentThread().isInterrupted()) {
         selector.select(unused -> {}, TIMER_RESOLUTION_MILLIS);
         boolean wasStarted = link.isStarted();
-        key.interestOps(pollConnection() ? SelectionKey.OP_READ : 0);
+        boolean stopping = stopRequested.getAsBoolean();
+        pollConnection(stopping);
+        if (stopping && acknowledger.drainFrames()) {
+          return;
+        }
+        key.interestOps(acknowledger.hasCapacity() ? SelectionKey.OP_READ : 0);
         if (link.isStarted() && !wasStarted) {
+          startNanos = BootClock.getNanos();
           startListener.run();
         }
       }
@@ -106,58 +135,100 @@ final class OutstationConnection {
     }
   }
 
-  /** Returns whether more input may be read. */
-  private synchronized boolean pollConnection() throws IOException {
-    releaseCommittedFrames();
+  private synchronized void pollConnection(boolean stopping) throws IOException {
+    acknowledger.releaseCommittedFrames();
     int byteCount = channel.read(input.compact());
     input.flip();
-    while (uncommittedFrames.size() < MAX_UNCOMMITTED_FRAMES) {
-      Asdu asdu = link.receiveAsdu(input, BootClock.getNanos());
-      if (asdu == null) {
-        break;
-      }
-      CompletableFuture<?> commit = handleAsdu(asdu);
-      uncommittedFrames.add(commit.whenComplete((result, failure) -> selector.wakeup()));
-    }
+    receiveFrames(stopping);
     if (byteCount < 0) {
+      acknowledger.releaseCommittedFrames(); // Takes a last confirmation of a test frame.
       throw new EOFException("the outstation closed the connection");
     }
-    advanceExchange();
-    sendDueInterrogation();
+    // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
+    if (link.isStarted()) {
+      long nowNanos = BootClock.getNanos();
+      lease.renewLease(nowNanos);
+      CompletableFuture<?> commit = stopping ? null : publisher.expireReplay(nowNanos);
+      if (commit != null) {
+        addCommit(FrameAcknowledger.Source.TIMEOUT, commit);
+      }
+      advanceExchange();
+      if (link.canSendAsdu() && interrogations.pollInterrogation(nowNanos)) {
+        link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
+      }
+    }
     link.advanceTime(BootClock.getNanos());
-    return uncommittedFrames.size() < MAX_UNCOMMITTED_FRAMES;
   }
 
-  private void releaseCommittedFrames() throws IOException {
-    while (!uncommittedFrames.isEmpty() && uncommittedFrames.peek().isDone()) {
+  /** While stopping, I frames are neither handled nor acknowledged: the successor gets them. */
+  private void receiveFrames(boolean stopping) throws IOException {
+    while (acknowledger.hasCapacity()) {
+      FrameAcknowledger.Source source = FrameAcknowledger.Source.CHANGE_FRAME;
+      CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
       try {
-        uncommittedFrames.remove().join();
-      } catch (CompletionException e) {
-        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-        throw new IOException("the group did not commit an update: " + cause.getMessage(), e);
+        Asdu asdu = link.receiveAsdu(input, BootClock.getNanos());
+        if (asdu == null) {
+          return;
+        }
+        if (!stopping) {
+          commit = handleAsdu(asdu);
+          source = asdu.isChangeReport() ? source : FrameAcknowledger.Source.OTHER_FRAME;
+        }
+      } catch (MalformedAsduException e) {
+        skipMalformedAsdu(e);
       }
-      link.releaseFrame();
+      if (!stopping) {
+        addCommit(source, commit);
+      }
     }
   }
 
-  private CompletableFuture<?> handleAsdu(Asdu asdu) throws IOException {
+  private void addCommit(FrameAcknowledger.Source source, CompletableFuture<?> commit) {
+    CompletableFuture<?> unused = commit.whenComplete((result, failure) -> selector.wakeup());
+    acknowledger.addCommit(source, commit);
+  }
+
+  private CompletableFuture<?> handleAsdu(Asdu asdu) throws MalformedAsduException {
     MonitorType type = MonitorType.findType(asdu.typeId());
     if (asdu.isTest() || asdu.commonAddress() != settings.encoder().commonAddress()) {
       logIgnoredAsdu(asdu);
     } else if (type != null) {
-      return publisher.publishAsdu(type, asdu);
+      if (asdu.isInterrogated()) {
+        interrogations.recordResponse();
+      }
+      return publisher.publishAsdu(type, asdu, BootClock.getNanos());
     } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
-      interrogationRequired = true;
+      interrogations.scheduleInterrogation(BootClock.getNanos());
+      publisher.recordDataLoss();
       selectedPoints.clear();
     } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
-      logInterrogation(asdu);
+      handleInterrogationResponse(asdu);
     } else if (!asdu.isProcessCommand()) {
       logIgnoredAsdu(asdu);
-    } else if (exchange != null) {
-      exchange.handleResponse(asdu);
+    } else if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
+      exchange.handleResponse(asdu, recentConfirmations.stream().anyMatch(asdu::hasSameObjects));
       finishExchange();
+    } else if (asdu.getCause() != Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      log.accept(
+          "ignoring a confirmation that matches no command in progress: typeId="
+              + asdu.typeId()
+              + ", causeOctet="
+              + asdu.causeOctet()
+              + ", originator="
+              + asdu.originator()
+              + ", objects="
+              + HexFormat.of().formatHex(asdu.objects()));
     }
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** Its frame is acknowledged, since the outstation would otherwise replay it for ever. */
+  private void skipMalformedAsdu(MalformedAsduException cause) {
+    interrogations.recordDataLoss();
+    publisher.recordDataLoss();
+    if (++malformedCount <= MAX_LOGGED_MALFORMED || Long.bitCount(malformedCount) == 1) {
+      log.accept("skipping malformed ASDU " + malformedCount + ": " + cause.getMessage());
+    }
   }
 
   private void advanceExchange() throws IOException {
@@ -171,6 +242,13 @@ final class OutstationConnection {
     if (exchange == null || !exchange.getResult().isDone()) {
       return;
     }
+    Asdu confirmation = exchange.getLastConfirmation();
+    if (confirmation != null) {
+      recentConfirmations.add(confirmation);
+      if (recentConfirmations.size() > RETAINED_CONFIRMATIONS) {
+        recentConfirmations.remove();
+      }
+    }
     Command command = exchange.getCommand();
     if (command.action() == Command.Action.SELECT
         && exchange.getResult().join().status() == Status.SUCCEEDED) {
@@ -182,24 +260,13 @@ final class OutstationConnection {
     exchange = null;
   }
 
-  private void sendDueInterrogation() throws IOException {
-    long nowNanos = BootClock.getNanos();
-    long intervalNanos = settings.interrogationInterval().toNanos();
-    boolean due =
-        interrogationRequired
-            || (intervalNanos > 0 && nowNanos - lastInterrogationNanos >= intervalNanos);
-    if (due && link.canSendAsdu()) {
-      link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
-      interrogationRequired = false;
-      lastInterrogationNanos = nowNanos;
-    }
-  }
-
-  private void logInterrogation(Asdu response) {
+  private void handleInterrogationResponse(Asdu response) {
     String refusal = response.describeRefusal();
     if (refusal != null) {
+      interrogations.recordRefusal(BootClock.getNanos());
       log.accept("the outstation refused the interrogation: " + refusal);
     } else if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      interrogations.recordResponse();
       log.accept("interrogation complete");
     }
   }

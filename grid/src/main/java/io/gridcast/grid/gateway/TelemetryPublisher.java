@@ -3,8 +3,12 @@ package io.gridcast.grid.gateway;
 import io.gridcast.client.RejectedException;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.iec104.Asdu;
+import io.gridcast.grid.iec104.MalformedAsduException;
+import io.gridcast.grid.iec104.MonitorObject;
 import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.io.IOException;
@@ -12,85 +16,191 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Publishes an outstation's points, and marks them not topical when its connection ends. */
+/** Publishes the points of one connection, and marks them not topical when it ends. */
 final class TelemetryPublisher {
   private static final int MAX_PENDING_INVALIDATIONS = 1024;
 
   private final GatewaySettings settings;
-  private final GroupPort group;
+  private final LeaseHolder lease;
+  private final Set<PointId> rejectedPoints;
   private final Consumer<String> log;
+  private final ReplayFilter replayFilter;
+  private final PointMapper mapper;
+  private final AlarmDetector alarms = new AlarmDetector();
   private final Map<PointId, PointUpdate> lastUpdates = new LinkedHashMap<>();
 
-  TelemetryPublisher(GatewaySettings settings, GroupPort group, Consumer<String> log) {
+  /** Completes when the reports that the filter held are committed or known to be replays. */
+  private final CompletableFuture<CompletableFuture<Void>> heldReportsCommit =
+      new CompletableFuture<>();
+
+  private long reportCount;
+  private long lastAmbiguousReportNumber;
+
+  /**
+   * Reads what earlier connections have published.
+   *
+   * @param rejectedPoints thread-safe, and kept across connections. Their reports get no number,
+   *     since each rejection would leave a gap in the numbers and end another connection.
+   */
+  TelemetryPublisher(
+      GatewaySettings settings,
+      GroupCalls group,
+      LeaseHolder lease,
+      Set<PointId> rejectedPoints,
+      Consumer<String> log)
+      throws IOException, InterruptedException {
     this.settings = settings;
-    this.group = group;
+    this.lease = lease;
+    this.rejectedPoints = rejectedPoints;
     this.log = log;
+    mapper = new PointMapper(log);
+    PublishedState published = new PublishedState(group, lease);
+    replayFilter = published.loadReplayFilter();
+    published.loadNumberedPoints(settings.alarmAddresses()).forEach(alarms::addStoredPoint);
+    for (PointState state : published.loadNamedPoints()) {
+      mapper.addStoredName(state.point());
+      alarms.addStoredPoint(state);
+    }
+    reportCount = lease.getInitialState().reportCount();
+    lastAmbiguousReportNumber = replayFilter.isMatching() ? reportCount : 0;
   }
 
   /** Returns a future that completes when the group has decided on each point of {@code asdu}. */
-  CompletableFuture<Void> publishAsdu(MonitorType type, Asdu asdu) throws IOException {
-    List<PointUpdate> updates = new ArrayList<>();
-    for (PointUpdate update : type.decodeUpdates(asdu, settings.encoder().zone())) {
-      if (lastUpdates.size() < Quotas.MAX_POINTS_PER_SUBSTATION
-          || lastUpdates.containsKey(update.point())) {
-        lastUpdates.put(update.point(), update);
+  CompletableFuture<Void> publishAsdu(MonitorType type, Asdu asdu, long nowNanos)
+      throws MalformedAsduException {
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    for (MonitorObject object : type.decodeObjects(asdu, settings.encoder().zone())) {
+      PointUpdate update = mapper.mapUpdate(object.update());
+      if (!settings.alarmAddresses().get(object.update().point().number())) {
+        commits.add(publishUpdate(update, 0, 0));
+      } else if (asdu.isChangeReport()) {
+        ChangeReport report = ChangeReport.createReport(update, object.digest());
+        commits.add(publishReports(replayFilter.filterReport(report, nowNanos), nowNanos));
+      } else {
+        commits.add(
+            publishUpdate(update.withAlarm(alarms.evaluatePolledValue(update, nowNanos)), 0, 0));
       }
-      updates.add(
-          update.withAlarm(
-              asdu.isChangeReport() && settings.alarmAddresses().test(update.point().number())));
     }
-    return publishUpdates(updates);
+    return combineCommits(commits);
+  }
+
+  boolean isAwaitingReplay() {
+    return replayFilter.isMatching();
+  }
+
+  /** Returns a commit if the wait for a replay ends now by its timeout, and otherwise null. */
+  @Nullable CompletableFuture<Void> expireReplay(long nowNanos) {
+    if (!replayFilter.isMatching()) {
+      return null;
+    }
+    List<ChangeReport> reports = replayFilter.advanceTime(nowNanos);
+    return replayFilter.isMatching() ? null : publishReports(reports, nowNanos);
+  }
+
+  /** Returns the number of reports that are settled once the frames so far are acknowledged. */
+  long getReportCount() {
+    return replayFilter.isMatching() ? 0 : reportCount;
+  }
+
+  /** Records that the outstation will not replay the first {@code count} reports. */
+  void recordAcknowledgement(long count) {
+    // Until the group knows, a successor could take new reports with equal content for a replay.
+    if (lastAmbiguousReportNumber > lease.getAcknowledgedReportCount()) {
+      lease.requestRenewal();
+    }
+    lease.setAcknowledgedReportCount(count);
+  }
+
+  /** Records that change reports may have been missed. */
+  void recordDataLoss() {
+    alarms.recordDataLoss();
   }
 
   /**
-   * Publishes each known point's last value as not topical. If the group fails, the remaining
-   * points are kept for the next call.
+   * Publishes each point's last value as not topical, for the followers of the group stream. Reads
+   * derive the same from the lease, so this gives up at the first failure.
    */
-  void invalidatePoints() {
-    while (!lastUpdates.isEmpty()) {
-      List<PointUpdate> updates =
-          lastUpdates.values().stream()
-              .limit(MAX_PENDING_INVALIDATIONS)
-              .map(
-                  update -> update.withQuality(update.quality().withFlag(Quality.Flag.NOT_TOPICAL)))
-              .toList();
+  void invalidatePoints() throws InterruptedException {
+    List<PointUpdate> updates = List.copyOf(lastUpdates.values());
+    for (int index = 0; index < updates.size(); index += MAX_PENDING_INVALIDATIONS) {
+      List<CompletableFuture<?>> commits = new ArrayList<>();
+      for (PointUpdate update :
+          updates.subList(index, Math.min(index + MAX_PENDING_INVALIDATIONS, updates.size()))) {
+        Quality quality = update.quality().withFlag(Quality.Flag.NOT_TOPICAL);
+        commits.add(publishUpdate(update.withAlarm(false).withQuality(quality), 0, 0));
+      }
       try {
-        publishUpdates(updates).get();
+        combineCommits(commits).get();
       } catch (ExecutionException e) {
-        log.accept("cannot mark points as not topical: " + e.getMessage());
-        return;
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
+        log.accept("cannot publish points as not topical: " + e.getMessage());
         return;
       }
-      updates.forEach(update -> lastUpdates.remove(update.point()));
     }
   }
 
-  private CompletableFuture<Void> publishUpdates(List<PointUpdate> updates) {
-    return CompletableFuture.allOf(
-        updates.stream().map(this::publishUpdate).toArray(CompletableFuture<?>[]::new));
+  private CompletableFuture<Void> publishReports(List<ChangeReport> reports, long nowNanos) {
+    if (replayFilter.hasHeldReports()) {
+      return heldReportsCommit.thenCompose(commit -> commit);
+    }
+    List<CompletableFuture<?>> commits = new ArrayList<>();
+    for (ChangeReport report : reports) {
+      PointUpdate update = report.update();
+      long number = rejectedPoints.contains(update.point()) ? 0 : ++reportCount;
+      if (!ChangeReport.isUnique(report.fingerprint())) {
+        lastAmbiguousReportNumber = reportCount;
+      }
+      boolean alarm = alarms.evaluateChangeReport(update, nowNanos);
+      commits.add(publishUpdate(update.withAlarm(alarm), number, report.fingerprint()));
+    }
+    CompletableFuture<Void> commit = combineCommits(commits);
+    if (!replayFilter.isMatching()) {
+      heldReportsCommit.complete(commit);
+    }
+    return commit;
   }
 
-  /** A rejection is final, so it is logged and does not fail the connection. */
-  private CompletableFuture<?> publishUpdate(PointUpdate update) {
-    return group
-        .submitUpdate(update)
+  /** A rejection of the point itself is final, so it is logged and does not fail the connection. */
+  private CompletableFuture<?> publishUpdate(
+      PointUpdate update, long reportNumber, long fingerprint) {
+    PointId point = update.point();
+    if (lastUpdates.size() < Quotas.MAX_POINTS_PER_SUBSTATION || lastUpdates.containsKey(point)) {
+      lastUpdates.put(point, update);
+    }
+    return lease
+        .submitPointUpdate(update, reportNumber, fingerprint)
         .handle(
             (receipt, failure) -> {
               Throwable cause =
                   failure instanceof CompletionException ? failure.getCause() : failure;
-              if (cause instanceof RejectedException) {
-                log.accept("point=" + update.point() + " was rejected: " + cause.getMessage());
+              if (cause instanceof RejectedException && !GroupCalls.isLeaseRejection(cause)) {
+                log.accept("point=" + point + " was rejected: " + cause.getMessage());
+                if (reportNumber != 0 && rejectedPoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
+                  rejectedPoints.add(point);
+                }
               } else if (cause != null) {
                 throw new CompletionException(cause);
+              } else if (receipt.previousType() != PointType.UNSPECIFIED
+                  && receipt.previousType() != update.type()) {
+                log.accept(
+                    "address="
+                        + point
+                        + " changed from type="
+                        + receipt.previousType()
+                        + " to type="
+                        + update.type());
               }
               return update;
             });
+  }
+
+  private static CompletableFuture<Void> combineCommits(List<CompletableFuture<?>> commits) {
+    return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -1,6 +1,5 @@
 package io.gridcast.grid.iec104;
 
-import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -12,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param structure the variable structure qualifier
  * @param causeOctet the cause of transmission with its test and negative bits
+ * @param originator the controlling station that a response is for; the gateway is 0
  * @param objects the encoded information objects
  */
-public record Asdu(int typeId, int structure, int causeOctet, int commonAddress, byte[] objects) {
+public record Asdu(
+    int typeId, int structure, int causeOctet, int originator, int commonAddress, byte[] objects) {
   public static final int TYPE_END_OF_INITIALIZATION = 70;
   public static final int TYPE_INTERROGATION = 100;
 
@@ -30,7 +31,13 @@ public record Asdu(int typeId, int structure, int causeOctet, int commonAddress,
   public static final int MAX_OBJECT_ADDRESS = 0xffffff;
   static final int ADDRESS_BYTES = 3;
   private static final int HEADER_BYTES = 6;
+  private static final int FIRST_TIME_TAGGED_COMMAND = 58;
   private static final byte STATION_INTERROGATION = 20;
+
+  /** Creates an ASDU with originator address 0. */
+  public Asdu(int typeId, int structure, int causeOctet, int commonAddress, byte[] objects) {
+    this(typeId, structure, causeOctet, 0, commonAddress, objects);
+  }
 
   public static Asdu createInterrogation(int commonAddress) {
     return new Asdu(
@@ -56,6 +63,16 @@ public record Asdu(int typeId, int structure, int causeOctet, int commonAddress,
         || getCause() == CAUSE_LOCAL_COMMAND;
   }
 
+  /** Returns whether it carries values for a station interrogation. */
+  public boolean isInterrogated() {
+    return getCause() == STATION_INTERROGATION;
+  }
+
+  /** Returns whether the cause says that a field of the mirrored request is unknown. */
+  public boolean hasUnknownFieldCause() {
+    return getCause() >= 44 && getCause() <= 47;
+  }
+
   /** Returns whether the type is process information in the control direction. */
   public boolean isProcessCommand() {
     return typeId >= 45 && typeId <= 69;
@@ -72,12 +89,23 @@ public record Asdu(int typeId, int structure, int causeOctet, int commonAddress,
     };
   }
 
-  /** Returns whether this has the type and the addresses of {@code request}. */
-  public boolean isResponseTo(Asdu request) {
-    return typeId == request.typeId
-        && commonAddress == request.commonAddress
-        && objects.length >= ADDRESS_BYTES
-        && Arrays.equals(objects, 0, ADDRESS_BYTES, request.objects, 0, ADDRESS_BYTES);
+  /**
+   * Returns whether this mirrors {@code command}: its type, addresses, value and qualifier, which
+   * has the select bit. A time tag may differ, since some outstations substitute their own.
+   */
+  public boolean isResponseTo(Asdu command) {
+    int length = objects.length - (typeId >= FIRST_TIME_TAGGED_COMMAND ? TimeTag.BYTES : 0);
+    return typeId == command.typeId
+        && getObjectCount() == command.getObjectCount()
+        && originator == command.originator
+        && commonAddress == command.commonAddress
+        && objects.length == command.objects.length
+        && Arrays.equals(objects, 0, length, command.objects, 0, length);
+  }
+
+  /** Returns whether this has the type and the objects of {@code other}, time tags included. */
+  public boolean hasSameObjects(Asdu other) {
+    return typeId == other.typeId && Arrays.equals(objects, other.objects);
   }
 
   int getObjectCount() {
@@ -89,14 +117,16 @@ public record Asdu(int typeId, int structure, int causeOctet, int commonAddress,
     return (structure & 0x80) != 0;
   }
 
-  static Asdu decode(byte[] bytes) throws ProtocolException {
+  static Asdu decode(byte[] bytes) throws MalformedAsduException {
     if (bytes.length < HEADER_BYTES) {
-      throw new ProtocolException("asduBytes=" + bytes.length + " is less than " + HEADER_BYTES);
+      throw new MalformedAsduException(
+          "asduBytes=" + bytes.length + " is less than " + HEADER_BYTES);
     }
     return new Asdu(
         Byte.toUnsignedInt(bytes[0]),
         Byte.toUnsignedInt(bytes[1]),
         Byte.toUnsignedInt(bytes[2]),
+        Byte.toUnsignedInt(bytes[3]),
         Byte.toUnsignedInt(bytes[4]) | Byte.toUnsignedInt(bytes[5]) << 8,
         Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
   }
@@ -105,10 +135,6 @@ public record Asdu(int typeId, int structure, int causeOctet, int commonAddress,
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + objects.length).order(ByteOrder.LITTLE_ENDIAN);
     buffer.put((byte) typeId).put((byte) structure).put((byte) causeOctet);
-    return buffer
-        .put((byte) 0)
-        .putShort((short) commonAddress)
-        .put(objects)
-        .array(); // Originator 0.
+    return buffer.put((byte) originator).putShort((short) commonAddress).put(objects).array();
   }
 }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The controlling station's side of one IEC 60870-5-104 connection: framing, sequence numbers,
- * windows and timers. It has no socket or clock. Any {@link IOException} ends the connection.
+ * windows and timers. It has no socket or clock. Any {@link IOException} but a {@link
+ * MalformedAsduException} ends the connection.
  *
  * <p>A received I frame is acknowledged only after {@link #releaseFrame}, so the outstation keeps
  * responsibility for its data until the caller has stored it.
@@ -49,6 +50,13 @@ public final class LinkLayer {
   private int awaitedConfirmation;
 
   private long activationSendNanos;
+
+  // Counts of received frames: to acknowledge at once, to verify, acknowledged before the
+  // outstanding test frame, and acknowledged before the last confirmed one.
+  private long expeditedCount;
+  private long verificationTargetCount;
+  private long testedCount;
+  private long verifiedCount;
 
   public LinkLayer(LinkParameters parameters, FrameWriter writer) {
     this.parameters = parameters;
@@ -128,6 +136,24 @@ public final class LinkLayer {
     releasedCount++;
   }
 
+  /** Has the next {@link #advanceTime} acknowledge the released frames, regardless of w and t2. */
+  public void expediteAcknowledgement() {
+    expeditedCount = releasedCount;
+  }
+
+  /**
+   * Expedites the acknowledgement and follows it with a test frame, whose confirmation proves that
+   * the outstation has received it.
+   */
+  public void verifyAcknowledgement() {
+    expediteAcknowledgement();
+    verificationTargetCount = releasedCount;
+  }
+
+  public boolean isVerificationPending() {
+    return verifiedCount < verificationTargetCount;
+  }
+
   /** Enforces t1, and sends the acknowledgement or test frame that is due. */
   public void advanceTime(long nowNanos) throws IOException {
     long timeoutNanos = parameters.acknowledgementTimeout().toNanos();
@@ -138,7 +164,8 @@ public final class LinkLayer {
           "no acknowledgement within t1=" + parameters.acknowledgementTimeout().toMillis() + " ms");
     }
     boolean acknowledgementDue =
-        releasedCount - acknowledgedReceivedCount >= parameters.receiveWindow()
+        expeditedCount > acknowledgedReceivedCount
+            || releasedCount - acknowledgedReceivedCount >= parameters.receiveWindow()
             || nowNanos - firstUnacknowledgedReceiveNanos
                 >= parameters.acknowledgementDelay().toNanos();
     if (releasedCount > acknowledgedReceivedCount && acknowledgementDue) {
@@ -146,7 +173,9 @@ public final class LinkLayer {
       acknowledgedReceivedCount = releasedCount;
     }
     if (awaitedConfirmation == 0
-        && nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos()) {
+        && (isVerificationPending()
+            || nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos())) {
+      testedCount = acknowledgedReceivedCount;
       sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos);
     }
   }
@@ -180,6 +209,7 @@ public final class LinkLayer {
       writeFrame(TESTFR_CON, 0, NO_ASDU);
     } else if (control == awaitedConfirmation) {
       started = true;
+      verifiedCount = testedCount;
       awaitedConfirmation = 0;
     } else if (control != TESTFR_CON) {
       throw new ProtocolException("unexpected U frame: control=0x" + Integer.toHexString(control));

@@ -8,17 +8,24 @@ import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 
-/** The CP56Time2a format: a local time from 2000 to 2099, in milliseconds. */
+/** The CP56Time2a format: a local time from 1969 to 2068, in milliseconds. */
 final class TimeTag {
   static final int BYTES = 7;
+
+  /** CP24Time2a, which has no hour or date and thus gives no source time. */
+  static final int SHORT_BYTES = 3;
+
   private static final int INVALID_BIT = 0x80;
   private static final int SUMMER_TIME_BIT = 0x80;
-  private static final int BASE_YEAR = 2000;
+
+  /** A clock that was never set starts at the Unix epoch, which is in 1969 west of Greenwich. */
+  private static final int FIRST_YEAR = 1969;
 
   private TimeTag() {}
 
   /**
-   * Returns microseconds since the Unix epoch, or 0 if the time is flagged invalid or impossible.
+   * Returns microseconds since the Unix epoch, or 0 if the time is flagged invalid, impossible or
+   * earlier.
    */
   static long readMicros(ByteBuffer input, ZoneId zone) {
     int millis = Short.toUnsignedInt(input.getShort());
@@ -33,7 +40,7 @@ final class TimeTag {
     try {
       ZonedDateTime time =
           LocalDateTime.of(
-                  BASE_YEAR + year,
+                  FIRST_YEAR + Math.floorMod(year - FIRST_YEAR, 100),
                   month,
                   day,
                   hour & 0x1f,
@@ -46,7 +53,7 @@ final class TimeTag {
           (hour & SUMMER_TIME_BIT) != 0
               ? time.withEarlierOffsetAtOverlap()
               : time.withLaterOffsetAtOverlap();
-      return ChronoUnit.MICROS.between(Instant.EPOCH, time.toInstant());
+      return Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, time.toInstant()));
     } catch (DateTimeException e) {
       return 0;
     }

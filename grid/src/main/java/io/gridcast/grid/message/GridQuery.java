@@ -128,6 +128,8 @@ public sealed interface GridQuery<R> extends Encodable {
   /** Lists each retained {@link GatewayOrigin#fingerprint} from {@code fromReportNumber} on. */
   record ListGatewayReports(int substation, long fromReportNumber)
       implements GridQuery<List<Long>> {
+    public static final int PAGE_SIZE = 512;
+
     /** Exceeds the 1,524 objects that fit into the standard's window of 12 frames. */
     public static final int RETAINED_COUNT = 4096;
 

@@ -35,9 +35,15 @@ public record PointUpdate(
    * @param version the number of updates of the point, this one included
    * @param previousValue the value that was replaced; 0 if {@code version} is 1
    * @param timestampMicros the agreed time of the update
+   * @param previousType the type of the value that was replaced
    */
-  public record Receipt(long version, double previousValue, long timestampMicros)
+  public record Receipt(
+      long version, double previousValue, long timestampMicros, PointType previousType)
       implements Encodable {
+    public Receipt(long version, double previousValue, long timestampMicros) {
+      this(version, previousValue, timestampMicros, PointType.UNSPECIFIED);
+    }
+
     @Override
     public byte[] encode() {
       return new Encoder(1 + 3 * Long.BYTES).put(this).toBytes();
@@ -47,11 +53,18 @@ public record PointUpdate(
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putLong(version);
       GridFormat.putDouble(encoder, previousValue).putLong(timestampMicros);
+      if (previousType != PointType.UNSPECIFIED) {
+        encoder.putEnum(previousType);
+      }
     }
 
     static Receipt readFrom(Decoder decoder) {
       GridFormat.checkVersion(decoder);
-      return new Receipt(decoder.getCounter(), GridFormat.getDouble(decoder), decoder.getCounter());
+      return new Receipt(
+          decoder.getCounter(),
+          GridFormat.getDouble(decoder),
+          decoder.getCounter(),
+          decoder.getRemaining() > 0 ? PointType.readSpecified(decoder) : PointType.UNSPECIFIED);
     }
   }
 
@@ -89,6 +102,11 @@ public record PointUpdate(
   /** Creates an update of good quality with no source time, alarm or attachment. */
   public PointUpdate(PointId point, double value) {
     this(point, value, Quality.GOOD, 0, false, GridFormat.NO_BYTES);
+  }
+
+  public PointUpdate withPoint(PointId newPoint) {
+    return new PointUpdate(
+        newPoint, value, quality, sourceTimeMicros, alarm, attachment, type, origin);
   }
 
   public PointUpdate withQuality(Quality newQuality) {

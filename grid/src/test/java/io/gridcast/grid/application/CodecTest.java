@@ -8,6 +8,8 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
@@ -15,6 +17,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.grid.message.SwitchState;
 import io.gridcast.wormhole.api.Encodable;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -43,6 +46,9 @@ class CodecTest {
               1L << 60,
               new byte[] {2}),
           new CommandClaim(1),
+          new CommandClaim(1, 5),
+          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5, 1),
+          new PointUpdate(NUMBER, SwitchState.OFF).withOrigin(new GatewayOrigin(5, 1, -1)),
           new CommandResult(1, CommandResult.Status.UNKNOWN, "détail"),
           new RecordWrite(4, new byte[] {3}),
           new RecordDeletion(4));
@@ -53,6 +59,8 @@ class CodecTest {
           new GridQuery.ListPoints(3, null),
           new GridQuery.ReadCommand(3, 1),
           new GridQuery.ReadHistory(3, 1),
+          new GridQuery.ReadGatewayLease(3),
+          new GridQuery.ListGatewayReports(3, 1),
           new GridQuery.ReadRecord(3, 4),
           new GridQuery.ListRecords(3, 4));
 

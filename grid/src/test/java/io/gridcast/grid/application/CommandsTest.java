@@ -57,6 +57,30 @@ class CommandsTest {
   }
 
   @Test
+  void groupStreamOmitsClaimsAndResultsWithoutEffect() {
+    group.applyUpdate(CONSOLE, DIRECT);
+    CommandResult first = new CommandResult(1, Status.FAILED, "");
+    claimCommand(1);
+    claimCommand(1);
+    group.applyUpdate(SUBSTATION, first);
+    group.applyUpdate(SUBSTATION, new CommandResult(1, Status.SUCCEEDED, ""));
+    claimCommand(1);
+    assertThat(group.getGroupStream()).containsExactly(DIRECT, new CommandClaim(1), first);
+  }
+
+  @Test
+  void outageOfUnknownLengthExpiresOnlyEarlierCommandsAndSelections() {
+    group.applyUpdate(CONSOLE, SELECT);
+    group.epochMicros = group.advanceTime(1);
+    assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.EXPIRED);
+    assertThatThrownBy(() -> group.applyUpdate(CONSOLE, OPERATE))
+        .hasMessageContaining("not selected");
+
+    group.applyUpdate(CONSOLE, DIRECT.withDeadline(group.epochMicros + 2_000_500));
+    assertThat(claimCommand(2)).isEqualTo(CommandClaim.Status.GRANTED);
+  }
+
+  @Test
   void operatesOnceAndOnlyWhatTheSameConsoleSelected() {
     assertRejected(CONSOLE, OPERATE, "not selected");
     group.applyUpdate(CONSOLE, SELECT);

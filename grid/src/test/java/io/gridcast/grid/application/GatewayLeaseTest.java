@@ -37,6 +37,12 @@ class GatewayLeaseTest {
   }
 
   @Test
+  void outageOfUnknownLengthEndsLease() {
+    group.epochMicros = group.advanceTime(1);
+    assertThat(readQualities()).containsExactly(NOT_TOPICAL);
+  }
+
+  @Test
   void onlyTheGatewaysPointsAreNotTopicalAfterExpiry() {
     publishPoint(2, null);
     group.advanceTime(DURATION_MICROS - 1);
@@ -109,7 +115,7 @@ class GatewayLeaseTest {
       publishPoint(1, new GatewayOrigin(HOLDER, number, -number));
     }
     assertThat(group.answerQuery(SUBSTATION, new GridQuery.ListGatewayReports(3, 0)))
-        .hasSize(retainedCount)
+        .hasSize(GridQuery.ListGatewayReports.PAGE_SIZE)
         .startsWith(-2L);
   }
 

@@ -30,6 +30,7 @@ public final class InMemoryGroup implements Transaction {
   private final List<GridUpdate<?>> groupStream = new ArrayList<>();
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private long timestampMicros = 1_800_000_000_000_000L;
+  long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
   int putCount;
@@ -73,7 +74,8 @@ public final class InMemoryGroup implements Transaction {
   byte[] applyPayload(ClientId sender, byte[] payload) {
     try {
       byte[] result =
-          application.applyUpdate(new Message(sender, 1, timestampMicros, payload), this);
+          application.applyUpdate(
+              new Message(sender, 1, timestampMicros, epochMicros, payload), this);
       assertThat(result.length).isLessThanOrEqualTo(StateMachine.MAX_UPDATE_RESULT_BYTES);
       return result;
     } catch (RuntimeException e) {
@@ -85,7 +87,9 @@ public final class InMemoryGroup implements Transaction {
   }
 
   byte[] answerPayload(ClientId sender, byte[] payload) {
-    byte[] result = application.answerQuery(new Message(sender, 1, timestampMicros, payload), this);
+    byte[] result =
+        application.answerQuery(
+            new Message(sender, 1, timestampMicros, epochMicros, payload), this);
     assertThat(result.length).isLessThanOrEqualTo(StateMachine.MAX_QUERY_RESULT_BYTES);
     return result;
   }

@@ -6,12 +6,13 @@ import io.gridcast.api.ClientId;
 import io.gridcast.grid.application.InMemoryGroup;
 import io.gridcast.grid.iec104.CommandEncoder;
 import io.gridcast.grid.iec104.LinkParameters;
-import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,12 +58,14 @@ abstract class GatewayFixture implements GroupPort {
   ASdu startGateway() throws InterruptedException {
     InetSocketAddress address =
         InetSocketAddress.createUnresolved("127.0.0.1", outstation.getPort());
+    BitSet alarmAddresses = new BitSet();
+    alarmAddresses.set(ALARM_ADDRESS);
     GatewaySettings settings =
         new GatewaySettings(
             address,
             LinkParameters.DEFAULT,
             encoder,
-            point -> point == ALARM_ADDRESS,
+            alarmAddresses,
             Duration.ZERO,
             confirmationTimeout,
             awaitTermination);
@@ -76,8 +79,17 @@ abstract class GatewayFixture implements GroupPort {
   }
 
   void deliverCommand(long sequence) {
-    gateway.enqueueCommand(
-        sequence, (GridEvent.CommandIssued) group.getOutbox(SUBSTATION).get((int) sequence - 1));
+    gateway.enqueueEvent(sequence, group.getOutbox(SUBSTATION).get((int) sequence - 1));
+  }
+
+  @Override
+  public int getSubstation() {
+    return SUBSTATION.index();
+  }
+
+  @Override
+  public <R> CompletableFuture<R> submitQuery(GridQuery<R> query) {
+    return CompletableFuture.completedFuture(group.answerQuery(SUBSTATION, query));
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality.Flag;
 import java.io.IOException;
 import java.time.Instant;
@@ -137,7 +138,7 @@ class GatewayTelemetryTest extends GatewayFixture {
   @Test
   void interrogatesAgainAfterFailedCommitAndAfterOutstationRestart() throws Exception {
     startGateway();
-    failingUpdates = update -> true;
+    failingUpdates = update -> update instanceof PointUpdate;
     sendChange(ASduType.M_ME_NC_1, 1, new IeShortFloat(5), GOOD);
     outstation.takeInterrogation();
     assertThat(logLines).anyMatch(line -> line.contains("the group did not commit an update"));

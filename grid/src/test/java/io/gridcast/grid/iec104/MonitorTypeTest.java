@@ -26,9 +26,17 @@ class MonitorTypeTest {
   }
 
   @Test
+  void readsYearOfUnsetClockInTwentiethCentury() throws IOException {
+    assertThat(decodeSourceTime("00001e02020146")).isEqualTo("1970-01-02T01:30:00Z");
+    assertThat(decodeSourceTime("00001e02020163")).isEqualTo("1999-01-02T01:30:00Z");
+    assertThat(decodeSourceTime("00000000010146")).as("before the epoch").isEqualTo(Instant.EPOCH);
+    assertThat(decodeSourceTime("000000131f0c45")).as("1969").isEqualTo(Instant.EPOCH);
+  }
+
+  @Test
   void refusesObjectsOfWrongLength() {
     Asdu asdu = new Asdu(13, 2, 3, 1, new byte[8]);
-    assertThatThrownBy(() -> MonitorType.FLOAT_VALUE.decodeUpdates(asdu, ZONE))
+    assertThatThrownBy(() -> MonitorType.FLOAT_VALUE.decodeObjects(asdu, ZONE))
         .isInstanceOf(ProtocolException.class)
         .hasMessageContaining("expected 16");
   }
@@ -36,6 +44,7 @@ class MonitorTypeTest {
   private static Instant decodeSourceTime(String timeHex) throws IOException {
     Asdu asdu = new Asdu(30, 1, 3, 1, HexFormat.of().parseHex("01000001" + timeHex));
     return Instant.ofEpochMilli(
-        MonitorType.SINGLE_POINT.decodeUpdates(asdu, ZONE).get(0).sourceTimeMicros() / 1000);
+        MonitorType.SINGLE_POINT.decodeObjects(asdu, ZONE).get(0).update().sourceTimeMicros()
+            / 1000);
   }
 }

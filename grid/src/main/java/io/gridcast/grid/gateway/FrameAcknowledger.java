@@ -1,0 +1,82 @@
+package io.gridcast.grid.gateway;
+
+import io.gridcast.grid.iec104.LinkLayer;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Acknowledges received frames once the group has committed them, and tells the publisher when the
+ * outstation has received the acknowledgement of its reports.
+ */
+final class FrameAcknowledger {
+  /** Bounds the updates in flight, at 127 a frame, for an outstation with a large window. */
+  private static final int MAX_PENDING_COMMITS = 64;
+
+  /** What a commit is for. */
+  enum Source {
+    /** A frame that the outstation would replay, so its acknowledgement does not wait for t2. */
+    CHANGE_FRAME,
+    OTHER_FRAME,
+    TIMEOUT
+  }
+
+  private record PendingCommit(Source source, CompletableFuture<?> commit, long reportCount) {}
+
+  private final LinkLayer link;
+  private final TelemetryPublisher publisher;
+  private final Deque<PendingCommit> pendingCommits = new ArrayDeque<>();
+  private long committedReportCount;
+  private long verifyingReportCount;
+  private long verifiedReportCount;
+
+  FrameAcknowledger(LinkLayer link, TelemetryPublisher publisher) {
+    this.link = link;
+    this.publisher = publisher;
+  }
+
+  boolean hasCapacity() {
+    return pendingCommits.size() < MAX_PENDING_COMMITS;
+  }
+
+  void addCommit(Source source, CompletableFuture<?> commit) {
+    pendingCommits.add(new PendingCommit(source, commit, publisher.getReportCount()));
+  }
+
+  /** Releases the committed frames to the link layer. Throws if a commit has failed. */
+  void releaseCommittedFrames() throws IOException {
+    while (!pendingCommits.isEmpty() && pendingCommits.element().commit().isDone()) {
+      PendingCommit next = pendingCommits.remove();
+      GroupCalls.checkCommitted(next.commit());
+      committedReportCount = next.reportCount();
+      if (next.source() != Source.TIMEOUT) {
+        link.releaseFrame();
+      }
+      if (next.source() == Source.CHANGE_FRAME) {
+        link.expediteAcknowledgement();
+      }
+    }
+    if (link.isVerificationPending()) {
+      return;
+    }
+    if (verifiedReportCount < verifyingReportCount) {
+      verifiedReportCount = verifyingReportCount;
+      publisher.recordAcknowledgement(verifiedReportCount);
+    }
+    if (verifyingReportCount < committedReportCount) {
+      verifyingReportCount = committedReportCount;
+      link.verifyAcknowledgement();
+    }
+  }
+
+  /** Advances a shutdown, and returns whether the outstation has every acknowledgement. */
+  boolean drainFrames() {
+    if (pendingCommits.isEmpty()) {
+      link.verifyAcknowledgement();
+    }
+    return pendingCommits.isEmpty()
+        && !link.isVerificationPending()
+        && verifiedReportCount == committedReportCount;
+  }
+}

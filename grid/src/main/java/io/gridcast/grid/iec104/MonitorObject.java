@@ -1,0 +1,11 @@
+package io.gridcast.grid.iec104;
+
+import io.gridcast.grid.message.PointUpdate;
+
+/**
+ * One information object in the monitoring direction.
+ *
+ * @param update its content; the point's number is the information object address
+ * @param digest 64 bits of a hash of its type, address and octets, any time tag included
+ */
+public record MonitorObject(PointUpdate update, long digest) {}

@@ -1,0 +1,80 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static io.gridcast.grid.gateway.ScriptedOutstation.CONFIRMATION;
+import static io.gridcast.grid.gateway.ScriptedOutstation.NEGATIVE_CONFIRMATION;
+import static io.gridcast.grid.gateway.ScriptedOutstation.replaceCause;
+import static io.gridcast.grid.gateway.ScriptedOutstation.replaceOctet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.CommandResult.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Only a confirmation that matches the command decides its result. */
+class GatewayConfirmationTest extends ScriptedGatewayFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "type, 0, 0x2e",
+    "object count, 1, 2",
+    "originator, 3, 5",
+    "common address, 4, 2",
+    "object address, 6, 8",
+    "select bit, 9, 0x81",
+    "state, 9, 0",
+    "pulse qualifier, 9, 5"
+  })
+  void ignoresConfirmationThatDiffers(String field, int octetIndex, int value) throws Exception {
+    startActiveGateway();
+    for (boolean accepted : new boolean[] {false, true}) {
+      int address = accepted ? 6 : 7;
+      outstation.responder = select -> List.of(replaceCause(select, CONFIRMATION));
+      assertThat(awaitStatus(issueCommand(address, Action.SELECT))).isEqualTo(Status.SUCCEEDED);
+      outstation.responder =
+          execute ->
+              List.of(
+                  replaceCause(
+                      replaceOctet(execute, octetIndex, value),
+                      accepted ? NEGATIVE_CONFIRMATION : CONFIRMATION),
+                  replaceCause(execute, accepted ? CONFIRMATION : NEGATIVE_CONFIRMATION));
+      assertThat(awaitStatus(issueCommand(address, Action.OPERATE)))
+          .as(field)
+          .isEqualTo(accepted ? Status.SUCCEEDED : Status.FAILED);
+    }
+  }
+
+  @Test
+  void ignoresRefusalOfDeactivationDuringExecute() throws Exception {
+    startActiveGateway();
+    outstation.responder =
+        command -> List.of(replaceCause(command, 0x49), replaceCause(command, CONFIRMATION));
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void ignoresConfirmationThatWasSentBeforeCommandArrived() throws Exception {
+    startActiveGateway();
+    outstation.discardInput();
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    waitUntil(() -> !outstation.commands.isEmpty());
+    outstation.sendEvents(replaceCause(outstation.commands.get(0), CONFIRMATION));
+    waitUntilPublished();
+    outstation.closeConnection();
+    assertThat(awaitStatus(number)).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void reportsUnknownWhenCopyOfEarlierConfirmationIsContradicted() throws Exception {
+    startActiveGateway();
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+    outstation.responder =
+        command ->
+            List.of(
+                replaceCause(command, CONFIRMATION), replaceCause(command, NEGATIVE_CONFIRMATION));
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.UNKNOWN);
+  }
+}

@@ -1,0 +1,81 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GridQuery;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Two gateways with one identity carry out each command once, and report its true result. */
+class GatewayRedundancyTest extends ScriptedGatewayFixture {
+  @Test
+  void standbyLeavesCommandsToActiveGateway() throws Exception {
+    startActiveAndStandby();
+    assertCommandsSucceedOnce();
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  @Test
+  void gatewayThatIsCutOffLeavesCommandsToOther() throws Exception {
+    ScriptedOutstation secondPath = new ScriptedOutstation();
+    new GatewayProcess(secondPath.getPort());
+    waitUntilLogged("connected");
+    secondPath.close();
+    waitUntil(() -> logLines.stream().anyMatch(line -> line.startsWith("outstation ")));
+    startActiveGateway();
+    assertCommandsSucceedOnce();
+  }
+
+  @Test
+  void standbyTakesOverAfterStop() throws Exception {
+    startActiveAndStandby().gateway.close();
+    assertCommandsSucceedOnce();
+  }
+
+  @Test
+  void pendingCommandMakesStandbyTakeOverBeforeLeaseWouldExpire() throws Exception {
+    startActiveAndStandby().killProcess();
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> readLease().remainingMicros() <= 3_000_000);
+    group.advanceTime(3_000_000);
+    assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
+    assertThat(outstation.commands).hasSize(1);
+  }
+
+  @Test
+  void standbyReportsUnknownForCommandInProgressAtKill() throws Exception {
+    GatewayProcess active = startActiveAndStandby();
+    outstation.responder = command -> List.of();
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> !outstation.commands.isEmpty());
+    active.killProcess();
+    group.advanceTime(45_000_000);
+    assertThat(awaitStatus(number)).isEqualTo(Status.UNKNOWN);
+    assertThat(outstation.commands).hasSize(1);
+  }
+
+  /** Returns the active gateway, once it has answered the standby's probe. */
+  private GatewayProcess startActiveAndStandby() throws Exception {
+    GatewayProcess active = startActiveGateway();
+    new GatewayProcess(outstation.getPort());
+    waitUntil(() -> !group.getOutbox(GatewayFixture.SUBSTATION).isEmpty());
+    waitUntil(() -> readLease().remainingMicros() == GatewayLeaseState.DURATION_MICROS);
+    return active;
+  }
+
+  private GatewayLeaseState readLease() {
+    return group.answerQuery(GatewayFixture.CONSOLE, new GridQuery.ReadGatewayLease(3));
+  }
+
+  private void assertCommandsSucceedOnce() throws InterruptedException {
+    for (int address = 1; address <= 8; address++) {
+      assertThat(awaitStatus(issueCommand(address, Action.DIRECT_OPERATE)))
+          .isEqualTo(Status.SUCCEEDED);
+    }
+    assertThat(outstation.commands).hasSize(8).doesNotHaveDuplicates();
+  }
+}

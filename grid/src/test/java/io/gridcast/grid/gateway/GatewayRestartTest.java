@@ -1,0 +1,104 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each alarm is raised once, wherever a gateway or its connection ends. */
+class GatewayRestartTest extends ScriptedGatewayFixture {
+  private static final List<String> EXPECTED_ALARMS = List.of("500=1.0", "500=0.0", "501=1.0");
+
+  @ParameterizedTest
+  @CsvSource({"1,0", "1,1", "1,2", "1,3", "2,2", "2,3", "30,1", "30,2", "30,3"})
+  void raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(int typeId, int committedCount)
+      throws Exception {
+    GatewayProcess first = startActiveGateway();
+    first.failingUpdates = update -> group.getAlarms().size() == committedCount;
+    outstation.discardInput();
+    sendAlarms(typeId);
+    waitUntil(() -> group.getAlarms().size() == committedCount);
+    first.killProcess();
+    group.advanceTime(45_000_000);
+
+    startActiveGateway();
+    assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
+  }
+
+  @Test
+  void raisesEachAlarmOnceAndInOrderAfterOneCommitFails() throws Exception {
+    AtomicInteger alarmCount = new AtomicInteger();
+    startActiveGateway().failingUpdates =
+        update ->
+            update instanceof PointUpdate point
+                && point.alarm()
+                && alarmCount.incrementAndGet() == 2;
+    sendAlarms(1);
+    waitUntil(() -> outstation.connectionCount.get() == 2);
+    waitUntilPublished();
+    assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
+  }
+
+  @Test
+  void stopAcknowledgesAlarmsAndSuccessorRaisesEqualNewOnes() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    sendAlarms(1);
+    waitUntil(() -> group.getAlarms().size() == 3);
+    first.gateway.close();
+    assertThat(outstation.isAcknowledged()).isTrue();
+    assertThat(readPoint("500").quality().getFlags()).containsExactly(Quality.Flag.NOT_TOPICAL);
+
+    outstation.closeConnection();
+    sendAlarms(1);
+    startActiveGateway();
+    assertThat(listAlarms()).hasSize(6);
+  }
+
+  @Test
+  void pointsOfKilledGatewayBecomeNotTopical() throws Exception {
+    sendAlarms(1);
+    startActiveGateway().killProcess();
+    group.advanceTime(45_000_000);
+    assertThat(readPoint("500").quality().getFlags()).containsExactly(Quality.Flag.NOT_TOPICAL);
+  }
+
+  @Test
+  void raisesAlarmForPointThatChangedWhileGatewayWasDown() throws Exception {
+    outstation.interrogatedAsdus =
+        List.of(
+            createAsdu(1, 20, 500, "00"), createAsdu(1, 20, 501, "00"), createAsdu(1, 20, 7, "00"));
+    startActiveGateway().gateway.close();
+    outstation.interrogatedAsdus =
+        List.of(
+            createAsdu(1, 20, 500, "00"), createAsdu(1, 20, 501, "01"), createAsdu(1, 20, 7, "01"));
+    startActiveGateway();
+    assertThat(listAlarms()).containsExactly("501=1.0");
+  }
+
+  @Test
+  void comparesStoredPointsBeyondFirstPage() throws Exception {
+    for (int address = 400; address < 1100; address++) {
+      group.applyUpdate(GatewayFixture.SUBSTATION, new PointUpdate(PointId.ofNumber(address), 0));
+    }
+    outstation.interrogatedAsdus =
+        List.of(createAsdu(1, 20, 756, "01"), createAsdu(1, 20, 999, "01"));
+    startActiveGateway();
+    assertThat(listAlarms()).containsExactly("756=1.0", "999=1.0");
+  }
+
+  private void sendAlarms(int typeId) throws IOException {
+    String timeTag = Map.of(1, "", 2, "e8031e", 30, "e8031e0a06011b").get(typeId);
+    outstation.sendEvents(
+        "%02x0303000100f4010001%2$sf4010000%2$sf5010001%2$s".formatted(typeId, timeTag));
+  }
+}

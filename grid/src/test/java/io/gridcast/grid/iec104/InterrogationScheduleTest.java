@@ -1,0 +1,66 @@
+package io.gridcast.grid.iec104;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+
+class InterrogationScheduleTest {
+  private InterrogationSchedule schedule = new InterrogationSchedule(Duration.ZERO, 0);
+
+  @Test
+  void repeatsRefusedInterrogationWithBoundedDelay() {
+    assertThat(listSendSeconds(100, schedule::recordRefusal))
+        .containsExactly(0, 2, 6, 14, 30, 60, 90);
+  }
+
+  @Test
+  void repeatsUnansweredInterrogation() {
+    assertThat(listSendSeconds(70, nowNanos -> {})).containsExactly(0, 30, 60);
+  }
+
+  @Test
+  void dataBeforeOrAfterRefusalDoesNotCancelRetry() {
+    LongConsumer outstation =
+        nowNanos -> {
+          schedule.recordResponse();
+          schedule.recordRefusal(nowNanos);
+          schedule.recordResponse();
+        };
+    assertThat(listSendSeconds(10, outstation)).containsExactly(0, 2, 6);
+  }
+
+  @Test
+  void waitsForIntervalAfterResponse() {
+    assertThat(listSendSeconds(2000, nowNanos -> schedule.recordResponse())).containsExactly(0);
+    schedule = new InterrogationSchedule(Duration.ofSeconds(900), 0);
+    assertThat(listSendSeconds(2000, nowNanos -> schedule.recordResponse()))
+        .containsExactly(0, 900, 1800);
+  }
+
+  @Test
+  void backsOffWhenEveryResponseHasMalformedAsdu() {
+    LongConsumer outstation =
+        nowNanos -> {
+          schedule.recordResponse();
+          schedule.recordDataLoss();
+        };
+    assertThat(listSendSeconds(200, outstation)).containsExactly(0, 2, 6, 14, 30, 62, 126);
+  }
+
+  private List<Integer> listSendSeconds(int endSecond, LongConsumer outstation) {
+    List<Integer> sendSeconds = new ArrayList<>();
+    for (int second = 0; second < endSecond; second++) {
+      long nowNanos = TimeUnit.SECONDS.toNanos(second);
+      if (schedule.pollInterrogation(nowNanos)) {
+        sendSeconds.add(second);
+        outstation.accept(nowNanos);
+      }
+    }
+    return sendSeconds;
+  }
+}
