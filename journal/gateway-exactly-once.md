@@ -37,7 +37,7 @@ Two cases were missing from the first design:
 - An expired event cannot simply be answered `expired`: the previous process may have executed it
   and died. Expired events go through the claim as well, where `ALREADY_CLAIMED` takes precedence.
 
-A confirmation names only a type and an address, so a late one could be taken for the next
+A confirmation only mirrors its command, so a late one could be taken for an equal later
 command's. Commands go one at a time, and a confirmation timeout resets the connection.
 
 ## Telemetry

@@ -183,9 +183,10 @@ final class OutstationConnection {
     }
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The acknowledger handles a failure.
   private void addCommit(FrameAcknowledger.Source source, CompletableFuture<?> commit) {
-    CompletableFuture<?> unused = commit.whenComplete((result, failure) -> selector.wakeup());
     acknowledger.addCommit(source, commit);
+    commit.whenComplete((result, failure) -> selector.wakeup());
   }
 
   private CompletableFuture<?> handleAsdu(Asdu asdu) throws MalformedAsduException {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -175,29 +176,33 @@ final class TelemetryPublisher {
     }
     return lease
         .submitPointUpdate(update, reportNumber, fingerprint)
-        .handle(
-            (receipt, failure) -> {
-              Throwable cause =
-                  failure instanceof CompletionException ? failure.getCause() : failure;
-              if (cause instanceof RejectedException && !GroupCalls.isLeaseRejection(cause)) {
-                log.accept("point=" + point + " was rejected: " + cause.getMessage());
-                if (reportNumber != 0 && rejectedPoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
-                  rejectedPoints.add(point);
-                }
-              } else if (cause != null) {
+        .thenAccept(receipt -> handleReceipt(update, receipt))
+        .exceptionally(
+            failure -> {
+              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+              if (!(cause instanceof RejectedException) || GroupCalls.isLeaseRejection(cause)) {
                 throw new CompletionException(cause);
-              } else if (receipt.previousType() != PointType.UNSPECIFIED
-                  && receipt.previousType() != update.type()) {
-                log.accept(
-                    "address="
-                        + point
-                        + " changed from type="
-                        + receipt.previousType()
-                        + " to type="
-                        + update.type());
               }
-              return update;
+              log.accept("point=" + point + " was rejected: " + cause.getMessage());
+              if (reportNumber != 0 && rejectedPoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
+                rejectedPoints.add(point);
+              }
+              return null;
             });
+  }
+
+  private void handleReceipt(PointUpdate update, PointUpdate.Receipt receipt) {
+    rejectedPoints.remove(update.point());
+    PointType previousType = receipt.previousType();
+    if (previousType != PointType.UNSPECIFIED && previousType != update.type()) {
+      log.accept(
+          "address="
+              + update.point()
+              + " changed from type="
+              + previousType
+              + " to type="
+              + update.type());
+    }
   }
 
   private static CompletableFuture<Void> combineCommits(List<CompletableFuture<?>> commits) {

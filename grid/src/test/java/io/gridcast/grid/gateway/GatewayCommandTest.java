@@ -78,6 +78,21 @@ class GatewayCommandTest extends GatewayFixture {
   }
 
   @Test
+  void ignoresConfirmationWithTimeTagOfEarlierCommand() throws Exception {
+    encoder = createEncoder(SetPointFormat.FLOAT, true);
+    startGateway();
+    ASdu earlier = runCommand(SWITCH_ON, ASduType.C_SC_TA_1);
+    long earlierMillis = System.currentTimeMillis();
+    waitUntil(() -> System.currentTimeMillis() != earlierMillis);
+
+    long number = issueCommand(SWITCH_ON);
+    ASdu current = outstation.takeCommand();
+    outstation.sendResponse(earlier, ACTIVATION_CON, false);
+    outstation.sendResponse(current, ACTIVATION_CON, true);
+    assertResult(number, Status.FAILED, "negative confirmation");
+  }
+
+  @Test
   void sendsNormalizedSetPointAndRefusesValueOutOfRange() throws Exception {
     encoder = createEncoder(SetPointFormat.NORMALIZED, false);
     startGateway();

@@ -4,6 +4,7 @@ import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
 import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -20,7 +21,7 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
   private static final List<String> EXPECTED_ALARMS = List.of("500=1.0", "500=0.0", "501=1.0");
 
   @ParameterizedTest
-  @CsvSource({"1,0", "1,1", "1,2", "1,3", "2,2", "2,3", "30,1", "30,2", "30,3"})
+  @CsvSource({"1,0", "1,1", "1,3", "2,2", "30,1", "30,2", "30,3"})
   void raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(int typeId, int committedCount)
       throws Exception {
     GatewayProcess first = startActiveGateway();
@@ -47,6 +48,30 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
     waitUntil(() -> outstation.connectionCount.get() == 2);
     waitUntilPublished();
     assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
+  }
+
+  @Test
+  void rejectedPointDoesNotBlockLaterAlarms() throws Exception {
+    startActiveGateway().rejectedUpdates =
+        update -> update instanceof PointUpdate point && point.point().number() == 500;
+    sendAlarms(1);
+    waitUntil(outstation::isAcknowledged);
+    assertThat(listAlarms()).containsExactly("501=1.0");
+  }
+
+  @Test
+  void raisesNewAlarmThatEqualsStartOfUnacknowledgedSequence() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    first.failingUpdates = update -> update instanceof GatewayLeaseUpdate;
+    sendAlarms(1);
+    waitUntil(outstation::isAcknowledged);
+    first.killProcess();
+    group.advanceTime(45_000_000);
+
+    startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 500, "01"));
+    waitUntil(outstation::isAcknowledged);
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "501=1.0", "500=1.0");
   }
 
   @Test

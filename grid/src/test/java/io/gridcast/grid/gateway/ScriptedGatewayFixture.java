@@ -107,6 +107,7 @@ abstract class ScriptedGatewayFixture {
   final class GatewayProcess implements GroupPort {
     final Gateway gateway;
     volatile Predicate<GridUpdate<?>> failingUpdates = update -> false;
+    volatile Predicate<GridUpdate<?>> rejectedUpdates = update -> false;
     private volatile boolean killed;
     private int deliveredCount;
 
@@ -153,6 +154,9 @@ abstract class ScriptedGatewayFixture {
         return CompletableFuture.failedFuture(new IOException("injected failure"));
       }
       try {
+        if (rejectedUpdates.test(update)) {
+          throw new RejectedMessageException("injected rejection");
+        }
         return CompletableFuture.completedFuture(applyUpdate(SUBSTATION, update));
       } catch (RejectedMessageException e) {
         return CompletableFuture.failedFuture(Rejections.createRejection(e.getMessage()));

@@ -37,7 +37,7 @@ class InterrogationScheduleTest {
   @Test
   void waitsForIntervalAfterResponse() {
     assertThat(listSendSeconds(2000, nowNanos -> schedule.recordResponse())).containsExactly(0);
-    schedule = new InterrogationSchedule(Duration.ofSeconds(900), 0);
+    schedule = new InterrogationSchedule(Duration.ofMinutes(15), 0);
     assertThat(listSendSeconds(2000, nowNanos -> schedule.recordResponse()))
         .containsExactly(0, 900, 1800);
   }
