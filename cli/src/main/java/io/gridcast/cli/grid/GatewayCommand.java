@@ -2,6 +2,7 @@ package io.gridcast.cli.grid;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.Subscription;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.grid.gateway.ClientGroupPort;
@@ -142,8 +143,19 @@ public final class GatewayCommand extends GridSubcommand {
           line -> spec.commandLine().getErr().println(Instant.now() + " " + line);
       ClientGroupPort port =
           new ClientGroupPort(connection.getGroupClient(), connection.getSendOptions());
-      runGateway(settings, port, log);
-      return 0;
+      while (true) {
+        try {
+          runGateway(settings, port, log);
+          return 0;
+        } catch (ExecutionException e) {
+          if (!(e.getCause() instanceof HistoryChangedException change)) {
+            throw e;
+          }
+          // Command numbers repeat in the new history, so no queued command may outlive the old
+          // one.
+          log.accept("restarting: " + change.getMessage());
+        }
+      }
     }
   }
 

@@ -47,7 +47,8 @@ public final class GridStateMachine implements StateMachine {
       return lease.applyUpdate(leaseUpdate, transaction).encode();
     }
     if (update instanceof RecordWrite write) {
-      return Records.writeRecord(substation, message.timestampMicros(), write, transaction).encode();
+      return Records.writeRecord(substation, message.timestampMicros(), write, transaction)
+          .encode();
     }
     long recordNumber = ((RecordDeletion) update).recordNumber();
     return GridResults.encodeOptional(Records.deleteRecord(substation, recordNumber, transaction));

@@ -1,6 +1,7 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.client.ClientClosedException;
+import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.grid.message.GatewayLeaseState;
@@ -82,6 +83,7 @@ final class GroupCalls {
         Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
         if (cause instanceof RejectedException
             || cause instanceof RevokedException
+            || cause instanceof HistoryChangedException
             || cause instanceof ClientClosedException) {
           throw (RuntimeException) cause;
         }
