@@ -16,4 +16,19 @@ public interface StateReader {
    * Returns the first {@code maxCount} entries with {@code fromKey <= key < toKey}, in key order.
    */
   List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount);
+
+  /** Returns whether {@code client} has a credential for this group. */
+  Enrollment getEnrollment(ClientId client);
+
+  /**
+   * Checks that {@code client} has or had a credential for this group.
+   *
+   * @throws RejectedMessageException if it never had one
+   */
+  default void requireKnownClient(ClientId client) {
+    if (getEnrollment(client) == Enrollment.UNKNOWN) {
+      throw new RejectedMessageException(
+          client + " is not provisioned in this group: it is in another group, or was never added");
+    }
+  }
 }

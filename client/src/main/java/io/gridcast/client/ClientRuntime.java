@@ -106,7 +106,7 @@ public final class ClientRuntime implements AutoCloseable {
       driver.getTermination().thenRun(() -> removeDriver(driver));
       driver.start();
     }
-    return new GroupClient(driver, access.credential());
+    return new GroupClient(driver, access.credential(), identity);
   }
 
   /** Returns the bytes that all clients of this runtime have sent, handshakes excluded. */

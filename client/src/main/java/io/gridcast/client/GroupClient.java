@@ -3,10 +3,14 @@ package io.gridcast.client;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.Signer;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -23,10 +27,12 @@ import java.util.concurrent.CompletableFuture;
 public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
   private final Credential credential;
+  private final Signer signer;
   private final Map<StreamId, EventDispatcher> dispatchers = new EnumMap<>(StreamId.class);
 
-  GroupClient(CoreDriver driver, Credential credential) {
+  GroupClient(CoreDriver driver, Credential credential, Signer signer) {
     this.driver = driver;
+    this.signer = signer;
     this.credential = credential;
   }
 
@@ -100,7 +106,19 @@ public final class GroupClient implements AutoCloseable {
    */
   public CompletableFuture<Result> revoke(
       ClientId client, long minGeneration, SendOptions options) {
-    return submit(Operations.createRevoke(client, minGeneration), options);
+    return updateRoster(List.of(new RosterEntry(client, minGeneration, false)), options);
+  }
+
+  /**
+   * Adds one or more entries to this group's roster, in their order. The hosts keep them through a
+   * new format. Only an administrator may do so.
+   */
+  public CompletableFuture<Result> updateRoster(List<RosterEntry> entries, SendOptions options) {
+    return RosterUpdate.signEntries(entries, credential, signer).stream()
+        .map(
+            update -> submit(new Operation(Operation.Kind.UPDATE_ROSTER, update.encode()), options))
+        .reduce((earlier, later) -> earlier.thenCompose(result -> later))
+        .orElseThrow(() -> new IllegalArgumentException("entries is empty"));
   }
 
   /** Removes this client's outbox events through {@code sequence}; see {@link #bindToOutbox}. */

@@ -1,7 +1,5 @@
 package io.gridcast.client;
 
-import io.gridcast.api.ClientId;
-import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Encoder;
@@ -19,12 +17,5 @@ public final class Operations {
   /** Asks for the first retained and the next sequence number of {@code stream}. */
   public static Operation createLocate(StreamId stream) {
     return new Operation(Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(stream).toBytes());
-  }
-
-  /** Refuses all credentials of {@code client} with a generation below {@code minGeneration}. */
-  public static Operation createRevoke(ClientId client, long minGeneration) {
-    return new Operation(
-        Operation.Kind.REVOKE,
-        ClientIds.write(new Encoder(16), client).putLong(minGeneration).toBytes());
   }
 }

@@ -129,7 +129,9 @@ final class ReplicaScript implements Network {
                 (key, message, signature) -> signature[0] == 0,
                 Runnable::run,
                 () -> nowNanos,
-                new Random(1)::nextLong),
+                new Random(1)::nextLong,
+                List.of(),
+                update -> {}),
             version -> new GridStateMachine());
   }
 

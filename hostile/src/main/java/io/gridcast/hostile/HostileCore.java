@@ -54,7 +54,9 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.verifier(),
                 ports.spareThread(),
                 ports.clock(),
-                ports.random()));
+                ports.random(),
+                ports.hostRoster(),
+                ports.rosterSink()));
     this.acceptedLinkListener = interceptor.wrapListener(core);
   }
 

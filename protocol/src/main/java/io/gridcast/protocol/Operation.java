@@ -27,7 +27,11 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
      */
     LOCATE_STREAM,
     /** Administrators only: a client id, then the lowest generation (a long) that stays valid. */
-    REVOKE
+    REVOKE,
+    /** Like {@code REVOKE}, for a client that has a credential of that generation. */
+    PROVISION,
+    /** Administrators only: applies a {@link RosterUpdate}, which the hosts then keep. */
+    UPDATE_ROSTER
   }
 
   public static Operation readFrom(Decoder decoder) {

@@ -277,7 +277,7 @@ public final class ReplicaCore implements ReplicaHandler {
         if (latencyNanos >= 0) {
           context.getCounters().recordLatency(latencyNanos);
         }
-        clients.sendReply(request.request(), reply);
+        clients.sendReply(request, reply);
         proposer.reofferRequests(request.request().getClient(), pollNanos);
       }
     }

@@ -1,11 +1,14 @@
 package io.gridcast.replica;
 
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
+import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,6 +18,8 @@ import java.util.function.LongSupplier;
  * @param spareThread runs optional work beside the core, or drops it; no result depends on which
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param random a source that peers cannot predict
+ * @param hostRoster the roster updates that the host has kept
+ * @param rosterSink offers an applied roster update to the host
  */
 public record ReplicaPorts(
     VerificationKey key,
@@ -25,4 +30,6 @@ public record ReplicaPorts(
     Verifier verifier,
     Executor spareThread,
     LongSupplier clock,
-    LongSupplier random) {}
+    LongSupplier random,
+    List<RosterUpdate> hostRoster,
+    Consumer<RosterUpdate> rosterSink) {}

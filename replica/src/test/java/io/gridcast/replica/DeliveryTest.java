@@ -113,7 +113,9 @@ class DeliveryTest {
                 (signer, message, signature) -> true,
                 Runnable::run,
                 () -> nowNanos,
-                () -> 0),
+                () -> 0,
+                List.of(),
+                update -> {}),
             version -> new Application());
     View view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
     core.onNotice(

@@ -2,8 +2,12 @@ package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.bundle.RosterStore;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Digest;
 import java.nio.file.Path;
 import java.util.List;
@@ -31,5 +35,17 @@ class ReleasedBundlesTest {
     Digest image = deployment.buildImage(null, List.of());
     assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
         .hasSize(1);
+  }
+
+  @Test
+  void derivesRostersFromBundlesAndRevocations() throws Exception {
+    Deployment deployment = Deployment.open(ReleaseFixture.unpackInto(directory).resolve("grid"));
+    deployment.writeRosters();
+    assertThat(RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates())
+        .flatExtracting(RosterUpdate::getEntries)
+        .contains(
+            new RosterEntry(ClientId.ofSubstation(2), 0, true),
+            new RosterEntry(ClientId.ofSubstation(4), 1, false))
+        .endsWith(RosterEntry.AUTHORITY);
   }
 }

@@ -5,10 +5,12 @@ import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.SendOptions;
 import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.Provisioner;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -106,7 +108,7 @@ final class ClientOptions {
     return bundle;
   }
 
-  private Connection openConnection(ClientBundle bundle) {
+  private Connection openConnection(ClientBundle bundle) throws IOException {
     Duration timeout = Values.parseSeconds("--timeout", timeoutSeconds, MAX_TIMEOUT_SECONDS);
     int defaultGroup =
         substation == null
@@ -122,9 +124,32 @@ final class ClientOptions {
               + group);
     }
     // With the expiry at the timeout, a message is never applied after the command has ended.
-    return new Connection(
-        bundle,
-        group == null ? defaultGroup : group,
-        SendOptions.DEFAULT.withExpiry(timeout).withTimeout(timeout));
+    Connection connection =
+        new Connection(
+            bundle,
+            group == null ? defaultGroup : group,
+            SendOptions.DEFAULT.withExpiry(timeout).withTimeout(timeout));
+    try {
+      provisionTarget(connection);
+      return connection;
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /** In a development deployment, a substation that a console names is provisioned on first use. */
+  private void provisionTarget(Connection connection) throws IOException {
+    if (substation == null
+        || directory == null
+        || connection.getGroupClient().getClientId().role() != Role.CONSOLE
+        || !Deployment.isDeployment(directory)) {
+      return;
+    }
+    Deployment deployment = Deployment.open(directory);
+    if (deployment.isDevelopment() && !connection.isKnownSubstation(substation)) {
+      deployment.getClientBundle(ClientId.ofSubstation(substation));
+      Provisioner.open(deployment).announceRosters(Set.of(connection.getAccess().getGroup()));
+    }
   }
 }

@@ -43,6 +43,17 @@ final class Connection implements AutoCloseable {
     return options;
   }
 
+  boolean isKnownSubstation(int substation) throws IOException {
+    return awaitResult(
+        grid.readCommand(substation, 0)
+            .thenApply(state -> true)
+            .exceptionallyCompose(
+                failure ->
+                    failure.getCause() instanceof RejectedException
+                        ? CompletableFuture.completedFuture(false)
+                        : CompletableFuture.failedFuture(failure)));
+  }
+
   /** Waits for a call of the client, which ends by its own timeout. */
   <T> T awaitResult(CompletableFuture<T> future) throws IOException {
     try {

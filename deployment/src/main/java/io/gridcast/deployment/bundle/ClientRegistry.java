@@ -8,6 +8,8 @@ import io.gridcast.deployment.config.TomlSection;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -84,9 +86,6 @@ public final class ClientRegistry {
 
   synchronized ClientBundle issueBundle(ClientId client, List<GroupDescriptor> descriptors)
       throws IOException {
-    if (authority == null) {
-      authority = Deployment.readAuthority(deploymentDirectory);
-    }
     Identity identity =
         findBundle(client)
             .filter(bundle -> !isRevoked(bundle))
@@ -96,7 +95,8 @@ public final class ClientRegistry {
     List<GroupAccess> groups = new ArrayList<>();
     for (GroupDescriptor descriptor : descriptors) {
       Credential credential =
-          Credential.issue(authority, descriptor.group(), client, generation, identity.getKey());
+          Credential.issue(
+              getAuthority(descriptor), descriptor.group(), client, generation, identity.getKey());
       groups.add(new GroupAccess(credential, descriptor));
     }
     ClientBundle bundle =
@@ -107,6 +107,32 @@ public final class ClientRegistry {
             groups);
     bundle.write(getBundleFile(client));
     return bundle;
+  }
+
+  /** Returns the roster entry that applies in each group of {@code bundle}. */
+  RosterEntry getRosterEntry(ClientBundle bundle) {
+    long generation = bundle.groups().get(0).credential().generation();
+    long minimumGeneration = getMinimumGeneration(bundle.getClient());
+    return new RosterEntry(
+        bundle.getClient(),
+        Math.max(generation, minimumGeneration),
+        generation >= minimumGeneration);
+  }
+
+  List<RosterUpdate> signEntries(List<RosterEntry> entries, GroupDescriptor descriptor)
+      throws IOException {
+    Identity signer = getAuthority(descriptor);
+    Credential credential =
+        Credential.issue(
+            signer, descriptor.group(), RosterEntry.AUTHORITY.client(), 0, signer.getKey());
+    return RosterUpdate.signEntries(entries, credential, signer);
+  }
+
+  private synchronized Identity getAuthority(GroupDescriptor descriptor) throws IOException {
+    if (authority == null) {
+      authority = Deployment.readAuthority(deploymentDirectory, descriptor.authorityKey());
+    }
+    return authority;
   }
 
   private Path getRevocationFile(ClientId client) {

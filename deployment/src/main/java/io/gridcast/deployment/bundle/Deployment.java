@@ -10,8 +10,11 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -160,6 +163,57 @@ public final class Deployment {
 
   /** Issues credentials for {@code groups}. A client that was revoked gets a new key. */
   public ClientBundle issueClientBundle(ClientId client, List<Integer> groups) throws IOException {
+    ClientBundle bundle = writeClientBundle(client, groups);
+    for (int group : groups) {
+      addRosterEntries(group, List.of(clients.getRosterEntry(bundle)));
+    }
+    return bundle;
+  }
+
+  /** Completes each group's roster from the client bundles, here and in the host bundles. */
+  public void writeRosters() throws IOException {
+    Map<Integer, List<RosterEntry>> entries = new HashMap<>();
+    for (ClientBundle bundle : clients.listBundles()) {
+      RosterEntry entry = clients.getRosterEntry(bundle);
+      for (GroupAccess access : bundle.groups()) {
+        entries.computeIfAbsent(access.getGroup(), group -> new ArrayList<>()).add(entry);
+      }
+    }
+    for (int group = 0; group < inventory.groupCount(); group++) {
+      List<RosterEntry> groupEntries = entries.getOrDefault(group, new ArrayList<>());
+      groupEntries.add(RosterEntry.AUTHORITY);
+      addRosterEntries(group, groupEntries);
+    }
+  }
+
+  RosterStore getRosterStore(int group) throws IOException {
+    return new RosterStore(directory, getGroupDescriptor(group));
+  }
+
+  /**
+   * Signs the entries that the group's roster lacks, and adds them here and in the host bundles.
+   */
+  void addRosterEntries(int group, List<RosterEntry> entries) throws IOException {
+    RosterStore store = getRosterStore(group);
+    Map<ClientId, RosterEntry> stored = store.readEntries();
+    List<RosterEntry> missing =
+        entries.stream().filter(entry -> entry.supersedes(stored.get(entry.client()))).toList();
+    if (missing.isEmpty()) {
+      return;
+    }
+    GroupDescriptor descriptor = getGroupDescriptor(group);
+    for (RosterUpdate update : clients.signEntries(missing, descriptor)) {
+      for (HostSpec host : inventory.getCellHosts(inventory.getCell(group))) {
+        Path bundle = getHostDirectory(directory, host.name());
+        if (HostBundle.isBundle(bundle)) {
+          new RosterStore(bundle, descriptor).writeUpdate(update);
+        }
+      }
+      store.writeUpdate(update); // Last, so that an interrupted attempt is repeated.
+    }
+  }
+
+  private ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
     List<GroupDescriptor> descriptors = new ArrayList<>();
     for (int group : groups) {
       descriptors.add(getGroupDescriptor(group));
@@ -224,13 +278,19 @@ public final class Deployment {
     return directory.resolve("hosts").resolve(name);
   }
 
-  static Identity readAuthority(Path directory) throws IOException {
+  static Identity readAuthority(Path directory, VerificationKey expectedKey) throws IOException {
     Path file = directory.resolve(AUTHORITY_FILE);
+    Identity authority;
     try {
-      return Identity.parsePrivateKey(Files.readString(file));
+      authority = Identity.parsePrivateKey(Files.readString(file));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException(file + ": " + e.getMessage());
     }
+    if (!authority.getKey().equals(expectedKey)) {
+      throw new ConfigurationException(
+          file + " belongs to another deployment: the hosts expect authority_key=" + expectedKey);
+    }
+    return authority;
   }
 
   private static Deployment writeDeployment(
@@ -241,6 +301,7 @@ public final class Deployment {
         .writeDeployment(applicationJar);
     Deployment deployment = open(directory);
     deployment.refreshClientBundles();
+    deployment.writeRosters();
     return deployment;
   }
 
@@ -250,12 +311,12 @@ public final class Deployment {
     for (ClientBundle bundle : clients.listBundles()) {
       newClients.remove(bundle.getClient());
       if (!clients.isRevoked(bundle)) {
-        issueClientBundle(
+        writeClientBundle(
             bundle.getClient(), bundle.groups().stream().map(GroupAccess::getGroup).toList());
       }
     }
     for (ClientId client : newClients) {
-      issueClientBundle(client, inventory.getClientGroups(client));
+      writeClientBundle(client, inventory.getClientGroups(client));
     }
   }
 }

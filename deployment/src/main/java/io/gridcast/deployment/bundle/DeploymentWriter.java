@@ -13,12 +13,16 @@ import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the keys, the image and the host bundles of a new or existing deployment. */
 final class DeploymentWriter {
+  /** Marks a first attempt, whose keys nobody uses. It becomes the inventory file at the end. */
+  private static final String PENDING_INVENTORY_FILE = Deployment.INVENTORY_FILE + ".pending";
+
   private final Path directory;
   private final Inventory inventory;
   private final boolean development;
@@ -35,17 +39,16 @@ final class DeploymentWriter {
     RecoveryPlan.compute(inventory).checkFeasible();
     if (existing != null) {
       checkCompatible(existing, applicationJar);
+    } else {
+      checkHoldsNoKeys();
     }
     ImageStore images = new ImageStore(directory.resolve("images"));
     Digest image = selectImage(images, applicationJar);
-    Path authorityFile = directory.resolve(Deployment.AUTHORITY_FILE);
-    if (existing == null) {
-      FileTrees.writePrivateFile(authorityFile, Identity.generate().formatPrivateKey() + "\n");
-      if (development) {
-        FileTrees.writePrivateFile(directory.resolve(Deployment.DEVELOPMENT_MARKER), "");
-      }
-    }
-    VerificationKey authorityKey = Deployment.readAuthority(directory).getKey();
+    VerificationKey authorityKey =
+        existing == null
+            ? generateAuthority()
+            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey())
+                .getKey();
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
     FileTrees.createPrivateDirectory(directory.resolve("hosts"));
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
@@ -60,10 +63,46 @@ final class DeploymentWriter {
         new HostBundle(bundle, inventory, host, image, authorityKey, keys).writeFiles();
       }
     }
-    // Written last: until it exists, a new attempt starts from nothing.
     FileTrees.syncPath(directory.resolve("hosts"));
+    Path inventoryFile = directory.resolve(Deployment.INVENTORY_FILE);
+    if (existing == null) {
+      Files.move(
+          directory.resolve(PENDING_INVENTORY_FILE), inventoryFile, StandardCopyOption.ATOMIC_MOVE);
+      FileTrees.syncPath(directory);
+    } else {
+      FileTrees.writePrivateFile(inventoryFile, InventoryFile.format(inventory));
+    }
+  }
+
+  private void checkHoldsNoKeys() throws IOException {
+    if (Files.exists(directory.resolve(PENDING_INVENTORY_FILE))) {
+      return;
+    }
+    for (String name :
+        List.of(Deployment.AUTHORITY_FILE, HostBundle.KEY_FILE, "hosts", "clients")) {
+      Path path = directory.resolve(name);
+      if (Files.isRegularFile(path) || !FileTrees.listDirectory(path).isEmpty()) {
+        throw new ConfigurationException(
+            ("directory=%s has %s but no %s, and a new deployment would replace its keys; restore that file, of which hosts/*/inventory.toml are copies,"
+                    + " or use an empty directory")
+                .formatted(directory, name, Deployment.INVENTORY_FILE));
+      }
+    }
+  }
+
+  private VerificationKey generateAuthority() throws IOException {
     FileTrees.writePrivateFile(
-        directory.resolve(Deployment.INVENTORY_FILE), InventoryFile.format(inventory));
+        directory.resolve(PENDING_INVENTORY_FILE), InventoryFile.format(inventory));
+    Identity authority = Identity.generate();
+    FileTrees.writePrivateFile(
+        directory.resolve(Deployment.AUTHORITY_FILE), authority.formatPrivateKey() + "\n");
+    Path marker = directory.resolve(Deployment.DEVELOPMENT_MARKER);
+    if (development) {
+      FileTrees.writePrivateFile(marker, "");
+    } else {
+      Files.deleteIfExists(marker);
+    }
+    return authority.getKey();
   }
 
   /** A production image changes only by a rollout. A development image follows the build. */

@@ -2,6 +2,7 @@ package io.gridcast.deployment.files;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -32,8 +33,12 @@ public final class FileTrees {
 
   /** Replaces {@code file} atomically and durably with text that only its owner can read. */
   public static void writePrivateFile(Path file, String text) throws IOException {
+    writePrivateFile(file, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static void writePrivateFile(Path file, byte[] content) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Path temporary = Files.writeString(Files.createTempFile(directory, ".", ".tmp"), text);
+    Path temporary = Files.write(Files.createTempFile(directory, ".", ".tmp"), content);
     syncPath(temporary);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);

@@ -39,6 +39,7 @@ public final class Host implements AutoCloseable {
   private final DirectoryLock lock;
   private final WormholeConfig config;
   private final AdminClient adminClient;
+  private final RosterCollector rosterCollector;
   private final @Nullable CpuGroups cpuGroups;
   private final @Nullable CpuShares cpuShares;
 
@@ -58,6 +59,8 @@ public final class Host implements AutoCloseable {
     this.lock = lock;
     Ports.checkHostPorts(bundle, !isolation.hasControlNamespace());
     syncBundle(bundle);
+    this.rosterCollector = new RosterCollector(bundle, options.log());
+    rosterCollector.collectUpdates();
     ImageCaches.prepareImages(bundle, options.log());
     this.cpuGroups = isolation.createCpuGroups(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, cpuGroups);
@@ -66,6 +69,7 @@ public final class Host implements AutoCloseable {
     if (cpuShares != null) {
       cpuShares.startPolling(adminClient);
     }
+    rosterCollector.startPolling();
   }
 
   /** Checks the bundle and the ports, and locks and configures the host. It starts nothing. */
@@ -199,6 +203,7 @@ public final class Host implements AutoCloseable {
       cpuShares.close();
     }
     stop();
+    rosterCollector.close();
     if (cpuGroups != null) {
       cpuGroups.close();
     }

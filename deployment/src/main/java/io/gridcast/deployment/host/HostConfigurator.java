@@ -1,6 +1,7 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.deployment.files.FileTrees;
@@ -8,6 +9,7 @@ import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
+import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -61,6 +63,9 @@ final class HostConfigurator {
               ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
               bundle.inventory().recovery().getGroupLimits())
           .write(directory.resolve(ReplicaConfig.getFileName(group)));
+      Files.write(
+          directory.resolve(RosterFile.getFileName(group)),
+          RosterFile.encodeUpdates(RosterStore.open(bundle, group).readUpdates()));
     }
     FileTrees.makeReadable(directory);
     return directory;

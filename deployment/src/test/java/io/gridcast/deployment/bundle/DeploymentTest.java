@@ -10,6 +10,7 @@ import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
@@ -37,7 +38,7 @@ class DeploymentTest {
     HostBundle bundle = deployment.getHostBundle("host-2");
     assertThat(FileTrees.listDirectory(bundle.directory()))
         .extracting(path -> path.getFileName().toString())
-        .containsExactly("host.toml", "images", "inventory.toml", "wormhole.key");
+        .containsExactly("host.toml", "images", "inventory.toml", "roster", "wormhole.key");
     assertThat(WormholeKeys.read(bundle.getKeyFile()).getKey())
         .isEqualTo(bundle.wormholeKeys().get(2));
     assertThat(bundle.wormholeKeys()).doesNotHaveDuplicates();
@@ -105,6 +106,37 @@ class DeploymentTest {
     assertThat(descriptor.wormholeKeys())
         .isEqualTo(keptBundle.getGroup(0).descriptor().wormholeKeys());
     assertThat(after.getClientRegistry().isRevoked(after.getClientBundle(revoked))).isTrue();
+  }
+
+  @Test
+  void replacesNoKeyOfDeploymentThatLacksFiles() throws IOException {
+    Path keyFile =
+        Deployment.create(directory, INVENTORY, null).getHostBundle("host-0").getKeyFile();
+    byte[] key = Files.readAllBytes(keyFile);
+    for (String name : List.of("deployment.toml", "authority.key", "clients")) {
+      FileTrees.deleteTree(directory.resolve(name));
+      assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, null))
+          .hasMessageContaining("would replace its keys");
+      assertThatThrownBy(() -> Deployment.createDevelopment(directory, INVENTORY, null))
+          .hasMessageContaining("would replace its keys");
+    }
+    assertThat(keyFile).hasBinaryContent(key);
+  }
+
+  @Test
+  void repeatsInterruptedFirstAttempt() throws IOException {
+    Deployment.create(directory, INVENTORY, null);
+    Files.move(directory.resolve("deployment.toml"), directory.resolve("deployment.toml.pending"));
+    assertThat(Deployment.create(directory, INVENTORY, null).getInventory()).isEqualTo(INVENTORY);
+    assertThat(directory.resolve("deployment.toml.pending")).doesNotExist();
+  }
+
+  @Test
+  void refusesAuthorityKeyOfAnotherDeployment() throws IOException {
+    Deployment.create(directory, INVENTORY, null);
+    Files.writeString(directory.resolve("authority.key"), Identity.generate().formatPrivateKey());
+    assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, null))
+        .hasMessageContaining("belongs to another deployment");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -29,6 +31,11 @@ public final class GridStateMachine implements StateMachine {
     }
     if (update instanceof Command command) {
       int console = requireRole(message, Role.CONSOLE, "send a command");
+      ClientId recipient = ClientId.ofSubstation(command.substation());
+      transaction.requireKnownClient(recipient);
+      if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
+        throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
+      }
       return Commands.applyCommand(console, message, command, transaction).encode();
     }
     // No other update names a substation: it applies to its authenticated sender's own state.
@@ -62,6 +69,7 @@ public final class GridStateMachine implements StateMachine {
       throw new RejectedMessageException(
           message.sender() + " may not read substation-" + substation);
     }
+    state.requireKnownClient(ClientId.ofSubstation(substation));
     if (query instanceof GridQuery.ReadPoint read) {
       return GridResults.encodeList(Telemetry.readPoint(read, message, state));
     }

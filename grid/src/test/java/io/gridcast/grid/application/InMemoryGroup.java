@@ -3,6 +3,7 @@ package io.gridcast.grid.application;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -107,6 +108,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
     return state.subMap(fromKey, toKey).entrySet().stream().limit(maxCount).toList();
+  }
+
+  @Override
+  public Enrollment getEnrollment(ClientId client) {
+    return Enrollment.PROVISIONED;
   }
 
   @Override

@@ -54,6 +54,7 @@ public final class Clients {
   private final Proposer proposer;
   private final Authenticator authenticator;
   private final LeaseBroker leases;
+  private final RosterSynchronizer roster;
   private final Subscriptions subscriptions;
   private final Map<Link, ClientLink> links = new LinkedHashMap<>();
   private final Map<ClientId, ClientAccount> accounts = new HashMap<>();
@@ -74,6 +75,7 @@ public final class Clients {
     this.proposer = proposer;
     this.authenticator = authenticator;
     this.leases = new LeaseBroker(context);
+    this.roster = new RosterSynchronizer(context, executor.getSessions(), proposer);
     this.subscriptions = new Subscriptions(context, executor);
   }
 
@@ -147,7 +149,9 @@ public final class Clients {
   }
 
   /** Sends {@code reply} to the links that may belong to the request's session. */
-  public void sendReply(Request request, byte[] reply) {
+  public void sendReply(SignedRequest signed, byte[] reply) {
+    roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
+    Request request = signed.request();
     ClientAccount account = accounts.get(request.getClient());
     if (account == null) {
       return;
@@ -189,7 +193,7 @@ public final class Clients {
     if (!pausedAccounts.isEmpty()) {
       pausedAccounts.removeIf(account -> resumeAccount(account, nowNanos));
     }
-    if (context.isMember()) {
+    if (context.isMember() && roster.synchronizeState(nowNanos)) {
       subscriptions.sendEvents(nowNanos);
     }
     leases.requestCertificate(nowNanos);
@@ -236,7 +240,7 @@ public final class Clients {
       context.getCounters().increment(ReplicaCounter.REJECTED_UNAUTHORIZED);
       return;
     }
-    if (!context.isMember()) {
+    if (!context.isMember() || !roster.synchronizeState(nowNanos)) {
       return;
     }
     sender.session = request.session();

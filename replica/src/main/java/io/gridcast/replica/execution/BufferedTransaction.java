@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
@@ -32,6 +33,7 @@ final class BufferedTransaction implements Transaction {
   private final StateStore store;
   private final Streams streams;
   private final WorkMeter meter;
+  private final Roster roster;
   private final Origin origin;
   private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Emission> emissions = new ArrayList<>();
@@ -46,10 +48,12 @@ final class BufferedTransaction implements Transaction {
   /** A local failure of the store. It ends the replica even if the application catches it. */
   private @Nullable RuntimeException storeFailure;
 
-  BufferedTransaction(StateStore store, Streams streams, WorkMeter meter, Origin origin) {
+  BufferedTransaction(
+      StateStore store, Streams streams, Roster roster, WorkMeter meter, Origin origin) {
     this.store = store;
     this.streams = streams;
     this.meter = meter;
+    this.roster = roster;
     this.origin = origin;
   }
 
@@ -86,6 +90,18 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public Enrollment getEnrollment(ClientId client) {
+    Objects.requireNonNull(client.role()); // The application's fault, and not the store's.
+    meter.chargeRead(0);
+    meter.checkLimit();
+    try {
+      return roster.getEnrollment(client);
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     checkLength("valueLength", value.length, MAX_VALUE_BYTES);
     writeValue(key, value.clone());
@@ -104,7 +120,8 @@ final class BufferedTransaction implements Transaction {
   @Override
   public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
-    StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, Objects.requireNonNull(recipient));
+    requireKnownClient(recipient);
+    StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, recipient);
     int eventCount = 1;
     long payloadBytes = payload.length;
     for (Emission earlier : emissions) {

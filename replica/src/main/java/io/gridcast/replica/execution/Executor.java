@@ -8,6 +8,8 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.storage.StateStore;
@@ -205,7 +207,16 @@ public final class Executor {
     }
     List<Outcome> outcomes = new ArrayList<>(request.operations().size());
     ReplicaFrame.Status status;
-    if (sequenceStatus == Sessions.SequenceStatus.REVOKED) {
+    boolean isSessionless = RosterUpdate.isSessionless(request);
+    if (sequenceStatus == Sessions.SequenceStatus.NEXT && request.sequence() == 1) {
+      // The credential proves as much as a roster update, which may not have arrived.
+      sessions.applyRosterEntry(
+          new RosterEntry(request.getClient(), request.credential().generation(), true));
+    }
+    if (isSessionless) {
+      status = ReplicaFrame.Status.APPLIED;
+      RosterUpdate.decodeEntries(request).forEach(sessions::applyRosterEntry);
+    } else if (sequenceStatus == Sessions.SequenceStatus.REVOKED) {
       status = ReplicaFrame.Status.REVOKED;
     } else if (sequenceStatus == Sessions.SequenceStatus.EVICTED) {
       status = ReplicaFrame.Status.SESSION_EVICTED;
@@ -231,7 +242,7 @@ public final class Executor {
                 status,
                 outcomes)
             .encode();
-    if (sequenceStatus == Sessions.SequenceStatus.NEXT) {
+    if (sequenceStatus == Sessions.SequenceStatus.NEXT && !isSessionless) {
       sessions.consumeSequence(request, entry.index(), reply);
     }
     listener.onReply(signed, reply);

@@ -7,10 +7,11 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
-import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
@@ -21,7 +22,6 @@ import io.gridcast.wormhole.api.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -75,11 +75,7 @@ final class OperationRunner {
               payload,
               decoder -> decoder.getEnum(StreamId.values()),
               id -> locateStream(sender, id));
-      case REVOKE ->
-          runBuiltIn(
-              payload,
-              decoder -> Map.entry(ClientIds.read(decoder), decoder.getCounter()),
-              target -> revokeClient(sender, target.getKey(), target.getValue()));
+      case REVOKE, PROVISION, UPDATE_ROSTER -> updateRoster(sender, operation);
     };
   }
 
@@ -126,7 +122,8 @@ final class OperationRunner {
 
   private <T> Outcome callApplication(
       Origin origin, boolean isUpdate, BiFunction<T, Transaction, byte[]> call, T argument) {
-    BufferedTransaction transaction = new BufferedTransaction(store, streams, meter, origin);
+    BufferedTransaction transaction =
+        new BufferedTransaction(store, streams, sessions.getRoster(), meter, origin);
     Outcome outcome;
     try {
       byte[] result = call.apply(argument, transaction);
@@ -166,6 +163,15 @@ final class OperationRunner {
   }
 
   private Outcome acknowledgeEvents(ClientId sender, long sequence) {
+    StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, sender);
+    long nextSequence = streams.getExtent(outbox).nextSequence();
+    if (sequence >= nextSequence) { // A position of another history would drop unread events.
+      return createFailure(
+          "sequence="
+              + sequence
+              + " is past the end of the outbox, whose next sequence is "
+              + nextSequence);
+    }
     streams.acknowledgeEvents(sender, sequence);
     return new Outcome(true, NO_VALUE);
   }
@@ -180,12 +186,20 @@ final class OperationRunner {
         new Encoder(16).putLong(extent.firstSequence()).putLong(extent.nextSequence()).toBytes());
   }
 
-  private Outcome revokeClient(ClientId sender, ClientId target, long minGeneration) {
+  private Outcome updateRoster(ClientId sender, Operation operation) {
     if (sender.role() != Role.ADMINISTRATOR) {
       return createFailure(sender + " is not an administrator");
     }
-    sessions.revokeBelow(target, minGeneration);
-    return new Outcome(true, NO_VALUE);
+    return runBuiltIn(
+        operation.payload(),
+        decoder ->
+            operation.kind() == Operation.Kind.UPDATE_ROSTER
+                ? RosterUpdate.readFrom(decoder).getEntries()
+                : List.of(RosterEntry.readFrom(decoder, operation.kind())),
+        entries -> {
+          entries.forEach(sessions::applyRosterEntry);
+          return new Outcome(true, NO_VALUE);
+        });
   }
 
   private static Message createMessage(byte[] payload, ClientId sender, Origin origin) {

@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
@@ -87,6 +88,11 @@ public final class ReadPredictor {
     public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
       recordKey(fromKey);
       return new ArrayList<>();
+    }
+
+    @Override
+    public Enrollment getEnrollment(ClientId client) {
+      return Enrollment.PROVISIONED;
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
@@ -50,26 +52,35 @@ public final class Sessions {
   private static final int WRITE_OVERHEAD_BYTES = 128;
 
   private final StateStore store;
+  private final Roster roster;
   private final Map<ClientId, ClientRecord> cache = new HashMap<>();
   private final List<ClientId> dirtyClients = new ArrayList<>();
   private long unflushedBytes;
 
   Sessions(StateStore store) {
     this.store = store;
+    this.roster = new Roster(store);
   }
 
   public SequenceStatus getSequenceStatus(Request request) {
+    if (RosterUpdate.isSessionless(request)) {
+      boolean hasEffect =
+          !isRevoked(request.credential())
+              && RosterUpdate.decodeEntries(request).stream().anyMatch(roster::lacksEntry);
+      return hasEffect ? SequenceStatus.NEXT : SequenceStatus.CONSUMED;
+    }
     ClientRecord record = loadRecord(request.getClient());
     ClientRecord.Session session = record.findSession(request);
     long nextSequence = session == null ? 1 : session.nextSequence;
     if (request.sequence() < nextSequence) {
       return SequenceStatus.CONSUMED;
     }
-    if (request.credential().generation() < record.minGeneration) {
-      return SequenceStatus.REVOKED;
-    }
+    // Eviction comes first: the request may have applied, which REVOKED would deny.
     if (session == null && request.session() <= record.getFloor(request)) {
       return SequenceStatus.EVICTED;
+    }
+    if (request.credential().generation() < record.minGeneration) {
+      return SequenceStatus.REVOKED;
     }
     return request.sequence() == nextSequence ? SequenceStatus.NEXT : SequenceStatus.EARLY;
   }
@@ -147,7 +158,21 @@ public final class Sessions {
     return new Encoder(16).putLong(record.getFloor(request)).putLong(record.evictedIndex).toBytes();
   }
 
-  void revokeBelow(ClientId client, long generation) {
+  Roster getRoster() {
+    return roster;
+  }
+
+  /** Records {@code entry} unless the roster covers it, and revokes the generations below it. */
+  void applyRosterEntry(RosterEntry entry) {
+    if (roster.lacksEntry(entry)) {
+      roster.putEntry(entry);
+      if (entry.generation() > 0) {
+        revokeBelow(entry.client(), entry.generation());
+      }
+    }
+  }
+
+  private void revokeBelow(ClientId client, long generation) {
     ClientRecord record = loadRecordForUpdate(client);
     record.minGeneration = Math.max(record.minGeneration, generation);
     for (ClientRecord.Session session : record.sessions) {
@@ -155,7 +180,6 @@ public final class Sessions {
         discardOutcomes(client, record, session, MAX_REVOKED_REPLY_BYTES);
       }
     }
-    record.floors.headMap(generation).clear();
   }
 
   private void evictOldestSession(ClientId client, ClientRecord record) {

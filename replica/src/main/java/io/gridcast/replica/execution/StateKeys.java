@@ -17,12 +17,17 @@ final class StateKeys {
   private static final int STREAM = 3;
   private static final int EVENT = 4;
   private static final int APPLICATION = 5;
+  private static final int ROSTER = 6;
   private static final int USAGE = 9;
 
   private StateKeys() {}
 
   static byte[] getClientKey(ClientId client) {
     return ClientIds.write(new Encoder(6).putByte(CLIENT), client).toBytes();
+  }
+
+  static byte[] getRosterKey(ClientId client) {
+    return ClientIds.write(new Encoder(6).putByte(ROSTER), client).toBytes();
   }
 
   static byte[] getReplyKey(ClientId client, ClientRecord.Session session, int replyIndex) {

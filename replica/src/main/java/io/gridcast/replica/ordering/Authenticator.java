@@ -1,6 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.api.HistoryId;
@@ -49,6 +50,10 @@ public final class Authenticator {
 
   /** Checks the signature alone. It changes nothing, so any thread may call it. */
   boolean hasValidSignature(SignedRequest request) {
-    return request.hasValidSignature(Objects.requireNonNull(historyId), verifier);
+    return request.hasValidSignature(
+        RosterUpdate.isSessionless(request.request())
+            ? RosterUpdate.ANY_HISTORY
+            : Objects.requireNonNull(historyId),
+        verifier);
   }
 }

@@ -99,7 +99,9 @@ public final class ReplicaProcess {
             new Ed25519Verifier(),
             new SpareThread(),
             BootClock::getNanos,
-            random::nextLong);
+            random::nextLong,
+            launch.readRoster(),
+            new RosterExporter(launch.directory()));
     ReplicaHandler core =
         assembly.createHandler(config.createSettings(launch.slot()), ports, applications);
     handler = core;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
@@ -20,8 +21,11 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.ReplicaFrame.Status;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -268,6 +272,65 @@ class ExecutorTest {
   }
 
   @Test
+  void doesNotReportAnAppliedRequestAsRevoked() {
+    SignedRequest request = createUpdate(1, 1);
+    assertThat(commit(request).get(0).status()).isEqualTo(Status.APPLIED);
+    for (int session = 2; session <= 1 + Limits.MAX_SESSIONS_PER_CLIENT; session++) {
+      commit(createUpdate(session, 1));
+    }
+    commit(createRosterUpdate(ADMINISTRATOR, new RosterEntry(CLIENT, 2, false)));
+    assertThat(commit(request).get(0).status()).isEqualTo(Status.SESSION_EVICTED);
+    assertThat(commit(createUpdate(1000, 1)).get(0).status()).isEqualTo(Status.REVOKED);
+  }
+
+  @Test
+  void ignoresRosterUpdateThatIsObsoleteOrNotAnAdministrators() {
+    RosterEntry revocation = new RosterEntry(CLIENT, 2, false);
+    assertThat(commit(createRosterUpdate(ClientId.ofConsole(0), revocation))).isEmpty();
+    assertThat(commit(createRosterUpdate(ADMINISTRATOR, revocation))).hasSize(1);
+    assertThat(commit(createRosterUpdate(ADMINISTRATOR, new RosterEntry(CLIENT, 1, true))))
+        .isEmpty();
+    commit(createRosterUpdate(ADMINISTRATOR, new RosterEntry(ADMINISTRATOR, 2, false)));
+    assertThat(commit(createRosterUpdate(ADMINISTRATOR, new RosterEntry(CLIENT, 3, true))))
+        .isEmpty();
+    assertThat(new Roster(store).getEnrollment(CLIENT)).isEqualTo(Enrollment.REVOKED);
+  }
+
+  @Test
+  void revokesEarlierGenerationAtFirstRequestOfLaterOne() {
+    SignedRequest earlier = createUpdate(1, 1);
+    generation = 2;
+    commit(createUpdate(2, 1));
+    assertThat(commit(earlier).get(0).status()).isEqualTo(Status.REVOKED);
+  }
+
+  @Test
+  void rejectsEventForClientOutsideTheRosterUntilItsFirstRequest() {
+    ClientId recipient = ClientId.ofSubstation(2);
+    afterIncrement =
+        (message, transaction) -> transaction.sendEvent(recipient, KEY, Transaction.NO_EXPIRY);
+    commit(createRosterUpdate(ADMINISTRATOR, RosterEntry.AUTHORITY));
+    assertThat(new String(commit(createUpdate(1, 1)).get(0).outcomes().get(0).value(), UTF_8))
+        .startsWith("substation-2 is not provisioned");
+    commit(createRequest(recipient, 1, 1, Operation.Kind.MULTICAST, KEY));
+    assertThat(commit(createUpdate(1, 2)).get(0).outcomes().get(0).succeeded()).isTrue();
+  }
+
+  @Test
+  void rejectsAcknowledgementPastTheEndOfTheOutbox() {
+    afterIncrement =
+        (message, transaction) -> transaction.sendEvent(CLIENT, KEY, Transaction.NO_EXPIRY);
+    commit(createUpdate(1, 1));
+    Reply reply =
+        commit(
+                createRequest(
+                    CLIENT, 1, 2, Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(2).toBytes()))
+            .get(0);
+    assertThat(reply.outcomes().get(0).succeeded()).isFalse();
+    assertThat(getExtent(StreamId.OUTBOX).firstSequence()).isEqualTo(1);
+  }
+
+  @Test
   void answersAMalformedBuiltInOperationWithAnError() {
     Outcome outcome =
         commit(createRequest(CLIENT, 1, 1, Operation.Kind.ACKNOWLEDGE, new byte[3]))
@@ -298,6 +361,12 @@ class ExecutorTest {
 
   private Streams.Extent getExtent(StreamId stream) {
     return executor.getStreams().getExtent(StreamKey.resolve(stream, CLIENT));
+  }
+
+  private SignedRequest createRosterUpdate(ClientId sender, RosterEntry entry) {
+    Identity signer = Identity.generate();
+    Credential credential = Credential.issue(signer, 0, sender, generation, signer.getKey());
+    return RosterUpdate.signEntries(List.of(entry), credential, signer).get(0).getSignedRequest();
   }
 
   private SignedRequest createUpdate(long session, long sequence) {

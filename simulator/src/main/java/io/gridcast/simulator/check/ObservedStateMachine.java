@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
@@ -41,6 +42,11 @@ public final class ObservedStateMachine implements StateMachine {
     @Override
     public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
       return delegate.scan(fromKey, toKey, maxCount);
+    }
+
+    @Override
+    public Enrollment getEnrollment(ClientId client) {
+      return delegate.getEnrollment(client);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Enrollment;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
 import java.util.ArrayDeque;
@@ -57,6 +58,12 @@ final class ReferenceState implements Transaction {
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
     return entries.subMap(fromKey, toKey).entrySet().stream().limit(maxCount).toList();
+  }
+
+  /** Simulated hosts have no roster. */
+  @Override
+  public Enrollment getEnrollment(ClientId client) {
+    return Enrollment.PROVISIONED;
   }
 
   @Override

@@ -244,7 +244,9 @@ public final class SimulatedReplica {
             environment.getKeys(),
             Runnable::run,
             orderingThread::getMonotonicNanos,
-            random::nextLong);
+            random::nextLong,
+            List.of(),
+            update -> {});
     handler =
         wrapper.createCore(
             settings,

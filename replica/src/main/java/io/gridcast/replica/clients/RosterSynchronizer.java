@@ -1,0 +1,78 @@
+package io.gridcast.replica.clients;
+
+import io.gridcast.api.Role;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.ordering.Proposer;
+import io.gridcast.wormhole.api.Decoder;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Keeps the host's roster and the replicated one equal. The host's outlives a format, so a new
+ * history learns from it who is provisioned and who is revoked.
+ */
+final class RosterSynchronizer {
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final ReplicaContext context;
+  private final Sessions sessions;
+  private final Proposer proposer;
+  private final ArrayDeque<RosterUpdate> pendingUpdates;
+  private long submitAtNanos = Long.MIN_VALUE;
+
+  RosterSynchronizer(ReplicaContext context, Sessions sessions, Proposer proposer) {
+    this.context = context;
+    this.sessions = sessions;
+    this.proposer = proposer;
+    this.pendingUpdates = new ArrayDeque<>(context.getPorts().hostRoster());
+  }
+
+  /** Returns whether the state covers the host's roster. If not, it has the next update ordered. */
+  boolean synchronizeState(long nowNanos) {
+    while (!pendingUpdates.isEmpty()) {
+      SignedRequest signed = pendingUpdates.getFirst().getSignedRequest();
+      if (sessions.getSequenceStatus(signed.request()).canApply()) {
+        if (context.isDue(submitAtNanos, nowNanos)) {
+          proposer.addRequest(signed, nowNanos);
+          submitAtNanos = nowNanos + RETRY_NANOS;
+          context.pollBy(submitAtNanos);
+        }
+        return false;
+      }
+      pendingUpdates.removeFirst();
+      submitAtNanos = Long.MIN_VALUE;
+    }
+    return true;
+  }
+
+  /** Offers the host the updates that {@code signed} has applied, if any. */
+  void exportUpdates(SignedRequest signed, byte[] replyFrame) {
+    Request request = signed.request();
+    if (request.getClient().role() != Role.ADMINISTRATOR) {
+      return;
+    }
+    if (RosterUpdate.isSessionless(request)) {
+      exportUpdate(signed.encode());
+    } else if (Decoder.decode(replyFrame, ReplicaFrame::readFrom)
+            instanceof ReplicaFrame.Reply reply
+        && reply.status() == ReplicaFrame.Status.APPLIED) {
+      for (int index = 0; index < reply.outcomes().size(); index++) {
+        Operation operation = request.operations().get(index);
+        if (operation.kind() == Operation.Kind.UPDATE_ROSTER
+            && reply.outcomes().get(index).succeeded()) {
+          exportUpdate(operation.payload());
+        }
+      }
+    }
+  }
+
+  private void exportUpdate(byte[] update) {
+    context.getPorts().rosterSink().accept(Decoder.decode(update, RosterUpdate::readFrom));
+  }
+}
