@@ -186,6 +186,21 @@ class SubscriptionTest {
   }
 
   @Test
+  void skipsALaterGapOnlyAfterTheEventsBeforeIt() {
+    EventTally tally = new EventTally(1);
+    Event event = group.createEvent(1, Event.Kind.APPLICATION, 0, new byte[0]);
+    List.of(0, 1).forEach(slot -> tally.addCopy(slot, event, event.encode()));
+    List.of(0, 1, 2).forEach(slot -> tally.addGap(slot, 2, 50));
+    assertThat(tally.skipGap()).isFalse();
+
+    tally.addCopy(3, event, event.encode());
+
+    assertThat(tally.takeEvent()).isSameAs(event);
+    assertThat(tally.skipGap()).isTrue();
+    assertThat(tally.getNextSequence()).isEqualTo(50);
+  }
+
+  @Test
   void endsSubscriptionOnThreeDenials() {
     List.of(0, 1, 2).forEach(slot -> fixture.getReplica(slot).isDenying = true);
     subscribe(StreamStart.at(1));

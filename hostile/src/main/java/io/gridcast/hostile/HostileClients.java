@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Runs {@link HostileClient}s of one group on a thread of their own. */
-public final class HostileClients implements AutoCloseable {
+public final class HostileClients implements ClientAttack {
   private final EventLoop loop = EventLoop.start("hostile-clients");
   private final List<HostileClient> clients = new ArrayList<>();
   private final List<TlsNetwork> networks = new ArrayList<>();
@@ -36,6 +36,7 @@ public final class HostileClients implements AutoCloseable {
   }
 
   /** Returns how many frames the clients have sent. */
+  @Override
   public long getActionCount() {
     return clients.stream().mapToLong(HostileClient::getActionCount).sum();
   }

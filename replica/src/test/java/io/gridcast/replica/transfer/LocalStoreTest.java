@@ -8,6 +8,7 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,6 +57,47 @@ class LocalStoreTest {
       }
     }
     model.assertStateMatches(twin.store);
+  }
+
+  @Test
+  void stepsOverDeletedKeysOnlyOnceAndFindsOneThatIsWrittenAgain() {
+    TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    StateStore store = replica.store;
+    List<byte[]> keys =
+        LongStream.rangeClosed(0, 20_000)
+            .mapToObj(number -> new Encoder(8).putLong(number).toBytes())
+            .toList();
+    keys.forEach(key -> store.put(key, key));
+    cluster.writeCheckpoint(replica, 1);
+    keys.subList(0, 20_000).forEach(store::delete);
+    byte[] toKey = {1};
+
+    for (int scan = 0; scan < 100; scan++) {
+      assertThat(store.scan(keys.get(100 - scan), toKey, 1).get(0).getKey())
+          .isEqualTo(keys.get(20_000));
+    }
+    store.put(keys.get(7000), toKey);
+
+    assertThat(store.scan(keys.get(0), toKey, 3))
+        .extracting(Map.Entry::getKey)
+        .containsExactly(keys.get(7000), keys.get(20_000));
+    assertThat(store.getSkippedKeyCount()).isBetween(19_999L, 22_000L);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelWhenWritesAndScansAlternate(long seed) {
+    TestCluster cluster = new TestCluster(seed, StoreOptions.TINY);
+    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
+    StateModel model = new StateModel(cluster.random, 300);
+    model.putEntries(600, replica.store);
+    cluster.writeCheckpoint(replica, 1);
+    for (int step = 0; step < 200; step++) {
+      model.writeEntries(8, replica.store);
+      model.assertRandomReadsMatch(replica.store);
+    }
+    model.assertStateMatches(replica.store);
   }
 
   @ParameterizedTest

@@ -64,6 +64,16 @@ class MemtableTest {
     assertThat(memtable.getByteCount()).isEqualTo(byteCount - 10_000);
   }
 
+  @Test
+  void countsWritesAlikeWhereverTheirRowsAreStored() {
+    long expectedBytes = 0;
+    for (int length = 0; length < 1000; length++) {
+      memtable.put(new byte[] {(byte) (length >> 8), (byte) length}, new byte[length]);
+      expectedBytes += 64 + 2 + length;
+      assertThat(memtable.getByteCount()).isEqualTo(expectedBytes);
+    }
+  }
+
   /** Keys in 6 sections, of up to 300 bytes. */
   private byte[] drawKey() {
     byte[] key = new byte[random.nextInt(4) * 100];

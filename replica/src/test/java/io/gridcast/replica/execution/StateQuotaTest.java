@@ -1,0 +1,114 @@
+package io.gridcast.replica.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StateQuotaTest {
+  private static final GroupLimits LIMITS = new GroupLimits(64, 64, 900);
+  private static final ClientId WRITER = ClientId.ofSubstation(0);
+  private static final int LARGE_BYTES = 65_536;
+  private static final int MAX_ROW_COUNT = 2048;
+
+  private final ExecutorFixture fixture = new ExecutorFixture();
+  private int nextRow;
+
+  @Test
+  void refusesGrowthAndKeepsRoomForOtherSenders() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+
+    assertThat(fillQuota(WRITER, LARGE_BYTES)).isBetween(16L << 20, 32L << 20);
+    fixture.restoreFromCheckpoint();
+    assertThat(new String(writeRow(WRITER, LARGE_BYTES, false).value(), UTF_8))
+        .contains("state quota exceeded", "substation-0", "state_mib=64");
+    for (int substation = 1; substation < 25; substation++) {
+      assertThat(fillQuota(ClientId.ofSubstation(substation), LARGE_BYTES)).isPositive();
+    }
+    assertThat(fixture.countStoredBytes()).isLessThan(40 << 20);
+  }
+
+  @Test
+  void admitsEssentialCallsAndDeletionsInAFullGroup() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    fillQuota(WRITER, LARGE_BYTES);
+    fillQuota(WRITER, 100);
+
+    assertThat(writeRow(WRITER, 100, false).succeeded()).isFalse();
+    assertThat(writeRow(WRITER, 100, true).succeeded()).isTrue();
+    fixture.commitUpdate(WRITER, (message, transaction) -> transaction.delete(createKey(0)));
+    assertThat(writeRow(WRITER, 100, false).succeeded()).isTrue();
+    assertThat(
+            IntStream.range(0, 300)
+                .filter(row -> writeRow(WRITER, LARGE_BYTES, true).succeeded())
+                .count())
+        .isBetween(250L, 256L);
+  }
+
+  @Test
+  void changesTheLimitOnlyOnceAQuorumOfSlotsDeclaresIt() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 0, 1, 2);
+    assertThat(fillQuota(WRITER, 16_384)).isEqualTo(MAX_ROW_COUNT * 16_384L);
+    fixture.restoreFromCheckpoint();
+
+    fixture.declareLimits(LIMITS, 3);
+    assertThat(writeRow(WRITER, 1, false).succeeded()).isFalse();
+    fixture.declareLimits(GroupLimits.DEFAULT, 0, 1, 2);
+    assertThat(writeRow(WRITER, 1, false).succeeded()).isFalse();
+    fixture.declareLimits(GroupLimits.DEFAULT, 6);
+    assertThat(writeRow(WRITER, 1, false).succeeded()).isTrue();
+  }
+
+  @Test
+  void doesNotCountRowsThatAnotherSenderDeleted() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    while (nextRow < MAX_ROW_COUNT) {
+      assertThat(writeRow(WRITER, LARGE_BYTES, false).succeeded()).isTrue();
+      fixture.commitUpdate(
+          ClientId.ofConsole(0),
+          (message, transaction) -> transaction.delete(createKey(nextRow - 1)));
+    }
+  }
+
+  @Test
+  void admits4096MibOfThirteenSubstationsByDefault() {
+    StateQuota quota = new StateQuota(fixture.store, () -> GroupLimits.DEFAULT);
+    int recordBytes = 8192 + 80; // With its keys and its index row.
+    for (int mib = 0; mib < 4096; mib++) {
+      quota.chargeGrowth(ClientId.ofSubstation(mib % 13), 128L * recordBytes, false);
+    }
+
+    assertThat(new Decoder(fixture.store.get(StateKeys.TOTAL_USAGE)).getLong())
+        .isEqualTo(4096L * 128 * recordBytes);
+  }
+
+  /** Writes rows until one is refused, and returns the bytes written. */
+  private long fillQuota(ClientId sender, int valueBytes) {
+    long rowCount = 0;
+    while (rowCount < MAX_ROW_COUNT && writeRow(sender, valueBytes, false).succeeded()) {
+      rowCount++;
+    }
+    return rowCount * valueBytes;
+  }
+
+  private Outcome writeRow(ClientId sender, int valueBytes, boolean isEssential) {
+    return fixture.commitUpdate(
+        sender,
+        (message, transaction) -> {
+          if (isEssential) {
+            transaction.markEssential();
+          }
+          transaction.put(createKey(nextRow++), new byte[valueBytes]);
+        });
+  }
+
+  private static byte[] createKey(int row) {
+    return new Encoder(4).putInt(row).toBytes();
+  }
+}
