@@ -2,7 +2,12 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.replica.ReplicaHandler;
+import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.storage.Disk;
+import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -12,6 +17,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ResourceScenarioTest {
@@ -26,6 +32,48 @@ class ResourceScenarioTest {
 
     assertThat(scenario.getReplica(3).estimateHeapBytes()).isLessThan(heapBytes * 3 / 2);
     assertThat(getBatchLogBytes(scenario)).isPositive().isLessThan(batchLogBytes * 3 / 2);
+  }
+
+  @Test
+  void joinerThatWithholdsItsSyncReportDoesNotGrowTheBatchLogsOfMembers() {
+    Scenario scenario = new Scenario();
+    scenario.runTraffic(10, 200 * Nanos.SECOND);
+    long steadyBytes = getBatchLogBytes(scenario);
+    ReplicaWrapper withoutSyncedCalls =
+        new ReplicaWrapper() {
+          @Override
+          public ReplicaHandler createCore(
+              ReplicaSettings settings,
+              ReplicaPorts ports,
+              Function<ReplicaPorts, ReplicaHandler> factory) {
+            WormholePort wormhole =
+                call -> {
+                  if (!(call instanceof WormholeCall.Synced)) {
+                    ports.wormhole().send(call);
+                  }
+                };
+            return factory.apply(
+                new ReplicaPorts(
+                    ports.key(),
+                    ports.network(),
+                    wormhole,
+                    ports.batchLog(),
+                    ports.stateStore(),
+                    ports.verifier(),
+                    ports.spareThread(),
+                    ports.clock(),
+                    ports.random()));
+          }
+        };
+    scenario.group.setWrapperFactory(
+        replica -> replica.getSlot() == 2 ? withoutSyncedCalls : ReplicaWrapper.NONE);
+    scenario.faults.killReplica(0, 2);
+
+    // The join timeout doubles with each attempt. These rounds last through the longest one.
+    for (int round = 0; round < 93; round++) {
+      scenario.runTraffic(10, 20 * Nanos.SECOND);
+      assertThat(getBatchLogBytes(scenario)).isLessThan(2 * steadyBytes);
+    }
   }
 
   @Test

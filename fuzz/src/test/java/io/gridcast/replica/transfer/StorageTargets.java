@@ -6,6 +6,7 @@ import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
 import io.gridcast.protocol.Batch;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.MemoryDisk;
 import io.gridcast.replica.storage.tree.Node;
 import io.gridcast.replica.storage.tree.NodeRef;
@@ -53,7 +54,9 @@ public final class StorageTargets {
 
   private static byte[] createSegment() {
     MemoryDisk disk = new MemoryDisk();
-    new SegmentedBatchLog(disk, null, SEGMENT_BYTES).append(BATCH_DIGEST, BATCH);
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    log.append(BATCH_DIGEST, BATCH);
+    log.sync();
     byte[] bytes = new byte[(int) disk.openFile(SEGMENT_NAME).getSize()];
     disk.openFile(SEGMENT_NAME).read(0, bytes, 0, bytes.length);
     return bytes;

@@ -34,6 +34,11 @@ public final class SegmentedBatchLog implements BatchLog {
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   private final Set<Segment> unsyncedSegments = new LinkedHashSet<>();
 
+  /** Writes bypass the page cache, so the batches that a peer is likely to fetch stay in memory. */
+  private final ArrayDeque<Segment.Location> cachedLocations = new ArrayDeque<>();
+
+  private final int maxCachedBytes;
+  private int cachedBytes;
   private Segment activeSegment;
   private boolean isDirectorySynced;
   private @Nullable Map<Digest, Segment.Location> predecessorIndex;
@@ -44,10 +49,16 @@ public final class SegmentedBatchLog implements BatchLog {
     this.predecessorDisk = predecessorDisk;
     this.segmentBytes = segmentBytes;
     this.preallocationBytes = segmentBytes / 16;
+    this.maxCachedBytes = segmentBytes / 32;
     fullSegments = loadSegments(disk, index, Long.MAX_VALUE);
-    // What a killed process wrote may still be in the page cache alone.
+    // What a killed process wrote may still be in a volatile cache.
     unsyncedSegments.addAll(fullSegments);
-    activeSegment = createSegment(disk);
+    activeSegment =
+        fullSegments.stream()
+            .filter(segment -> segment.getWritePosition() < segmentBytes)
+            .findFirst()
+            .orElseGet(() -> createSegment(disk));
+    fullSegments.remove(activeSegment);
     activeSegment.preallocate(preallocationBytes);
     unsyncedSegments.add(activeSegment);
   }
@@ -89,22 +100,43 @@ public final class SegmentedBatchLog implements BatchLog {
       return;
     }
     if (activeSegment.getWritePosition() >= segmentBytes) {
+      writeBatches();
       fullSegments.add(activeSegment);
       isDirectorySynced &= !spareSegments.isEmpty();
       activeSegment = spareSegments.isEmpty() ? createSegment(disk) : spareSegments.remove();
     }
-    index.put(digest, activeSegment.appendBatch(digest, batch));
-    if (batch.length
-        < preallocationBytes / 4) { // Larger batches would be written twice for little.
-      activeSegment.preallocate(preallocationBytes);
+    Segment.Location location = activeSegment.appendBatch(digest, batch);
+    index.put(digest, location);
+    cachedLocations.add(location);
+    cachedBytes += batch.length;
+    while (cachedBytes - batch.length > maxCachedBytes) {
+      Segment.Location oldest = cachedLocations.remove();
+      if (!oldest.isWritten()) {
+        writeBatches();
+      }
+      oldest.cachedBatch = null;
+      cachedBytes -= oldest.length;
+    }
+  }
+
+  @Override
+  public void writeBatches() {
+    int writtenBytes = activeSegment.writeRecords();
+    if (writtenBytes == 0) {
+      return;
     }
     unsyncedSegments.add(activeSegment);
+    // The blocks of larger writes would be written twice for little gain.
+    if (writtenBytes < preallocationBytes / 4 && activeSegment.getWritePosition() < segmentBytes) {
+      activeSegment.preallocate(preallocationBytes);
+    }
   }
 
   @Override
   public void sync() {
+    writeBatches();
     for (Segment segment : unsyncedSegments) {
-      segment.file.sync();
+      segment.syncFile();
     }
     unsyncedSegments.clear();
     if (!isDirectorySynced) {
@@ -135,7 +167,7 @@ public final class SegmentedBatchLog implements BatchLog {
   private static byte @Nullable [] readBatch(
       Map<Digest, Segment.Location> locations, Digest digest) {
     Segment.Location location = locations.get(digest);
-    return location == null ? null : location.segment().readBatch(location, digest);
+    return location == null ? null : location.segment.readBatch(location, digest);
   }
 
   /** Reads at most about {@code maxBytes}, toward which each file counts as a whole segment. */

@@ -15,6 +15,12 @@ final class BatchRetention {
   private static final long MAX_BYTES = 128 << 20;
   private static final int MAX_COUNT = 8192;
 
+  /**
+   * A joiner multiplies the limits on bytes and count by this, and leaves the age limit. It fetches
+   * batches during its restore, so only one that has stalled needs more, and that one restarts.
+   */
+  private static final int JOINER_FACTOR = 4;
+
   private record Applied(LogEntry.BatchCommitted entry, int byteCount) {}
 
   /** For each digest that is kept, its last position in the log. */
@@ -32,11 +38,13 @@ final class BatchRetention {
     appliedBytes += byteCount;
   }
 
-  void releaseThrough(long obsoleteIndex, long nowMicros) {
+  /** Releases batches that no restart needs. A joiner may need those after {@code joinerIndex}. */
+  void releaseThrough(long obsoleteIndex, long joinerIndex, long nowMicros) {
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
+      int factor = oldest.entry.index() > joinerIndex ? JOINER_FACTOR : 1;
       boolean isOverLimit =
-          appliedBytes > MAX_BYTES
-              || applied.size() > MAX_COUNT
+          appliedBytes > factor * MAX_BYTES
+              || applied.size() > factor * MAX_COUNT
               || nowMicros - oldest.entry.timestampMicros() > MAX_AGE_MICROS;
       if (oldest.entry.index() > obsoleteIndex || !isOverLimit) {
         return;

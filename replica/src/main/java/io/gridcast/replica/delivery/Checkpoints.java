@@ -115,9 +115,9 @@ public final class Checkpoints {
     return olderCommittedIndex;
   }
 
-  /** Returns the position through which neither a joiner nor a restart needs batches. */
-  long getObsoleteIndex() {
-    return pinnedIndexes.values().stream().reduce(olderCommittedIndex, Math::min);
+  /** Returns the position through which no joiner needs batches. */
+  long getOldestPinnedIndex() {
+    return pinnedIndexes.values().stream().reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** All correct members hold the oldest uncommitted checkpoints, so their votes meet there. */

@@ -306,7 +306,10 @@ public final class DeliveryQueue {
       syncReporter.requestReport(entry.index());
     } else if (entry instanceof LogEntry.CheckpointCommitted) {
       // A member has read past its predecessor's removal, so it knows every vote that committed.
-      retention.releaseThrough(checkpoints.getObsoleteIndex(), entry.timestampMicros());
+      retention.releaseThrough(
+          checkpoints.getOlderCommittedIndex(),
+          checkpoints.getOldestPinnedIndex(),
+          entry.timestampMicros());
       context
           .getPorts()
           .batchLog()

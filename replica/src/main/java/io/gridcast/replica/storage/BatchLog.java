@@ -15,8 +15,11 @@ public interface BatchLog {
   /** Like {@link #read}, from the directory that a rebuild replaced. The last resort. */
   byte @Nullable [] readFromPredecessor(Digest digest);
 
-  /** Stores the batch, unless it is stored already. */
+  /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
+
+  /** Passes the stored batches to the device, and does not flush its cache. */
+  void writeBatches();
 
   /** Blocks until all stored batches are durable. It costs nothing if they are. */
   void sync();

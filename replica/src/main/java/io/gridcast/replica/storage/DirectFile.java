@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A second descriptor of a file, with O_DIRECT. It copies through reused, aligned buffers. */
 final class DirectFile implements AutoCloseable {
-  private static final int ALIGNMENT_BYTES = 4096;
+  private static final int ALIGNMENT_BYTES = DiskFile.BLOCK_BYTES;
   private static final int MIN_BUFFER_BYTES = 64 * 1024;
 
   /** These keep the device busy. More would only be ahead of every sync in its queue. */
@@ -27,11 +27,11 @@ final class DirectFile implements AutoCloseable {
   /** A shorter read takes no permit, since ordering may be waiting for that node. */
   private static final int MIN_LIMITED_READ_BYTES = 256 * 1024;
 
+  /** All files share it. It holds as many buffers as there have been concurrent calls. */
+  private static final Queue<ByteBuffer> IDLE_BUFFERS = new ConcurrentLinkedQueue<>();
+
   private final FileChannel channel;
   private final Semaphore permits = new Semaphore(MAX_CONCURRENT_TRANSFERS);
-
-  /** It holds as many buffers as there have been concurrent calls. */
-  private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
 
   private DirectFile(FileChannel channel) {
     this.channel = channel;
@@ -68,7 +68,7 @@ final class DirectFile implements AutoCloseable {
     } finally {
       permits.release();
     }
-    idleBuffers.add(buffer);
+    IDLE_BUFFERS.add(buffer);
   }
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
@@ -96,7 +96,7 @@ final class DirectFile implements AutoCloseable {
         piece.put(buffer.limit(buffer.position() + piece.remaining()));
       }
     }
-    idleBuffers.add(buffer);
+    IDLE_BUFFERS.add(buffer);
     return complete;
   }
 
@@ -106,11 +106,11 @@ final class DirectFile implements AutoCloseable {
   }
 
   private ByteBuffer takeBuffer(int length) {
-    ByteBuffer buffer = idleBuffers.poll();
+    ByteBuffer buffer = IDLE_BUFFERS.poll();
     if (buffer != null && buffer.capacity() >= length) {
       return buffer.clear();
     }
-    int capacity = 2 * Integer.highestOneBit(length | MIN_BUFFER_BYTES / 2);
+    int capacity = 2 * Integer.highestOneBit(Math.max(length, MIN_BUFFER_BYTES) - 1);
     return ByteBuffer.allocateDirect(capacity + ALIGNMENT_BYTES).alignedSlice(ALIGNMENT_BYTES);
   }
 }

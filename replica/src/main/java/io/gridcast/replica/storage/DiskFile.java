@@ -5,6 +5,9 @@ import java.util.List;
 
 /** An open file of a {@link Disk}. Methods are thread-safe. */
 public interface DiskFile extends AutoCloseable {
+  /** A power failure during a write can destroy all of each block of this size that it touches. */
+  int BLOCK_BYTES = 4096;
+
   long getSize();
 
   /** Returns the number of bytes read, which is below {@code length} only at the end of file. */
@@ -15,6 +18,13 @@ public interface DiskFile extends AutoCloseable {
 
   /** Writes like {@link #writePieces}, but may bypass the page cache. */
   default void writeBulk(long position, List<ByteBuffer> pieces) {
+    writePieces(position, pieces);
+  }
+
+  /**
+   * Writes whole blocks like {@link #writePieces}, past the page cache wherever that is possible.
+   */
+  default void writeDirect(long position, List<ByteBuffer> pieces) {
     writePieces(position, pieces);
   }
 
@@ -38,10 +48,28 @@ public interface DiskFile extends AutoCloseable {
     return true;
   }
 
+  /**
+   * Fills {@code target} from the device. Returns false, with it unchanged, if that is impossible.
+   */
+  default boolean readDirect(long position, ByteBuffer target) {
+    return false;
+  }
+
+  /**
+   * Fills the array-backed {@code target} with bytes that are durable after the next {@link #sync}.
+   * Other reads do not promise that: after a failed sync, also an earlier process's, Linux keeps
+   * the unwritten pages in its cache, marks them clean, and lets the next sync succeed.
+   */
+  default void readForRecovery(long position, ByteBuffer target) {
+    if (!readDirect(position, target)) {
+      readBulk(position, List.of(target));
+    }
+  }
+
   /** Shortens the file to {@code size}. Does nothing if it is not longer. */
   void truncate(long size);
 
-  /** Blocks until the content and size are durable. */
+  /** Blocks until the content and size are durable. After a failure, the file must be recovered. */
   void sync();
 
   /**

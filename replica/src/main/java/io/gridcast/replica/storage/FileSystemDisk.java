@@ -67,12 +67,13 @@ public final class FileSystemDisk implements Disk {
         if (!regular) {
           throw new IOException("not a regular file");
         }
-        return new FileSystemFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS));
+        return new FileSystemFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS), false);
       }
       if (!regular) {
         Files.deleteIfExists(path);
       }
-      return new FileSystemFile(path, FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS));
+      return new FileSystemFile(
+          path, FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS), true);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open file=" + path, e);
     }

@@ -22,11 +22,13 @@ final class FileSystemFile implements DiskFile {
 
   private final Path path;
   private final FileChannel channel;
+  private final boolean isWritable;
   private final PageCacheProbe pageCache;
   private @Nullable DirectFile directFile;
   private boolean directOpenAttempted;
 
-  FileSystemFile(Path path, FileChannel channel) {
+  FileSystemFile(Path path, FileChannel channel, boolean isWritable) {
+    this.isWritable = isWritable;
     this.path = path;
     this.channel = channel;
     pageCache = new PageCacheProbe(path);
@@ -72,11 +74,17 @@ final class FileSystemFile implements DiskFile {
 
   @Override
   public void writeBulk(long position, List<ByteBuffer> pieces) {
+    if (position >= MIN_DIRECT_POSITION) {
+      writeDirect(position, pieces);
+    } else {
+      writePieces(position, pieces);
+    }
+  }
+
+  @Override
+  public void writeDirect(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
-    DirectFile direct =
-        position >= MIN_DIRECT_POSITION && DirectFile.isAligned(position, length)
-            ? getDirectFile()
-            : null;
+    DirectFile direct = DirectFile.isAligned(position, length) ? getDirectFile() : null;
     try {
       if (direct == null) {
         writePieces(position, pieces);
@@ -103,6 +111,28 @@ final class FileSystemFile implements DiskFile {
       throw wrapFailure("read", e);
     }
     return isUncached;
+  }
+
+  @Override
+  public boolean readDirect(long position, ByteBuffer target) {
+    DirectFile direct = getDirectFile();
+    try {
+      return direct != null && direct.readPieces(position, List.of(target), target.remaining());
+    } catch (IOException e) {
+      throw wrapFailure("read", e);
+    }
+  }
+
+  @Override
+  public void readForRecovery(long position, ByteBuffer target) {
+    if (readDirect(position, target)) {
+      return;
+    }
+    int offset = target.arrayOffset() + target.position();
+    int readBytes = read(position, target.array(), offset, target.remaining());
+    if (isWritable) {
+      write(position, target.array(), offset, readBytes); // Marks the cached pages dirty again.
+    }
   }
 
   @Override
@@ -154,7 +184,11 @@ final class FileSystemFile implements DiskFile {
   }
 
   private static int countBytes(List<ByteBuffer> pieces) {
-    return pieces.stream().mapToInt(ByteBuffer::remaining).sum();
+    int byteCount = 0;
+    for (ByteBuffer piece : pieces) {
+      byteCount += piece.remaining();
+    }
+    return byteCount;
   }
 
   private static ByteBuffer wrapSlice(byte[] bytes, int offset, int length) {

@@ -38,7 +38,7 @@ public final class SimulatedHost {
     for (int group = 0; group < environment.getSettings().groupCount(); group++) {
       replicaDirectories.add(new ReplicaDirectories(device));
     }
-    wormholeDirectory = new SimulatedDirectory(device);
+    wormholeDirectory = new SimulatedDirectory(device, false);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     machine.setRunningProcess(process);
     WormholeCore.initializeStorage(
@@ -106,7 +106,7 @@ public final class SimulatedHost {
   /** Empties the stopped wormhole's disk, or rolls it back to the last backup. */
   public void loseWormholeDisk(boolean isRolledBack) {
     wormholeDirectory =
-        isRolledBack ? wormholeBackup.copySyncedContent() : new SimulatedDirectory(device);
+        isRolledBack ? wormholeBackup.copySyncedContent() : new SimulatedDirectory(device, false);
     isWormholeDiskLost = true;
   }
 

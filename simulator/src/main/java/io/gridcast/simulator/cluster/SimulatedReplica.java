@@ -18,6 +18,7 @@ import io.gridcast.replica.transfer.TransferHandler;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.ObservedStateMachine;
 import io.gridcast.simulator.check.RetainedSize;
+import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -205,7 +206,10 @@ public final class SimulatedReplica {
         failure instanceof LogUnavailableException
             && group.wasDisturbedSinceCommit(
                 getSlot(), Objects.requireNonNull(core).getAppliedIndex() + 1);
-    if (!isHostile && !isDamage && !isCutOff) {
+    if (!isHostile
+        && !isDamage
+        && !isCutOff
+        && !(failure instanceof DiskDevice.InjectedIoException)) {
       throw Invariant.NO_CRASH.createViolation(failure, this);
     }
     environment.addCoverage("DAMAGE_DETECTED", isDamage ? 1 : 0);

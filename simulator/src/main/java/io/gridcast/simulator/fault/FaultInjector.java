@@ -140,6 +140,8 @@ public final class FaultInjector {
       case SLOW_DISK ->
           faults.slowDisk(host, random.nextLogUniform(Nanos.MILLISECOND, 300 * Nanos.MILLISECOND));
       case SKEW_CLOCK -> skewClock(host);
+      case FAIL_SYNCS -> faults.failSyncs(host);
+      case FULL_DISK -> faults.fillDisk(host);
       case PARTITION_HOST -> partitionHost(host);
       case DELAY_LINKS ->
           Faults.delayTraffic(environment.getLinks().getConditions(), host, drawDelayNanos());

@@ -20,6 +20,9 @@ public enum FaultKind {
   STALE_HOST_DISK,
   DAMAGE_WORMHOLE_DISK,
   SLOW_DISK,
+  /** Syncs fail, and what they should have written stays readable in the page cache. */
+  FAIL_SYNCS,
+  FULL_DISK,
   /** One host's wall clock is wrong by up to an hour. */
   SKEW_CLOCK,
   /** All hosts' wall clocks are stepped by up to an hour, in either direction. */

@@ -77,6 +77,16 @@ public final class Faults {
     };
   }
 
+  public Fault failSyncs(int host) {
+    return trackDisturbance(
+        List.of(host), applyChange(cell.getHost(host).getDevice()::changeSyncFaultCount));
+  }
+
+  public Fault fillDisk(int host) {
+    return trackDisturbance(
+        List.of(host), applyChange(cell.getHost(host).getDevice()::changeSpaceFaultCount));
+  }
+
   public Fault slowDisk(int host, long extraSyncNanos) {
     return applyChange(
         delta -> cell.getHost(host).getDevice().changeExtraSyncDelay(delta * extraSyncNanos));

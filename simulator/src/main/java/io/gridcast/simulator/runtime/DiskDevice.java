@@ -1,8 +1,13 @@
 package io.gridcast.simulator.runtime;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** The timing of one machine's disk, and the point between two disk operations where it fails. */
+/**
+ * The timing and the errors of one machine's disk, and the point between two disk operations where
+ * it fails.
+ */
 public final class DiskDevice {
   private final Machine machine;
   private final SeededRandom random;
@@ -10,6 +15,15 @@ public final class DiskDevice {
   private long extraSyncNanos;
   private @Nullable Runnable armedFault;
   private int operationsUntilFault;
+  private int syncFaultCount;
+  private int spaceFaultCount;
+
+  /** An I/O error that a fault has caused. */
+  public static final class InjectedIoException extends UncheckedIOException {
+    private InjectedIoException(String message) {
+      super(new IOException(message));
+    }
+  }
 
   public DiskDevice(Machine machine, long baseSyncNanos, SeededRandom random) {
     this.machine = machine;
@@ -20,6 +34,28 @@ public final class DiskDevice {
   /** Changes the bound on the random extra duration of a sync. */
   public void changeExtraSyncDelay(long deltaNanos) {
     extraSyncNanos += deltaNanos;
+  }
+
+  /** While the count is positive, every sync that has something to write fails. */
+  public void changeSyncFaultCount(int delta) {
+    syncFaultCount += delta;
+  }
+
+  /** While the count is positive, every write that extends a file fails. */
+  public void changeSpaceFaultCount(int delta) {
+    spaceFaultCount += delta;
+  }
+
+  void checkWriteBack() {
+    if (syncFaultCount > 0) {
+      throw new InjectedIoException("Input/output error");
+    }
+  }
+
+  void checkFreeSpace() {
+    if (spaceFaultCount > 0) {
+      throw new InjectedIoException("No space left on device");
+    }
   }
 
   /** Runs {@code fault} inside a process's step, just before one of the next writes or syncs. */

@@ -2,6 +2,8 @@ package io.gridcast.simulator.runtime;
 
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.DiskFile;
+import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.storage.file.NodeFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,10 +14,17 @@ import java.util.TreeSet;
 /** A data directory. Unsynced changes survive the death of a process, but not a power failure. */
 public final class SimulatedDirectory implements Disk {
   private final DiskDevice device;
+  private final boolean hasBlockFaults;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
 
   public SimulatedDirectory(DiskDevice device) {
+    this(device, true);
+  }
+
+  /** Without {@code hasBlockFaults}, no call fails and a torn write damages only its own bytes. */
+  public SimulatedDirectory(DiskDevice device, boolean hasBlockFaults) {
+    this.hasBlockFaults = hasBlockFaults;
     this.device = device;
   }
 
@@ -26,7 +35,8 @@ public final class SimulatedDirectory implements Disk {
 
   @Override
   public DiskFile openFile(String name) {
-    return files.computeIfAbsent(name, unused -> new SimulatedFile(device, new byte[0]));
+    return files.computeIfAbsent(
+        name, unused -> new SimulatedFile(device, getBlockBytes(name), new byte[0]));
   }
 
   @Override
@@ -58,7 +68,11 @@ public final class SimulatedDirectory implements Disk {
   /** Replaces a file atomically and durably, without blocking the caller. */
   public void replaceFile(String name, byte[] content) {
     device.beginOperation();
-    files.put(name, new SimulatedFile(device, content));
+    if (hasBlockFaults) {
+      device.checkFreeSpace();
+      device.checkWriteBack();
+    }
+    files.put(name, new SimulatedFile(device, getBlockBytes(name), content));
     syncEntry(name);
   }
 
@@ -73,7 +87,7 @@ public final class SimulatedDirectory implements Disk {
 
   /** Like {@link #copySyncedContent()}, onto another device. */
   public SimulatedDirectory copySyncedContent(DiskDevice targetDevice) {
-    SimulatedDirectory copy = new SimulatedDirectory(targetDevice);
+    SimulatedDirectory copy = new SimulatedDirectory(targetDevice, hasBlockFaults);
     durableFiles.forEach(
         (name, file) -> copy.files.put(name, file.copySyncedContent(targetDevice)));
     copy.durableFiles.putAll(copy.files);
@@ -101,5 +115,13 @@ public final class SimulatedDirectory implements Disk {
         file.flipBit(random);
       }
     }
+  }
+
+  /** The simulated state store is scaled down, and its file's blocks with it. */
+  private int getBlockBytes(String name) {
+    if (!hasBlockFaults) {
+      return 1;
+    }
+    return name.equals(NodeFile.FILE_NAME) ? StoreOptions.TINY.blockBytes() : DiskFile.BLOCK_BYTES;
   }
 }

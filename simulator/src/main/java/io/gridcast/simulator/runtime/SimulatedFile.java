@@ -1,16 +1,21 @@
 package io.gridcast.simulator.runtime;
 
 import io.gridcast.replica.storage.DiskFile;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A file with a page cache. A power failure keeps, drops or tears each unsynced write. */
+/**
+ * A file with a page cache, which is written back in whole blocks. A power failure keeps, drops or
+ * tears each unsynced write, and a torn block also loses the synced bytes in it.
+ */
 final class SimulatedFile implements DiskFile {
-  private static final int SECTOR_BYTES = 64;
+  private static final int MIN_TORN_BYTES = 64;
 
   private final DiskDevice device;
+  private final int blockBytes;
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final Content durable = new Content();
   private Content cached;
@@ -37,6 +42,14 @@ final class SimulatedFile implements DiskFile {
       }
     }
 
+    int readBytes(long position, byte[] target, int offset, int length) {
+      int count = (int) Math.max(0, Math.min(length, size - position));
+      if (count > 0) {
+        System.arraycopy(bytes, (int) position, target, offset, count);
+      }
+      return count;
+    }
+
     Content createCopy() {
       Content copy = new Content();
       copy.bytes = Arrays.copyOf(bytes, size);
@@ -45,7 +58,8 @@ final class SimulatedFile implements DiskFile {
     }
   }
 
-  SimulatedFile(DiskDevice device, byte[] syncedContent) {
+  SimulatedFile(DiskDevice device, int blockBytes, byte[] syncedContent) {
+    this.blockBytes = blockBytes;
     this.device = device;
     durable.applyChange(new Change(0, syncedContent));
     cached = durable.createCopy();
@@ -58,22 +72,41 @@ final class SimulatedFile implements DiskFile {
 
   @Override
   public int read(long position, byte[] target, int offset, int length) {
-    int count = (int) Math.max(0, Math.min(length, cached.size - position));
-    if (count > 0) {
-      System.arraycopy(cached.bytes, (int) position, target, offset, count);
-    }
-    return count;
+    return cached.readBytes(position, target, offset, length);
+  }
+
+  /** Like a direct read, it sees the dirty pages, but not those that a failed sync marked clean. */
+  @Override
+  public boolean readDirect(long position, ByteBuffer target) {
+    Content content = unsyncedChanges.isEmpty() ? durable : durable.createCopy();
+    unsyncedChanges.forEach(content::applyChange);
+    byte[] bytes = new byte[target.remaining()];
+    content.readBytes(position, bytes, 0, bytes.length);
+    target.put(bytes);
+    return true;
   }
 
   @Override
   public void write(long position, byte[] source, int offset, int length) {
-    addChange(
-        new Change(Math.toIntExact(position), Arrays.copyOfRange(source, offset, offset + length)));
+    device.beginOperation();
+    int start = Math.toIntExact(position);
+    if (start + length > cached.size && blockBytes > 1) {
+      device.checkFreeSpace();
+    }
+    cached.applyChange(new Change(start, Arrays.copyOfRange(source, offset, offset + length)));
+    int blockStart = start - start % blockBytes;
+    int blockEnd =
+        Math.min(cached.size, start + length + Math.floorMod(-start - length, blockBytes));
+    unsyncedChanges.add(
+        new Change(blockStart, Arrays.copyOfRange(cached.bytes, blockStart, blockEnd)));
   }
 
   @Override
   public void truncate(long size) {
-    addChange(new Change(Math.toIntExact(size), null));
+    device.beginOperation();
+    Change change = new Change(Math.toIntExact(size), null);
+    cached.applyChange(change);
+    unsyncedChanges.add(change);
   }
 
   @Override
@@ -83,9 +116,14 @@ final class SimulatedFile implements DiskFile {
     persistChanges();
   }
 
+  /** A failure leaves the changes in the cache, and no later sync writes them. */
   void persistChanges() {
-    unsyncedChanges.forEach(durable::applyChange);
+    List<Change> changes = List.copyOf(unsyncedChanges);
     unsyncedChanges.clear();
+    if (!changes.isEmpty() && blockBytes > 1) {
+      device.checkWriteBack();
+    }
+    changes.forEach(durable::applyChange);
   }
 
   @Override
@@ -95,7 +133,7 @@ final class SimulatedFile implements DiskFile {
 
   /** Returns a file that holds what this one has synced. */
   SimulatedFile copySyncedContent(DiskDevice targetDevice) {
-    return new SimulatedFile(targetDevice, Arrays.copyOf(durable.bytes, durable.size));
+    return new SimulatedFile(targetDevice, blockBytes, Arrays.copyOf(durable.bytes, durable.size));
   }
 
   void losePower(double survivalProbability, SeededRandom random) {
@@ -124,19 +162,15 @@ final class SimulatedFile implements DiskFile {
     }
   }
 
-  private void addChange(Change change) {
-    device.beginOperation();
-    cached.applyChange(change);
-    unsyncedChanges.add(change);
-  }
-
-  /** Returns a prefix of {@code data}, or {@code data} with one sector of garbage. */
-  private static byte[] tearWrite(byte[] data, SeededRandom random) {
+  /** Returns a prefix of {@code data}, or {@code data} with one block of garbage. */
+  private byte[] tearWrite(byte[] data, SeededRandom random) {
     int position = random.nextInt(data.length + 1);
     if (random.nextBoolean(0.5)) {
       return Arrays.copyOf(data, position);
     }
-    byte[] garbage = random.nextBytes(Math.min(SECTOR_BYTES, data.length - position));
+    position -= position % blockBytes;
+    byte[] garbage =
+        random.nextBytes(Math.min(Math.max(MIN_TORN_BYTES, blockBytes), data.length - position));
     System.arraycopy(garbage, 0, data, position, garbage.length);
     return data;
   }

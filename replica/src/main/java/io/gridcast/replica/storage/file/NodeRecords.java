@@ -96,6 +96,11 @@ final class NodeRecords {
     if (file.readBulk(getPosition(sector) + HEADER_BYTES, List.of(node.wrapBytes()))) {
       deviceReadCount.incrementAndGet();
     }
+    if (node.matchesDigest()) {
+      return node;
+    }
+    // The pages of a failed sync can hide a record that the scan found on the device.
+    file.readDirect(getPosition(sector) + HEADER_BYTES, node.wrapBytes());
     return node.matchesDigest() ? node : null;
   }
 
@@ -105,11 +110,19 @@ final class NodeRecords {
 
   /** Returns whether a scan would find the record of {@code digest} at {@code extent}. */
   boolean isRecordIntact(Extent extent, Digest digest) {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    NodeSlice node = new NodeSlice(digest, new byte[extent.nodeBytes()], 0, extent.nodeBytes());
-    file.readBulk(getPosition(extent.firstSector()), List.of(header, node.wrapBytes()));
-    return new Header(node.length(), digest).equals(decodeHeader(header.array()))
-        && node.matchesDigest();
+    long position = getPosition(extent.firstSector());
+    byte[] record = new byte[HEADER_BYTES + extent.nodeBytes()];
+    file.readBulk(position, List.of(ByteBuffer.wrap(record)));
+    if (matchesRecord(record, digest)) {
+      return true;
+    }
+    file.readDirect(position, ByteBuffer.wrap(record));
+    return matchesRecord(record, digest);
+  }
+
+  private static boolean matchesRecord(byte[] record, Digest digest) {
+    NodeSlice node = new NodeSlice(digest, record, HEADER_BYTES, record.length - HEADER_BYTES);
+    return new Header(node.length(), digest).equals(decodeHeader(record)) && node.matchesDigest();
   }
 
   /** Returns the node of the intact record that starts at {@code sector}, if there is one. */

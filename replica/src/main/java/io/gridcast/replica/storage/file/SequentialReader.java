@@ -2,13 +2,12 @@ package io.gridcast.replica.storage.file;
 
 import io.gridcast.replica.storage.DiskFile;
 import java.nio.ByteBuffer;
-import java.util.List;
 
 /**
- * Reads a file that does not change, in bulk reads of one chunk each. The kernel's read-ahead would
+ * Recovers a file that does not change, in reads of one chunk each. The kernel's read-ahead would
  * queue megabytes for each scanning thread, ahead of every sync on the device.
  */
-final class SequentialReader {
+public final class SequentialReader {
   private static final int CHUNK_BYTES = 512 * 1024;
 
   private final DiskFile file;
@@ -16,14 +15,14 @@ final class SequentialReader {
   private final byte[] chunk;
   private long chunkPosition = -1;
 
-  SequentialReader(DiskFile file) {
+  public SequentialReader(DiskFile file) {
     this.file = file;
     fileBytes = file.getSize();
     chunk = new byte[(int) Math.min(CHUNK_BYTES, fileBytes)];
   }
 
   /** Returns the number of bytes read, which is below the target's length only at end of file. */
-  int readBytes(long position, byte[] target) {
+  public int readBytes(long position, byte[] target) {
     int length = (int) Math.max(0, Math.min(target.length, fileBytes - position));
     for (int copiedBytes = 0; copiedBytes < length; ) {
       int offset = (int) ((position + copiedBytes) % CHUNK_BYTES);
@@ -38,7 +37,7 @@ final class SequentialReader {
   private void loadChunk(long position) {
     if (position != chunkPosition) {
       int length = (int) Math.min(CHUNK_BYTES, fileBytes - position);
-      file.readBulk(position, List.of(ByteBuffer.wrap(chunk, 0, length)));
+      file.readForRecovery(position, ByteBuffer.wrap(chunk, 0, length));
       chunkPosition = position;
     }
   }

@@ -1,0 +1,175 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.storage.BatchLog;
+import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.simulator.runtime.DiskDevice;
+import io.gridcast.simulator.runtime.Machine;
+import io.gridcast.simulator.runtime.Scheduler;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.SimulatedDirectory;
+import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.wormhole.api.Digest;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The batch log and the node file on a disk that tears blocks, fails syncs or is full. */
+class DiskFaultTest {
+  private static final long SEED = Long.getLong("seed", 1);
+  private static final int SEGMENT_BYTES = 64 * 1024;
+
+  private final SeededRandom random = new SeededRandom(SEED);
+  private final Machine machine = new Machine(0, "host", random);
+  private final DiskDevice device = new DiskDevice(machine, 0, random);
+  private final SimulatedDirectory disk = new SimulatedDirectory(device);
+
+  @BeforeEach
+  void startProcess() {
+    System.out.println("seed=" + SEED);
+    machine.setRunningProcess(new SimulatedProcess(new Scheduler(), machine, "replica"));
+  }
+
+  @Test
+  void tornBlockDestroysNoSyncedBatch() {
+    List<Digest> syncedDigests = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      BatchLog log = openLog();
+      assertThat(syncedDigests).allMatch(log::contains);
+      for (int count = random.nextInt(12); count > 0; count--) {
+        syncedDigests.add(appendBatch(log));
+        if (random.nextBoolean(0.7)) {
+          log.sync();
+        }
+      }
+      log.sync();
+      for (int count = 0; count < 3; count++) {
+        appendBatch(log);
+        log.writeBatches();
+      }
+      disk.losePower(1, random);
+    }
+  }
+
+  @Test
+  void tornBlockDestroysNoSyncedNode() {
+    List<Digest> syncedDigests = new ArrayList<>();
+    for (int round = 0; round < 100; round++) {
+      NodeFile file = openNodeFile();
+      assertThat(syncedDigests).allMatch(digest -> file.tryReadNode(digest) != null);
+      syncedDigests.add(file.writeNode(drawBytes()));
+      file.syncWrites();
+      file.writeNode(drawBytes());
+      disk.losePower(1, random);
+    }
+  }
+
+  @Test
+  void batchIsWrittenAgainAfterFailedSync() {
+    byte[] batch = drawBytes();
+    Digest digest = Digest.compute(batch);
+    BatchLog log = openLog();
+    log.append(digest, batch);
+    failSync(log::sync);
+
+    BatchLog restarted = openLog();
+    restarted.append(digest, batch);
+    restarted.sync();
+    disk.losePower(0, random);
+
+    assertThat(openLog().read(digest)).isEqualTo(batch);
+  }
+
+  @Test
+  void nodeIsWrittenAgainAfterFailedSync() {
+    byte[] node = drawBytes();
+    NodeFile file = openNodeFile();
+    Digest digest = file.writeNode(node);
+    failSync(file::syncWrites);
+
+    NodeFile restarted = openNodeFile();
+    restarted.writeNode(node);
+    restarted.syncWrites();
+    disk.losePower(0, random);
+
+    assertThat(openNodeFile().tryReadNode(digest)).isNotNull();
+  }
+
+  @Test
+  void recoveredNodeIsReadableBehindThePagesOfAFailedSync() {
+    NodeFile file = openNodeFile();
+    Digest digest = file.writeNode(drawBytes());
+    file.adoptTree(Digest.ZERO); // Syncs the node, and frees its space.
+    file.writeNode(drawBytes());
+    failSync(file::syncWrites);
+
+    NodeFile restarted = openNodeFile();
+    restarted.scrubRecords();
+
+    assertThat(restarted.tryReadNode(digest)).isNotNull();
+  }
+
+  @Test
+  void restartsAddNoBatchFileWhetherOrNotTheDiskIsFull() {
+    device.changeSpaceFaultCount(1);
+    for (int restart = 0; restart < 5; restart++) {
+      assertThatThrownBy(this::restartAndSyncBatch).hasMessageContaining("No space left");
+    }
+    device.changeSpaceFaultCount(-1);
+    for (int restart = 0; restart < 5; restart++) {
+      restartAndSyncBatch();
+    }
+
+    assertThat(disk.listFiles()).hasSize(1);
+  }
+
+  @Test
+  void smallBatchesThatAreSyncedSinglyShareBlocks() {
+    BatchLog log = openLog();
+    for (int count = 0; count < 1000; count++) {
+      byte[] batch = random.nextBytes(400);
+      log.append(Digest.compute(batch), batch);
+      log.sync();
+    }
+
+    assertThat(disk.getTotalBytes()).isLessThan(1000 * 700);
+  }
+
+  private void restartAndSyncBatch() {
+    BatchLog log = openLog();
+    appendBatch(log);
+    log.sync();
+  }
+
+  private void failSync(Runnable sync) {
+    device.changeSyncFaultCount(1);
+    assertThatThrownBy(sync::run).isInstanceOf(UncheckedIOException.class);
+    device.changeSyncFaultCount(-1);
+  }
+
+  private BatchLog openLog() {
+    return new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+  }
+
+  private NodeFile openNodeFile() {
+    NodeFile file = new NodeFile(disk, StoreOptions.TINY, SEED);
+    file.startScan(Runnable::run, disk::syncDirectory);
+    return file;
+  }
+
+  private Digest appendBatch(BatchLog log) {
+    byte[] batch = drawBytes();
+    log.append(Digest.compute(batch), batch);
+    return Digest.compute(batch);
+  }
+
+  private byte[] drawBytes() {
+    return random.nextBytes((int) random.nextLogUniform(32, 6000));
+  }
+}
