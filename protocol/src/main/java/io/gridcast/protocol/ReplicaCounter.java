@@ -20,6 +20,8 @@ public enum ReplicaCounter {
   TRANSFER_REMAINING_BYTES,
   /** 1 while no peer supplies a committed batch, which halts the replica's delivery. */
   MISSING_BATCH,
+  /** The ordinal of a {@link io.gridcast.wormhole.api.DataFileWatcher.State}. */
+  DATA_FILE_STATE,
   REJECTED_MALFORMED,
   REJECTED_UNAUTHORIZED,
   REJECTED_SIGNATURE,

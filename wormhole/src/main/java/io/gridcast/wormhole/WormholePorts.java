@@ -58,4 +58,9 @@ public interface WormholePorts {
 
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);
+
+  /** Returns whether the replicas' file system has too little space for them to run. */
+  default boolean isDiskFull() {
+    return false;
+  }
 }

@@ -78,7 +78,10 @@ public final class Host implements AutoCloseable {
     RecoveryPlan.compute(bundle.inventory()).checkFeasible();
     DirectoryLock lock = lockHost(bundle);
     try {
-      return new Host(bundle, options, isolation, lock);
+      Host host = new Host(bundle, options, isolation, lock);
+      startDaemonThread(
+          () -> DirectoryRepair.repairDirectories(host.adminClient, host::isClosed, options.log()));
+      return host;
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -259,9 +262,13 @@ public final class Host implements AutoCloseable {
   }
 
   private static void startDaemonThread(Runnable task) {
-    Thread thread = new Thread(task, "gridcast-startup");
+    Thread thread = new Thread(task, "gridcast-host");
     thread.setDaemon(true);
     thread.start();
+  }
+
+  private synchronized boolean isClosed() {
+    return closed;
   }
 
   private boolean isAnswering() {

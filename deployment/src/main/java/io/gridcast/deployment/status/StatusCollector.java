@@ -110,7 +110,7 @@ public final class StatusCollector {
   private static HostReport queryHost(HostBundle bundle) {
     try {
       WormholeStatus status = bundle.createAdminClient(ANSWER_TIMEOUT).getStatus();
-      return new HostReport(bundle, status.pid(), status, "");
+      return new HostReport(bundle, status.pid(), DiskAlarms.addAlarms(bundle, status), "");
     } catch (IOException | RefusedException e) {
       return new HostReport(bundle, findWormholePid(bundle), null, String.valueOf(e.getMessage()));
     }

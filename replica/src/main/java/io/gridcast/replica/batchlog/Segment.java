@@ -65,6 +65,7 @@ final class Segment {
 
   private boolean isSynced;
   private int tailBytes;
+  private long usedBytes;
   private long writePosition;
   private long allocatedBytes;
 
@@ -100,6 +101,7 @@ final class Segment {
       }
       position += getRecordBytes(length);
       writePosition = position + countPaddingBytes(position);
+      usedBytes = position;
     }
     return readBytes;
   }
@@ -126,6 +128,7 @@ final class Segment {
     location.cachedBatch = batch;
     tailRecords.add(new EncodedRecord(location, record));
     tailBytes += recordBytes;
+    usedBytes += recordBytes;
     digests.add(digest);
     return location;
   }
@@ -182,14 +185,16 @@ final class Segment {
     }
   }
 
-  long getWritePosition() {
-    return writePosition;
+  /** Returns the size of the records, and of the gaps between those that were recovered. */
+  long getUsedBytes() {
+    return usedBytes;
   }
 
   void rewind() {
     digests.clear();
     allocatedBytes = Math.max(allocatedBytes, writePosition);
     writePosition = 0;
+    usedBytes = 0;
     vacatedPosition = NO_POSITION;
     clearTail();
   }

@@ -55,7 +55,7 @@ public final class SegmentedBatchLog implements BatchLog {
     unsyncedSegments.addAll(fullSegments);
     activeSegment =
         fullSegments.stream()
-            .filter(segment -> segment.getWritePosition() < segmentBytes)
+            .filter(segment -> segment.getUsedBytes() < segmentBytes)
             .findFirst()
             .orElseGet(() -> createSegment(disk));
     fullSegments.remove(activeSegment);
@@ -99,7 +99,7 @@ public final class SegmentedBatchLog implements BatchLog {
     if (contains(digest)) {
       return;
     }
-    if (activeSegment.getWritePosition() >= segmentBytes) {
+    if (activeSegment.getUsedBytes() >= segmentBytes) {
       writeBatches();
       fullSegments.add(activeSegment);
       isDirectorySynced &= !spareSegments.isEmpty();
@@ -127,7 +127,7 @@ public final class SegmentedBatchLog implements BatchLog {
     }
     unsyncedSegments.add(activeSegment);
     // The blocks of larger writes would be written twice for little gain.
-    if (writtenBytes < preallocationBytes / 4 && activeSegment.getWritePosition() < segmentBytes) {
+    if (writtenBytes < preallocationBytes / 4 && activeSegment.getUsedBytes() < segmentBytes) {
       activeSegment.preallocate(preallocationBytes);
     }
   }

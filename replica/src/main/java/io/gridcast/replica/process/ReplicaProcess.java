@@ -17,6 +17,7 @@ import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.transfer.StateRuntime;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -42,11 +43,14 @@ public final class ReplicaProcess {
   private final SecureRandom random = new SecureRandom();
   private final EventLoop orderingLoop = new EventLoop();
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
+  private final DataFileWatcher fileWatcher =
+      new DataFileWatcher(line -> System.err.println("replica: " + line));
   private final HeapGovernor heapGovernor;
   private final AdmissionSignal admissionSignal;
   private @Nullable ReplicaHandler handler;
   private long nextReportNanos = Long.MAX_VALUE;
   private long reportedSentBytes;
+  private DataFileWatcher.State reportedFileState = DataFileWatcher.State.INTACT;
 
   public ReplicaProcess(ReplicaLaunch launch) throws IOException {
     this.launch = launch;
@@ -75,7 +79,10 @@ public final class ReplicaProcess {
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
     Applications applications = new ImageApplications(launch.image());
-    Disk disk = FileSystemDisk.openWritable(launch.directory());
+    Disk disk = FileSystemDisk.openWritable(launch.directory(), fileWatcher);
+    Thread watcherThread = new Thread(fileWatcher, "data-files");
+    watcherThread.setDaemon(true);
+    watcherThread.start();
     Disk predecessorDisk =
         launch.previousDirectory() == null
             ? null
@@ -135,6 +142,12 @@ public final class ReplicaProcess {
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     heapGovernor.collectIfDue(nowNanos);
+    if (fileWatcher.getState() != reportedFileState) {
+      reportedFileState = fileWatcher.getState();
+      wormhole.send(
+          new WormholeCall.CounterReport(
+              ReplicaCounter.DATA_FILE_STATE.ordinal(), reportedFileState.ordinal()));
+    }
     if (network.getSentBytes() != reportedSentBytes) {
       reportedSentBytes = network.getSentBytes();
       wormhole.send(

@@ -1,10 +1,10 @@
 package io.gridcast.replica.storage;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.gridcast.wormhole.api.DataFile;
+import io.gridcast.wormhole.api.DataFileWatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link Disk} on a real directory. A hostile incarnation may have written that directory, so
@@ -19,27 +20,34 @@ import java.util.stream.Stream;
  */
 public final class FileSystemDisk implements Disk {
   private final Path directory;
-  private final boolean writable;
 
-  private FileSystemDisk(Path directory, boolean writable) {
+  /** Null for a read-only disk. */
+  private final @Nullable DataFileWatcher watcher;
+
+  private FileSystemDisk(Path directory, @Nullable DataFileWatcher watcher) {
     this.directory = directory;
-    this.writable = writable;
+    this.watcher = watcher;
   }
 
   /** Opens {@code directory}, and creates it if it does not exist. */
   public static Disk openWritable(Path directory) {
+    return openWritable(directory, new DataFileWatcher(System.err::println));
+  }
+
+  /** Like {@link #openWritable(Path)}, and adds each open file to {@code watcher}. */
+  public static Disk openWritable(Path directory, DataFileWatcher watcher) {
     Path absolutePath = directory.toAbsolutePath();
     try {
       Files.createDirectories(absolutePath);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create directory=" + directory, e);
     }
-    return new FileSystemDisk(absolutePath, true);
+    return new FileSystemDisk(absolutePath, watcher);
   }
 
   /** Opens {@code directory} for reading. If it does not exist, it has no files. */
   public static Disk openReadOnly(Path directory) {
-    return new FileSystemDisk(directory, false);
+    return new FileSystemDisk(directory, null);
   }
 
   @Override
@@ -63,17 +71,18 @@ public final class FileSystemDisk implements Disk {
     Path path = directory.resolve(name);
     try {
       boolean regular = Files.isRegularFile(path, NOFOLLOW_LINKS);
-      if (!writable) {
+      if (watcher == null) {
         if (!regular) {
           throw new IOException("not a regular file");
         }
-        return new FileSystemFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS), false);
+        FileChannel channel = FileChannel.open(path, READ, NOFOLLOW_LINKS);
+        return new FileSystemFile(path, () -> channel, null);
       }
       if (!regular) {
         Files.deleteIfExists(path);
       }
-      return new FileSystemFile(
-          path, FileChannel.open(path, CREATE, READ, WRITE, NOFOLLOW_LINKS), true);
+      DataFile file = watcher.openFile(path);
+      return new FileSystemFile(path, file::getChannel, file);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open file=" + path, e);
     }
@@ -82,7 +91,7 @@ public final class FileSystemDisk implements Disk {
   @Override
   public void deleteFile(String name) {
     Path path = directory.resolve(name);
-    if (!writable) {
+    if (watcher == null) {
       throw new IllegalStateException("cannot delete file=" + path + " of a read-only disk");
     }
     try {
@@ -94,8 +103,8 @@ public final class FileSystemDisk implements Disk {
 
   @Override
   public void syncDirectory() {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
+    try {
+      DataFile.syncDirectory(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync directory=" + directory, e);
     }

@@ -1,13 +1,16 @@
 package io.gridcast.replica.storage;
 
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DiskFile} on a {@link FileChannel}. */
@@ -21,55 +24,60 @@ final class FileSystemFile implements DiskFile {
   private static final int YIELD_FACTOR = 15;
 
   private final Path path;
-  private final FileChannel channel;
-  private final boolean isWritable;
+  private final Supplier<FileChannel> currentChannel;
+
+  /** Null for a read-only file. */
+  private final @Nullable DataFile dataFile;
+
   private final PageCacheProbe pageCache;
   private @Nullable DirectFile directFile;
-  private boolean directOpenAttempted;
 
-  FileSystemFile(Path path, FileChannel channel, boolean isWritable) {
-    this.isWritable = isWritable;
+  /** The channel for whose file {@code directFile} was opened. A restore changes the file. */
+  private @Nullable FileChannel directOrigin;
+
+  private interface Read<T> {
+    T readFrom(FileChannel channel) throws IOException;
+  }
+
+  FileSystemFile(Path path, Supplier<FileChannel> currentChannel, @Nullable DataFile dataFile) {
     this.path = path;
-    this.channel = channel;
+    this.currentChannel = currentChannel;
+    this.dataFile = dataFile;
     pageCache = new PageCacheProbe(path);
   }
 
   @Override
   public long getSize() {
-    try {
-      return channel.size();
-    } catch (IOException e) {
-      throw wrapFailure("get the size of", e);
-    }
+    return performRead(FileChannel::size);
   }
 
   @Override
   public int read(long position, byte[] target, int offset, int length) {
-    int total = 0;
-    try {
-      while (total < length) {
-        int count =
-            channel.read(wrapSlice(target, offset + total, length - total), position + total);
-        if (count < 0) {
-          break;
-        }
-        total += count;
-      }
-    } catch (IOException e) {
-      throw wrapFailure("read", e);
-    }
-    return total;
+    return performRead(
+        channel -> {
+          int total = 0;
+          while (total < length) {
+            int count =
+                channel.read(wrapSlice(target, offset + total, length - total), position + total);
+            if (count < 0) {
+              break;
+            }
+            total += count;
+          }
+          return total;
+        });
   }
 
   @Override
   public void write(long position, byte[] source, int offset, int length) {
-    try {
-      for (int total = 0; total < length; ) {
-        total += channel.write(wrapSlice(source, offset + total, length - total), position + total);
-      }
-    } catch (IOException e) {
-      throw wrapFailure("write", e);
-    }
+    applyChange(
+        "write",
+        channel -> {
+          for (int total = 0; total < length; ) {
+            total +=
+                channel.write(wrapSlice(source, offset + total, length - total), position + total);
+          }
+        });
   }
 
   @Override
@@ -84,16 +92,16 @@ final class FileSystemFile implements DiskFile {
   @Override
   public void writeDirect(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
-    DirectFile direct = DirectFile.isAligned(position, length) ? getDirectFile() : null;
-    try {
-      if (direct == null) {
-        writePieces(position, pieces);
-      } else {
-        direct.writePieces(position, pieces, length);
-      }
-    } catch (IOException e) {
-      throw wrapFailure("write", e);
-    }
+    applyChange(
+        "write",
+        channel -> {
+          DirectFile direct = DirectFile.isAligned(position, length) ? getDirectFile() : null;
+          if (direct == null) {
+            writePieces(position, pieces);
+          } else {
+            direct.writePieces(position, pieces, length);
+          }
+        });
   }
 
   @Override
@@ -102,25 +110,23 @@ final class FileSystemFile implements DiskFile {
     // Cached data costs no disk time. Other data bypasses the cache, whose read-ahead can turn the
     // read of one node into megabytes.
     boolean isUncached = position >= MIN_DIRECT_POSITION && !pageCache.isCached(position, length);
-    DirectFile direct = isUncached ? getDirectFile() : null;
-    try {
-      if (direct == null || !direct.readPieces(position, pieces, length)) {
-        DiskFile.super.readBulk(position, pieces);
-      }
-    } catch (IOException e) {
-      throw wrapFailure("read", e);
+    if (!isUncached || !readDirect(position, pieces)) {
+      DiskFile.super.readBulk(position, pieces);
     }
     return isUncached;
   }
 
   @Override
   public boolean readDirect(long position, ByteBuffer target) {
-    DirectFile direct = getDirectFile();
-    try {
-      return direct != null && direct.readPieces(position, List.of(target), target.remaining());
-    } catch (IOException e) {
-      throw wrapFailure("read", e);
-    }
+    return readDirect(position, List.of(target));
+  }
+
+  private boolean readDirect(long position, List<ByteBuffer> pieces) {
+    return performRead(
+        channel -> {
+          DirectFile direct = getDirectFile();
+          return direct != null && direct.readPieces(position, pieces, countBytes(pieces));
+        });
   }
 
   @Override
@@ -130,7 +136,7 @@ final class FileSystemFile implements DiskFile {
     }
     int offset = target.arrayOffset() + target.position();
     int readBytes = read(position, target.array(), offset, target.remaining());
-    if (isWritable) {
+    if (dataFile != null) {
       write(position, target.array(), offset, readBytes); // Marks the cached pages dirty again.
     }
   }
@@ -138,7 +144,7 @@ final class FileSystemFile implements DiskFile {
   @Override
   public void truncate(long size) {
     try {
-      channel.truncate(size);
+      getDataFile().truncate(size);
     } catch (IOException e) {
       throw wrapFailure("truncate", e);
     }
@@ -146,11 +152,7 @@ final class FileSystemFile implements DiskFile {
 
   @Override
   public void sync() {
-    try {
-      channel.force(false); // fdatasync, which covers the size too.
-    } catch (IOException e) {
-      throw wrapFailure("sync", e);
-    }
+    applyChange("sync", channel -> channel.force(false)); // fdatasync, which covers the size too.
   }
 
   @Override
@@ -163,24 +165,61 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public synchronized void close() {
-    directOpenAttempted = true;
+  public void close() {
     try {
-      channel.close();
-      if (directFile != null) {
-        directFile.close();
+      if (dataFile == null) {
+        currentChannel.get().close();
+      } else {
+        dataFile.close();
       }
+      closeDirectFile();
     } catch (IOException e) {
       throw wrapFailure("close", e);
     }
   }
 
-  private synchronized @Nullable DirectFile getDirectFile() {
-    if (!directOpenAttempted) {
-      directOpenAttempted = true;
+  private <T> T performRead(Read<T> read) {
+    while (true) {
+      FileChannel channel = currentChannel.get();
+      try {
+        return read.readFrom(channel);
+      } catch (IOException e) {
+        if (channel.equals(currentChannel.get())) {
+          throw wrapFailure("read", e);
+        }
+      }
+    }
+  }
+
+  private void applyChange(String operation, DataFile.Change change) {
+    try {
+      getDataFile().applyChange(change);
+    } catch (IOException e) {
+      throw wrapFailure(operation, e);
+    }
+  }
+
+  private DataFile getDataFile() {
+    return Objects.requireNonNull(dataFile, "the file is read-only");
+  }
+
+  private synchronized @Nullable DirectFile getDirectFile() throws IOException {
+    if (!currentChannel.get().equals(directOrigin)) {
+      closeDirectFile();
       directFile = DirectFile.tryOpen(path);
+      if (dataFile != null && !dataFile.isAtPath()) {
+        closeDirectFile(); // It opened another file.
+      }
     }
     return directFile;
+  }
+
+  private synchronized void closeDirectFile() throws IOException {
+    directOrigin = currentChannel.get();
+    if (directFile != null) {
+      directFile.close();
+      directFile = null;
+    }
   }
 
   private static int countBytes(List<ByteBuffer> pieces) {

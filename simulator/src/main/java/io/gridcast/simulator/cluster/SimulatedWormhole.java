@@ -171,6 +171,11 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public boolean isDiskFull() {
+    return host.getDevice().isFull();
+  }
+
+  @Override
   public void killReplica(int group) {
     WormholeSocket socket = sockets.remove(group);
     if (socket != null) {

@@ -52,8 +52,12 @@ public final class DiskDevice {
     }
   }
 
+  public boolean isFull() {
+    return spaceFaultCount > 0;
+  }
+
   void checkFreeSpace() {
-    if (spaceFaultCount > 0) {
+    if (isFull()) {
       throw new InjectedIoException("No space left on device");
     }
   }

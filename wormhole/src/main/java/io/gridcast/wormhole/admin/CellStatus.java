@@ -1,6 +1,8 @@
 package io.gridcast.wormhole.admin;
 
+import io.gridcast.wormhole.api.DataFileWatcher;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The cell as one wormhole's core sees it. It is current only while there is a coordinator.
@@ -17,7 +19,34 @@ public record CellStatus(
     List<Alarm> alarms,
     List<GroupStatus> groups) {
   /** An active alarm. {@code group} and {@code slot} are -1 where they do not apply. */
-  public record Alarm(AlarmType type, int group, int slot, String message) {}
+  public record Alarm(AlarmType type, int group, int slot, String message) {
+    /** Returns the alarm for data files that are not intact. */
+    public static Alarm createForFiles(DataFileWatcher.State state, int group, int slot) {
+      return state == DataFileWatcher.State.RESTORED
+          ? new Alarm(
+              AlarmType.FILES_RESTORED,
+              group,
+              slot,
+              "data files were deleted or replaced, and have been written again")
+          : new Alarm(
+              AlarmType.FILES_LOST,
+              group,
+              slot,
+              "data files were deleted or changed; a restart would not find their content");
+    }
+  }
+
+  /** Returns this status with one more alarm. */
+  public CellStatus withAlarm(Alarm alarm) {
+    return new CellStatus(
+        log,
+        rebuildIntervalMillis,
+        rebuildDeadlineMillis,
+        exposureBoundMillis,
+        rollout,
+        Stream.concat(alarms.stream(), Stream.of(alarm)).toList(),
+        groups);
+  }
 
   /** What an alarm is about. */
   public enum AlarmType {
@@ -29,6 +58,9 @@ public record CellStatus(
     REBUILD_SKIPPED,
     EXPOSURE_EXCEEDED,
     CRASH_LOOP,
+    DISK_LOW,
+    FILES_LOST,
+    FILES_RESTORED,
     IMAGE_REFUSED,
     ROLLOUT_HALTED,
     STALLED,

@@ -87,7 +87,9 @@ sealed interface Command extends Encodable {
     IMAGE_REFUSED,
     FELL_BEHIND,
     JOIN_TIMEOUT,
-    REBUILD
+    REBUILD,
+    /** An exit that is no evidence against the replica. */
+    DISK_FULL
   }
 
   record Stop(int group, int slot, long incarnation, StopCause cause) implements GroupCommand {

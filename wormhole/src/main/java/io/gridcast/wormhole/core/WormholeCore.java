@@ -90,7 +90,8 @@ public final class WormholeCore {
 
   /** Reports that the process ended, closed its socket or sent a malformed frame. */
   public void onReplicaExited(int group, long incarnation) {
-    getReplica(group).onFailure(incarnation, StopCause.CRASHED, ports.getNanos());
+    StopCause cause = ports.isDiskFull() ? StopCause.DISK_FULL : StopCause.CRASHED;
+    getReplica(group).onFailure(incarnation, cause, ports.getNanos());
     requestPoll(getReplica(group));
   }
 

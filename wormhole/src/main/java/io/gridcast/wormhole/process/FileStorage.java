@@ -1,13 +1,16 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.api.DataFile;
+import io.gridcast.wormhole.api.DataFileWatcher;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,15 +18,15 @@ import java.util.function.BiConsumer;
 
 /** The data directory, which one process at a time may open. */
 final class FileStorage implements Storage, AutoCloseable {
-  /** A snapshot is synced in pieces of this size, so that the log's syncs do not wait behind it. */
-  private static final int SYNC_STEP_BYTES = 1 << 20;
+  final DataFileWatcher watcher =
+      new DataFileWatcher(line -> System.err.println("wormhole: " + line));
 
   private final Path directory;
   private final BiConsumer<Runnable, Runnable> logWriter;
   private final BiConsumer<Runnable, Runnable> snapshotWriter;
 
-  /** After the constructor only the tasks of {@code logWriter} use it. */
-  private final Map<String, FileChannel> channels = new HashMap<>();
+  private final FileChannel lockChannel;
+  private final Map<String, DataFile> files = new HashMap<>();
 
   /** Each writer runs its first argument in the background, and then its second as an event. */
   FileStorage(
@@ -35,7 +38,10 @@ final class FileStorage implements Storage, AutoCloseable {
     this.logWriter = logWriter;
     this.snapshotWriter = snapshotWriter;
     PrivateFiles.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
-    if (getChannel("lock").tryLock() == null) {
+    lockChannel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockChannel.tryLock() == null) {
       throw new IOException("data_directory=" + directory + " is in use by another wormhole");
     }
   }
@@ -46,8 +52,10 @@ final class FileStorage implements Storage, AutoCloseable {
     if (!Files.exists(path)) {
       return new byte[0];
     }
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(false); // An earlier boot may have left the content in the page cache only.
+    try {
+      getFile(name)
+          .getChannel()
+          .force(false); // An earlier boot may have left the content in the page cache only.
       return Files.readAllBytes(path);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read file=" + path, e);
@@ -59,7 +67,8 @@ final class FileStorage implements Storage, AutoCloseable {
     logWriter.accept(
         () -> {
           try {
-            writeDurably(getChannel(name), ByteBuffer.wrap(bytes), offset);
+            getFile(name)
+                .applyChange(channel -> writeDurably(channel, ByteBuffer.wrap(bytes), offset));
           } catch (IOException e) {
             throw new UncheckedIOException("cannot write file=" + directory.resolve(name), e);
           }
@@ -72,7 +81,7 @@ final class FileStorage implements Storage, AutoCloseable {
     snapshotWriter.accept(
         () -> {
           try {
-            replaceFile(name, content);
+            getFile(name).replaceContent(Channels.newChannel(new ByteArrayInputStream(content)));
           } catch (IOException e) {
             throw new UncheckedIOException("cannot replace file=" + directory.resolve(name), e);
           }
@@ -82,41 +91,20 @@ final class FileStorage implements Storage, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (FileChannel channel : channels.values()) {
-      channel.close();
+    for (DataFile file : files.values()) {
+      file.close();
     }
+    lockChannel.close();
   }
 
-  private void replaceFile(String name, byte[] content) throws IOException {
-    Path temporary = directory.resolve(name + ".tmp");
-    try (FileChannel channel =
-        FileChannel.open(
-            temporary,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.TRUNCATE_EXISTING)) {
-      for (int offset = 0; offset < content.length; offset += SYNC_STEP_BYTES) {
-        writeDurably(
-            channel,
-            ByteBuffer.wrap(content, offset, Math.min(SYNC_STEP_BYTES, content.length - offset))
-                .slice(),
-            offset);
-      }
+  private synchronized DataFile getFile(String name) throws IOException {
+    DataFile file = files.get(name);
+    if (file == null) {
+      file = watcher.openFile(directory.resolve(name));
+      files.put(name, file);
+      DataFile.syncDirectory(directory);
     }
-    Files.move(temporary, directory.resolve(name), StandardCopyOption.ATOMIC_MOVE);
-    PrivateFiles.syncDirectory(directory);
-  }
-
-  private FileChannel getChannel(String name) throws IOException {
-    FileChannel channel = channels.get(name);
-    if (channel == null) {
-      channel =
-          FileChannel.open(
-              directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      channels.put(name, channel);
-      PrivateFiles.syncDirectory(directory);
-    }
-    return channel;
+    return file;
   }
 
   private static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset)

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Moves replicas' directories out of reach, and then to the eraser. */
 final class ReplicaDirectories {
+  private static final long MIN_FREE_BYTES = 16 << 20;
+
   private final WormholeConfig config;
   private final Executor eraser;
   private final Path retiredDirectory;
@@ -49,6 +51,10 @@ final class ReplicaDirectories {
     }
     PrivateFiles.syncDirectory(config.replicasDirectory());
     return listPreviousDirectories(launch.group()).stream().findFirst();
+  }
+
+  boolean isDiskFull() {
+    return config.replicasDirectory().toFile().getUsableSpace() < MIN_FREE_BYTES;
   }
 
   void erasePreviousDirectory(int group) throws IOException {

@@ -37,7 +37,7 @@ final class ReplicaSupervisor {
   private final WormholeConfig config;
   private final EventLoop loop;
   private final Executor worker;
-  private final ReplicaDirectories directories;
+  final ReplicaDirectories directories;
   private final Map<Integer, ProcessTree> processes = new ConcurrentHashMap<>();
 
   private Digest verifiedImage = Digest.ZERO;

@@ -187,4 +187,9 @@ final class SystemPorts implements WormholePorts {
     pausedSockets.add(socket);
     backpressureCounts.merge(socket.getGroup(), 1L, Long::sum);
   }
+
+  @Override
+  public boolean isDiskFull() {
+    return supervisor.directories.isDiskFull();
+  }
 }

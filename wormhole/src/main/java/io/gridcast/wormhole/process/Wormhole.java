@@ -7,6 +7,7 @@ import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
+import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -30,6 +31,7 @@ public final class Wormhole {
   private final ReplicaSupervisor supervisor;
   private final HostImages images;
   private final SystemPorts ports;
+  private final FileStorage storage;
   private final WormholeCore core;
 
   Wormhole(WormholeConfig config, ControlFilter filter) throws IOException {
@@ -51,7 +53,7 @@ public final class Wormhole {
             supervisor,
             new AuditLog(config.getAuditFile(), diskWorker),
             keys);
-    FileStorage storage =
+    storage =
         new FileStorage(
             config.dataDirectory(),
             loop::submitSync,
@@ -85,6 +87,7 @@ public final class Wormhole {
     Runtime.getRuntime().addShutdownHook(new Thread(supervisor::killAllReplicas));
     EventLoop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
         .start();
+    EventLoop.createThread("data-files", storage.watcher).start();
     channel.startReceiving(loop, core);
     loop.run(
         () -> {
@@ -112,6 +115,10 @@ public final class Wormhole {
 
   private WormholeStatus getStatus() {
     CellStatus cell = core.getStatus();
+    DataFileWatcher.State fileState = storage.watcher.getState();
+    if (fileState != DataFileWatcher.State.INTACT) {
+      cell = cell.withAlarm(CellStatus.Alarm.createForFiles(fileState, -1, config.core().host()));
+    }
     List<ReplicaProcess> replicas = new ArrayList<>();
     for (GroupStatus group : cell.groups()) {
       int id = group.group();

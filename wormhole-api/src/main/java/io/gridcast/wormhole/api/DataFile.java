@@ -1,0 +1,163 @@
+package io.gridcast.wormhole.api;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open file that notices when another program deletes, replaces or changes it. Linux lets writes
+ * and syncs of an unlinked file succeed, so nothing else would, until a restart. Thread-safe.
+ */
+public final class DataFile implements Closeable {
+  /** New content is synced in pieces of this size, so that other syncs do not wait behind it. */
+  private static final int SYNC_STEP_BYTES = 1 << 20;
+
+  private final Path path;
+
+  /** Changes share it. A replacement of the file excludes them. */
+  private final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private final AtomicBoolean wasChanged = new AtomicBoolean();
+  private volatile FileChannel channel;
+  private volatile Object fileKey;
+  private long minSize;
+
+  /** The modification time at the last check, unless this process had just changed the file. */
+  private @Nullable FileTime idleTime;
+
+  private boolean isOverwritten;
+
+  /** A write or a sync. */
+  public interface Change {
+    void applyTo(FileChannel channel) throws IOException;
+  }
+
+  DataFile(Path path) throws IOException {
+    this.path = path;
+    channel = openChannel(path);
+    fileKey = readAttributes().fileKey();
+  }
+
+  /** Returns the channel for reads. A restore closes it, and the caller then asks again. */
+  public FileChannel getChannel() {
+    return channel;
+  }
+
+  /** Returns whether the path still names the open file. */
+  public boolean isAtPath() throws IOException {
+    return Files.exists(path) && fileKey.equals(readAttributes().fileKey());
+  }
+
+  public void applyChange(Change change) throws IOException {
+    lock.readLock().lock();
+    try {
+      change.applyTo(channel);
+    } finally {
+      wasChanged.set(true);
+      lock.readLock().unlock();
+    }
+  }
+
+  public synchronized void truncate(long size) throws IOException {
+    minSize = 0;
+    applyChange(target -> target.truncate(size));
+  }
+
+  /** Replaces the file atomically and durably by the rest of {@code source}. */
+  public synchronized void replaceContent(ReadableByteChannel source) throws IOException {
+    Path directory = Objects.requireNonNull(path.getParent());
+    Path temporary = Path.of(path + ".tmp");
+    FileChannel other = openChannel(temporary);
+    lock.writeLock().lock();
+    try {
+      other.truncate(0);
+      while (other.transferFrom(source, other.size(), SYNC_STEP_BYTES) > 0) {
+        other.force(false);
+      }
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+      syncDirectory(directory);
+      fileKey = readAttributes().fileKey();
+      FileChannel replaced = channel;
+      channel = other;
+      other = replaced;
+      minSize = 0;
+      idleTime = null;
+      isOverwritten = false;
+    } finally {
+      lock.writeLock().unlock();
+      other.close();
+      Files.deleteIfExists(temporary);
+    }
+  }
+
+  public static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel opened = FileChannel.open(directory)) {
+      opened.force(true);
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    channel.close();
+  }
+
+  synchronized boolean isClosed() {
+    return !channel.isOpen();
+  }
+
+  /**
+   * If the path no longer names the open file, runs {@code onDetached} and copies the file back.
+   *
+   * @throws IOException if that fails, or if another program has changed the content
+   */
+  synchronized void checkAndRestore(Consumer<Path> onDetached) throws IOException {
+    if (isClosed()) {
+      return;
+    }
+    if (isAtPath()) {
+      BasicFileAttributes attributes = readAttributes();
+      boolean isIdle = lock.getReadLockCount() == 0 && !wasChanged.getAndSet(false);
+      isOverwritten |=
+          attributes.size() < minSize
+              || (isIdle && idleTime != null && !idleTime.equals(attributes.lastModifiedTime()));
+      idleTime = isIdle ? attributes.lastModifiedTime() : null;
+      minSize = attributes.size();
+    } else if (!isOverwritten) {
+      onDetached.accept(path);
+      Path directory = Objects.requireNonNull(path.getParent());
+      if (!Files.isDirectory(directory)) {
+        syncDirectory(Files.createDirectories(directory).resolve(".."));
+      }
+      replaceContent(channel.position(0));
+    }
+    if (isOverwritten) {
+      throw new IOException("another program has changed file=" + path);
+    }
+  }
+
+  private BasicFileAttributes readAttributes() throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  private static FileChannel openChannel(Path file) throws IOException {
+    return FileChannel.open(
+        file,
+        StandardOpenOption.CREATE,
+        StandardOpenOption.READ,
+        StandardOpenOption.WRITE,
+        LinkOption.NOFOLLOW_LINKS);
+  }
+}
