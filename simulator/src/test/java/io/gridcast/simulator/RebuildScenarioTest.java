@@ -314,14 +314,10 @@ class RebuildScenarioTest {
     // Each of the two join timeouts doubles the next.
     for (int count = 1; count <= 3; count++) {
       long expectedIncarnation = incarnation + count;
-      scenario.waitUntil(
-          "the launch",
-          () ->
-              scenario
-                  .group
-                  .getReplica(3)
-                  .filter(replica -> replica.getIncarnation() >= expectedIncarnation)
-                  .isPresent());
+      if (count == 3) {
+        // The second join timeout alone equals the timeout of waitUntil, and a start follows it.
+        scenario.cell.runFor(Nanos.SECOND);
+      }
       scenario.waitUntil(
           "the joiner",
           () -> {
