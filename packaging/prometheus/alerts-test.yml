@@ -76,6 +76,9 @@ tests:
       - {series: 'gridcast_alarms{cell="0",type="fork"}', values: 1x12}
       - {series: 'gridcast_alarms{cell="0",type="clock_skew"}', values: 1x12}
       - {series: 'gridcast_alarms{cell="1",type="fork"}', values: 0x12}
+      - {series: 'gridcast_alarms{cell="2",type="files_lost"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="2",type="files_restored"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="2",type="disk_low"}', values: 1x12}
     promql_expr_test:
       - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
         eval_time: 3m
@@ -86,4 +89,6 @@ tests:
           - {labels: '{alertname="GridcastHostDown",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastCellDown",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastSafetyAlarm",cell="0"}', value: 1}
+          - {labels: '{alertname="GridcastSafetyAlarm",cell="2"}', value: 1}
+          - {labels: '{alertname="GridcastAlarm",cell="2"}', value: 2}
           - {labels: '{alertname="GridcastAlarm",cell="0"}', value: 1}

@@ -9,6 +9,7 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.Inventory;
+import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.host.Ports;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.HostReport;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -108,6 +110,29 @@ class DevCellIT {
     for (int point = 0; point < 3; point++) {
       assertThat(readValue("kept" + point)).isEqualTo(point + 0.5);
     }
+  }
+
+  @Test
+  void raisesAlarmsAndKeepsValuesWhenEveryDataFileIsDeleted() throws Exception {
+    publishValue("undeleted", 7);
+    for (String dataDirectory : getStatusJson().findValuesAsText("data_directory")) {
+      for (Path file : FileTrees.listDirectory(Path.of(dataDirectory))) {
+        Files.deleteIfExists(file);
+      }
+    }
+
+    Installation.waitUntil(
+        "the alarms of 7 wormholes and 7 replicas",
+        () ->
+            Collections.frequency(getStatusJson().findValuesAsText("type"), "files_restored")
+                == 14);
+
+    assertThat(gridcast.runCommand("status", "--dir", directory).exitCode()).isEqualTo(1);
+    List<ProcessHandle> processes = dev.process().descendants().toList();
+    dev.close();
+    waitForExit(processes);
+    startDev();
+    assertThat(readValue("undeleted")).isEqualTo(7);
   }
 
   @Test

@@ -62,7 +62,9 @@ class ResourceScenarioTest {
                     ports.verifier(),
                     ports.spareThread(),
                     ports.clock(),
-                    ports.random()));
+                    ports.random(),
+                    ports.hostRoster(),
+                    ports.rosterSink()));
           }
         };
     scenario.group.setWrapperFactory(

@@ -1,0 +1,56 @@
+# Torn blocks, failed syncs, deleted files and full disks
+
+The simulator's disk tore only the bytes of a write, and never failed. Once it wrote back whole 4 KiB blocks and kept
+the pages of a failed sync in its cache, 5 of the 7 tests in `DiskFaultTest` failed. `state.dat` was safe from
+torn blocks, since it only ever writes whole free ones.
+
+## Torn blocks
+
+Batch records start on 512-byte boundaries, so each sync rewrote the block of its synced neighbours.
+
+| option | space for 8,192 retained batches of 400 bytes, calculated | |
+| --- | --- | --- |
+| a new block for each sync | 32 MiB | Each block is zero-filled first, so a new replica writes twice as much until it reuses its files. |
+| two blocks that alternate until one is full | 4 MiB | Chosen. It writes one block a sync too, and the file format does not change. |
+
+The older of the two blocks is reused only after the newer is flushed. The write and the flush are separate calls,
+so one flush can later serve several replicas; a write that comes before the flush takes a new block.
+
+Direct writes leave nothing in the page cache, so the last 128 KiB of batches stay on the heap for peers' fetches.
+
+A wrong step: a segment was first full at a file position. With the simulator's segments of two blocks, every
+second sync then created a file, and a burst on slow disks took 226 ms. A segment is now full by the size of its records.
+
+## Failed syncs
+
+The replica already exited on a failed sync. The fault was in its successor, which scanned the cache, synced
+without an error, and voted. A marker file cannot be written reliably to a failing disk, and rewriting all
+recovered data costs 4 GB of writes at each restart. Reading with `O_DIRECT` costs only reads, so rewriting remains
+for file systems without it. The stale pages can also hide a record that the scan found, so a node that fails its
+digest is read again from the device before it counts as damage.
+
+## Deleted files
+
+Exiting on detection is the obvious repair, and the worst one: if every host's files are gone, the open descriptors
+are the last copy. A copy by the supervisor through `/proc` would have root write into a hostile replica's
+directory. Each process therefore copies its own files back, and goes on running. That adds about 130 lines to the trusted
+component, which shares them with the replica. A sandbox cannot recreate its mounted directory, so the host orders a rebuild then.
+
+On a development cell, with the files of all 14 processes deleted, `status` showed 14 alarms 5 s later, and the
+values survived a restart. With all directories deleted, the 7 rebuilds had ended 27 s later.
+
+An overwrite in place cannot be undone. It is detected when a file shrinks, or changes while its process has not
+written it for two checks.
+
+## Full disks
+
+Three crashes made each slot a suspect, and a group may rebuild only 2 suspects an interval: that was the 5 minutes of
+`degraded`. An exit code would let a hostile replica hide its crashes, so the wormhole looks at the free space itself.
+After 70 s on a full ext4 file system, a development cell was healthy at the first check, 4 s after space was freed,
+with one batch file a replica. An exhausted quota still counts as a crash, since a rebuild is its repair.
+
+## A stalled joiner
+
+Members kept every batch since a joiner's checkpoint, for up to 16 × T_D and without a limit on bytes. A joiner fetches
+batches while it restores, so it needs old ones only under a high rate. It now raises the limits on count and bytes
+4 times, and leaves the limit on age.
