@@ -1,5 +1,6 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.bench.workload.WorkloadReader;
@@ -125,7 +126,7 @@ final class FileTargets {
     Path path = Path.of("/unused");
     WormholeConfig config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL), new CellId(1),
             IntStream.range(0, Thresholds.SLOT_COUNT)
                 .mapToObj(
                     host -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 7400 + host))

@@ -59,7 +59,7 @@ public record CoreSettings(
     checkRange("maxClockSkewMillis", maxClockSkew.toMillis(), 1, MAX_DURATION_MILLIS);
     checkRange("maxTransfersPerHost", maxTransfersPerHost, 2, MAX_GROUPS);
     checkRange("controlBytesPerSecond", controlBytesPerSecond, 100_000, 100_000_000_000L);
-    checkRange("segmentBytes", segmentBytes, 1024, 1 << 29);
+    checkRange("segmentBytes", segmentBytes, 1024, 1 << 28);
   }
 
   /** Returns the settings for a LAN. */

@@ -14,7 +14,7 @@ public interface Storage {
 
   /**
    * Replaces the file atomically in the background, then runs {@code onDurable} as a separate event
-   * of the core. At most one replacement is in progress.
+   * of the core. No write to that file is in progress.
    */
   void replace(String name, byte[] content, Runnable onDurable);
 }

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.bundle;
 
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
@@ -75,7 +76,11 @@ public record HostBundle(
         });
   }
 
-  public int getSlot() {
+  public CellId getCellId() {
+return CellId.deriveFrom(wormholeKeys);
+}
+
+public int getSlot() {
     return inventory.getSlot(host);
   }
 

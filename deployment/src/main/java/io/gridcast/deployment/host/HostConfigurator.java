@@ -38,7 +38,7 @@ final class HostConfigurator {
     Path replicaConfigs = writeReplicaConfigs(bundle);
     WormholeConfig config =
         new WormholeConfig(
-            inventory.getCoreSettings(bundle.host()),
+            inventory.getCoreSettings(bundle.host()), bundle.getCellId(),
             inventory.getCellHosts(bundle.host().cell()).stream()
                 .map(host -> new InetSocketAddress(host.controlAddress(), host.basePort()))
                 .toList(),

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.protocol.Limits;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.RetainedSize;
@@ -22,6 +23,8 @@ import java.util.function.BooleanSupplier;
 
 /** Seven hosts and their groups, with the checks that span them. It boots when it is created. */
 public final class Cell {
+static final CellId ID = new CellId(1);
+
   private static final long SAMPLE_INTERVAL_NANOS = 100 * Nanos.MILLISECOND;
   private static final long POLL_INTERVAL_NANOS = 10 * Nanos.MILLISECOND;
   private static final long MAX_LINK_QUEUE_BYTES = 16L * Limits.MAX_FRAME_BYTES;

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Machine;
@@ -41,8 +42,8 @@ public final class SimulatedHost {
     wormholeDirectory = new SimulatedDirectory(device, false);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     machine.setRunningProcess(process);
-    WormholeCore.initializeStorage(
-        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()));
+    CellLog.initializeStorage(
+        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()), Cell.ID, index, null);
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
 

@@ -47,7 +47,7 @@ public final class SimulatedWormhole implements WormholePorts {
     this.process = process;
     core =
         new WormholeCore(
-            environment.getSettings().toCoreSettings(host.getIndex()),
+            environment.getSettings().toCoreSettings(host.getIndex()), Cell.ID,
             this,
             new WormholeStorage(
                 directory,

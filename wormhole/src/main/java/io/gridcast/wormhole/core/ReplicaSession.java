@@ -33,6 +33,7 @@ final class ReplicaSession {
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
+final HistoryId historyId;
   final long[] counters = new long[CounterReport.MAX_COUNTERS];
   AppliedReport appliedReport = new AppliedReport(0, Digest.ZERO);
   boolean writable = true;
@@ -57,6 +58,7 @@ final class ReplicaSession {
   ReplicaSession(HostContext context, long incarnation, long nowNanos) {
     this.context = context;
     this.incarnation = incarnation;
+historyId = context.historyId().get();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
     joinCommand = new RepeatedCommand(context.outbox());
@@ -177,7 +179,7 @@ final class ReplicaSession {
               .trySendNotice(
                   group.id,
                   new WormholeNotice.Welcome(
-                      HistoryId.UPGRADED,
+                      historyId,
                       view,
                       slot.joinIndex,
                       slot.joinCheckpoint,
@@ -216,7 +218,7 @@ final class ReplicaSession {
           .sendCertificate(
               incarnation,
               new ViewCertificate(
-                  HistoryId.UPGRADED,
+                  historyId,
                   group.id,
                   group.view,
                   group.history.getLastIndex(),

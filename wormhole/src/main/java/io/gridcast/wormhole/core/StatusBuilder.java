@@ -62,7 +62,7 @@ final class StatusBuilder {
 
   private void addLogAlarms(LogStatus status) {
     if (status.halted()) {
-      alarms.add(new Alarm(AlarmType.FORK, -1, -1, "halted: " + log.getForkEvidence()));
+      alarms.add(new Alarm(AlarmType.FORK, -1, settings.host(), "host=" + settings.host() + " halted, and keeps its data: " + log.getForkEvidence()));
     } else if (status.coordinatorHost() < 0) {
       alarms.add(
           new Alarm(
@@ -74,7 +74,7 @@ final class StatusBuilder {
                   + " voter="
                   + status.voter()
                   + " diskEmpty="
-                  + status.diskEmpty()));
+                  + status.diskEmpty() + " " + log.describeColdStart()));
     }
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       if (!log.isReachable(host)) {
@@ -83,7 +83,7 @@ final class StatusBuilder {
                 AlarmType.HOST_UNREACHABLE,
                 -1,
                 host,
-                "host=" + host + " is silent on the control channel"));
+                "host=" + host + " " + log.describeFailure(host)));
       }
     }
     long offsetMillis = status.clockOffsetMicros() / 1000;

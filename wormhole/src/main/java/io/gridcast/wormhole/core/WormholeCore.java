@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
@@ -49,22 +50,17 @@ public final class WormholeCore {
   private final Set<LocalReplica> waitingReplicas = new LinkedHashSet<>();
 
   /** Recovers from {@code storage}, which counts as a lost disk if it is blank. */
-  public WormholeCore(CoreSettings settings, WormholePorts ports, Storage storage) {
+  public WormholeCore(CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage) {
     this.settings = settings;
     this.ports = ports;
     state = new CellState(ports::recordAudit);
-    log = new CellLog(settings, ports, storage, new Application());
+    log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getBootId());
     HostContext context =
-        new HostContext(settings.host(), log.getBootId(), ports, state, outbox, barriers);
+        new HostContext(settings.host(), log.getBootId(), log::getHistoryId, ports, state, outbox, barriers);
     orders = new OperatorOrders(context);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
-  }
-
-  /** Prepares blank storage for the first boot of a new cell. */
-  public static void initializeStorage(Storage storage) {
-    CellLog.initializeStorage(storage);
   }
 
   /** Takes an authenticated frame from another wormhole of the cell. */
@@ -109,7 +105,7 @@ public final class WormholeCore {
   public long poll() {
     if (!log.getForkEvidence().isEmpty()) {
       replicas.values().forEach(LocalReplica::killProcess);
-      return Long.MAX_VALUE;
+return log.poll();
     }
     long nowNanos = ports.getNanos();
 

@@ -1,5 +1,9 @@
 package io.gridcast.wormhole.log;
 
+import java.util.Arrays;
+import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -43,8 +47,8 @@ public final class CellLog {
   private long runningSinceNanos;
 
   public CellLog(
-      CoreSettings settings, WormholePorts ports, Storage storage, LogApplication application) {
-    node = new LogNode(settings, ports, storage, application);
+      CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage, LogApplication application) {
+    node = new LogNode(settings, cellId, ports, storage, application);
     long nowNanos = ports.getNanos();
     election = new Election(node, this::onElected, nowNanos);
     probedAtNanos = nowNanos - node.probeNanos;
@@ -53,15 +57,31 @@ public final class CellLog {
     runningSinceNanos = nowNanos;
   }
 
-  /** Marks blank storage as that of a new cell, as opposed to a lost disk. */
-  public static void initializeStorage(Storage storage) {
-    if (storage.read(Snapshot.FILE_NAME).length > 0
+  /**
+   * Marks blank storage as that of a new cell, as opposed to a lost disk. The last step is atomic,
+   * so a call that a crash interrupted can be repeated. {@code storage} must be synchronous.
+   */
+  public static void initializeStorage(
+      Storage storage, CellId cellId, int host, @Nullable Genesis genesis) {
+    Snapshot snapshot =
+        genesis == null ? new Snapshot(LogPosition.START, new byte[0]) : genesis.createSnapshot();
+    byte[] stored = storage.read(Snapshot.FILE_NAME);
+    if ((stored.length > 0 && !Arrays.equals(stored, snapshot.bytes()))
         || SegmentFiles.NAMES.stream().anyMatch(name -> storage.read(name).length > 0)) {
       throw new RefusedException("the data directory already holds a cell log");
     }
-    LogStore store = new LogStore(storage, 0, LogPosition.START);
-    store.writePromise(0, false);
+    if (genesis != null) {
+      storage.replace(Snapshot.FILE_NAME, snapshot.bytes(), () -> {});
+    }
+    LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
+    store.writePromise(store.getTerm(), false);
+    store.files.runWhenSynced(() -> {});
     store.files.startSync();
+  }
+
+  /** Returns the history of the last applied record. */
+  public HistoryId getHistoryId() {
+    return node.store.getPosition(node.commitIndex).getHistoryId();
   }
 
   public long getBootId() {
@@ -106,6 +126,17 @@ public final class CellLog {
   public boolean isReachable(int host) {
     long silentNanos = node.ports.getNanos() - Math.max(getHeardAtNanos(host), runningSinceNanos);
     return silentNanos < node.settings.hostTimeout().toNanos();
+  }
+
+  /** Returns why {@code host} is not reachable. */
+  public String describeFailure(int host) {
+    String failure = node.peers.get(host).failure;
+    return failure.isEmpty() ? "is silent on the control channel" : failure;
+  }
+
+  /** Returns the disks that keep this host from a cold start. */
+  public String describeColdStart() {
+    return election.evaluateColdStart(node.ports.getNanos()).toString();
   }
 
   /** Sends soft state to the coordinator or candidate. It may be lost. */
@@ -154,31 +185,37 @@ public final class CellLog {
   }
 
   public void onFrame(int sender, byte[] bytes) {
-    if (!node.forkEvidence.isEmpty()) {
+    long nowNanos = node.ports.getNanos();
+    ControlFrame frame;
+    try {
+      frame = Decoder.decode(bytes, ControlFrame::readFrom);
+    } catch (MalformedDataException e) {
+      node.peers.get(sender).failure = "runs another release: " + e.getMessage();
       return;
     }
-    long nowNanos = node.ports.getNanos();
-    ControlFrame frame = Decoder.decode(bytes, ControlFrame::readFrom);
     if (node.peers.recordFrame(sender, frame, nowNanos)) {
       node.sendMessage(sender, election.createProbe(nowNanos));
       if (coordinator != null) {
         coordinator.onBootChanged(sender, nowNanos);
       }
     }
-    if (frame.message() instanceof Probe probe) {
-      node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
-    } else if (frame.receiverBootId() == node.bootId) {
-      dispatchFrame(sender, frame, nowNanos);
-      updateRole(nowNanos);
+    if (!node.forkEvidence.isEmpty()) {
+      return;
     }
+    if (frame.message() instanceof Probe probe) {
+      onProbe(probe, nowNanos);
+    } else if (frame.receiverBootId() == node.bootId && !isFromOtherLog(sender, frame)) {
+      dispatchFrame(sender, frame, nowNanos);
+    }
+    updateRole(nowNanos);
   }
 
   /** Runs timers, sends and starts a sync. Returns the monotonic time at which to call it again. */
   public long poll() {
-    if (!node.forkEvidence.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
     long nowNanos = node.ports.getNanos();
+    if (!node.forkEvidence.isEmpty()) {
+      return sendProbesIfDue(nowNanos); // A cold start then need not wait for this host.
+    }
     allowForLocalPause(nowNanos);
     if (coordinator != null && shouldStepDown(coordinator, nowNanos)) {
       node.coordinatorHost = LogNode.NO_HOST;
@@ -191,6 +228,12 @@ public final class CellLog {
     updateRole(nowNanos);
     node.compactLog();
     node.store.files.startSync();
+    pollDeadlineNanos = Math.min(deadlineNanos, sendProbesIfDue(nowNanos));
+    return pollDeadlineNanos;
+  }
+
+  /** Returns when the next probes are due. */
+  private long sendProbesIfDue(long nowNanos) {
     long probeIntervalNanos =
         node.coordinatorHost == LogNode.NO_HOST ? node.timeoutNanos : node.probeNanos;
     if (nowNanos - probedAtNanos >= probeIntervalNanos) {
@@ -198,8 +241,36 @@ public final class CellLog {
       node.clock.slewToward(node.getMedianWallMicros(), probeIntervalNanos);
       node.broadcastMessage(election.createProbe(nowNanos));
     }
-    pollDeadlineNanos = Math.min(deadlineNanos, probedAtNanos + probeIntervalNanos);
-    return pollDeadlineNanos;
+    return probedAtNanos + probeIntervalNanos;
+  }
+
+  /** Halts once a quorum runs on a log that diverges from this one. One disk halts no other. */
+  private void onProbe(Probe probe, long nowNanos) {
+    LogPosition last = node.store.getLast();
+    if (!last.divergesFrom(probe.last())) {
+      node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+    } else if (node.peers.getProbesSince(nowNanos - 2 * node.probeNanos).values().stream()
+            .filter(peer -> peer.hasCoordinator() && peer.last().isHistoryCommitted())
+            .filter(peer -> last.divergesFrom(peer.last()))
+            .count()
+        >= Thresholds.QUORUM) {
+      node.forkEvidence =
+          "the disk holds " + last + ", with records that the cell lacks at " + probe.last();
+    }
+  }
+
+  /** Returns whether following the sender could overwrite committed records. */
+  private boolean isFromOtherLog(int sender, ControlFrame frame) {
+    LogPosition last = node.store.getLast();
+    if (frame.senderBranchId() == last.getBranchId()
+        || last.index() == 0
+        || !(frame.message() instanceof Append || frame.message() instanceof SnapshotChunk)) {
+      return false;
+    }
+    Probe probe = node.peers.get(sender).probe;
+    return probe == null
+        || probe.last().getBranchId() != frame.senderBranchId()
+        || !probe.last().covers(last);
   }
 
   private void dispatchFrame(int sender, ControlFrame frame, long nowNanos) {
@@ -212,7 +283,7 @@ public final class CellLog {
       node.application.onReports(sender, reports.bytes());
     } else {
       if (frame.senderTerm() > node.store.getTerm()) {
-        node.adoptTerm(frame.senderTerm());
+        node.adoptTerm(frame.senderTerm(), sender);
         updateRole(nowNanos);
       }
       if (frame.senderTerm() == node.store.getTerm()) {
@@ -235,10 +306,11 @@ public final class CellLog {
     }
   }
 
-  private void onElected(List<LogRecord.Boot> coldBoots) {
-    coordinator = new Coordinator(node, coldBoots, node.ports.getNanos());
+  private void onElected(LogRecord.Kind kind, List<LogRecord.Boot> coldBoots) {
+    coordinator = new Coordinator(node, kind, coldBoots, node.ports.getNanos());
     node.coordinatorHost = node.host;
-    probedAtNanos -= node.probeNanos; // The others learn of a new epoch from a probe.
+    // The others learn of a new epoch and a new branch from a probe.
+ node.broadcastMessage(election.createProbe(node.ports.getNanos()));
   }
 
   private Follower followCoordinator(int sender, long nowNanos) {
@@ -256,7 +328,8 @@ public final class CellLog {
   /** Drops a role that has ended, and tells the application of a change. */
   private void updateRole(long nowNanos) {
     if (!node.forkEvidence.isEmpty()) {
-      node.coordinatorHost = LogNode.NO_HOST;
+node.voter = false;
+ node.coordinatorHost = LogNode.NO_HOST;
     }
     if (coordinator != null && node.coordinatorHost != node.host) {
       coordinator = null;

@@ -3,46 +3,83 @@ package io.gridcast.wormhole.log;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 
-/** Decides when hosts that lack a quorum of voters may form a term. */
+/** Decides whether one host may form a term from its own log, without a quorum of voters. */
 final class ColdStart {
-  private static final int MAX_EMPTY_DISKS = Thresholds.MAX_HOSTILE;
+  private static final int MAX_LOST_DISKS = Thresholds.MAX_HOSTILE;
 
-  private ColdStart() {}
+  /** The hosts that can promise the term and adopt this host's log. */
+  final List<Integer> participants = new ArrayList<>();
+
+  /** Whether another host can form a term, and precedes this one by its log or else its index. */
+  boolean hasPreferredCandidate;
+
+  private final Collection<Probe> probes;
+  private final List<Integer> lostDiskHosts = new ArrayList<>();
+  private final List<Integer> newerLogHosts = new ArrayList<>();
+  private final List<Integer> divergedHosts = new ArrayList<>();
+  private final List<Integer> haltedHosts = new ArrayList<>();
+  private int replacedCount;
+  private int logCount;
+
+  /** {@code probes} includes that of {@code localHost}, whose log ends at {@code last}. */
+  ColdStart(int localHost, LogPosition last, Map<Integer, Probe> probes) {
+    this.probes = probes.values();
+    probes.forEach(
+        (host, probe) -> {
+          boolean covered = last.covers(probe.last());
+          boolean covering = probe.last().covers(last);
+          hasPreferredCandidate |= probe.coldCandidate() && !probe.halted() && (covered == covering ? host < localHost : covering);
+          if (!covered && last.replaces(probe.last())) {
+            replacedCount++; // An operator gave up what this host has in excess.
+          } else if (probe.halted()) {
+            haltedHosts.add(host);
+          } else if (!covered) {
+            (covering || probe.last().replaces(last) ? newerLogHosts : divergedHosts).add(host);
+          } else if (!probe.syncingPromise()) {
+            participants.add(host);
+            logCount += probe.last().index() > 0 ? 1 : 0;
+            if (probe.diskEmpty() || (probe.newlyFormatted() && last.index() > 0)) {
+              lostDiskHosts.add(host);
+            }
+          }
+        });
+  }
 
   /**
-   * Returns the rule under which the hosts in {@code probes} may start. A committed record was
-   * synced on 4 disks; each rule but the forced one hears one of them that still has it, if at most
-   * 3 disks are lost or rolled back, and at most 2 of each.
+   * Returns the rule under which the participants may start. A committed record was synced on 4
+   * disks; each rule but the forced one hears one of them that still has it, if at most 3 disks are
+   * lost or rolled back, and at most 2 of each.
    */
-  static Optional<Event> selectRule(Collection<Probe> probes, boolean timeoutElapsed) {
-    long voterCount = probes.stream().filter(Probe::voter).count();
-    long emptyCount = probes.stream().filter(Probe::diskEmpty).count();
-    if (voterCount >= Thresholds.QUORUM || probes.stream().anyMatch(Probe::hasCoordinator)) {
+  Optional<Event> selectRule(boolean timeoutElapsed) {
+    int intactCount = participants.size() - lostDiskHosts.size();
+    int lostCount = lostDiskHosts.size() + divergedHosts.size() + haltedHosts.size();
+    if (participants.size() < Thresholds.QUORUM
+        || probes.stream().filter(Probe::voter).count() >= Thresholds.QUORUM
+        || probes.stream().anyMatch(Probe::hasCoordinator)) {
       return Optional.empty();
-    } else if (probes.size() == Thresholds.SLOT_COUNT && emptyCount <= MAX_EMPTY_DISKS) {
+    } else if (intactCount + lostCount + replacedCount == Thresholds.SLOT_COUNT
+        && lostCount <= MAX_LOST_DISKS) {
       return Optional.of(
-          emptyCount == 0 ? Event.COLD_START_ALL_HOSTS : Event.COLD_START_WITH_EMPTY_DISKS);
-    } else if (timeoutElapsed && probes.size() - emptyCount >= Thresholds.SLOT_COUNT - 1) {
+          lostCount == 0 ? Event.COLD_START_ALL_HOSTS : Event.COLD_START_WITH_EMPTY_DISKS);
+    } else if (timeoutElapsed && intactCount >= Thresholds.SLOT_COUNT - 1) {
       return Optional.of(Event.COLD_START_SIX_HOSTS);
-    } else if (probes.size() >= Thresholds.QUORUM && probes.stream().anyMatch(Probe::forced)) {
+    } else if (probes.stream().anyMatch(Probe::forced)
+        && newerLogHosts.isEmpty()
+        && (divergedHosts.isEmpty() || divergedHosts.size() < logCount)) {
       return Optional.of(Event.COLD_START_FORCED);
     }
     return Optional.empty();
   }
 
-  /** Returns the lowest host among those with the most recent log. */
-  static int selectCandidate(NavigableMap<Integer, Probe> probes) {
-    Map.Entry<Integer, Probe> best = probes.firstEntry();
-    for (Map.Entry<Integer, Probe> entry : probes.entrySet()) {
-      if (LogPosition.RECENCY.compare(entry.getValue().last(), best.getValue().last()) > 0) {
-        best = entry;
-      }
-    }
-    return best.getKey();
+  @Override
+  public String toString() {
+    return "lostDiskHosts=%s newerLogHosts=%s divergedHosts=%s"
+        .formatted(lostDiskHosts, newerLogHosts, divergedHosts);
   }
 }

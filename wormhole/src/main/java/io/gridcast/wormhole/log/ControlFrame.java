@@ -5,16 +5,16 @@ import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 
 /** A message between two boots. One meant for an earlier boot of its receiver is ignored. */
-record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, ControlMessage message)
+record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, long senderBranchId, ControlMessage message)
     implements Encodable {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   static ControlFrame readFrom(Decoder decoder) {
     decoder.expectVersion("control frame", VERSION);
     return new ControlFrame(
         decoder.getLong(),
         decoder.getLong(),
-        decoder.getCounter(),
+        decoder.getCounter(), decoder.getLong(),
         ControlMessage.readFrom(decoder));
   }
 
@@ -24,7 +24,7 @@ record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, Con
         .putByte(VERSION)
         .putLong(senderBootId)
         .putLong(receiverBootId)
-        .putLong(senderTerm)
+        .putLong(senderTerm).putLong(senderBranchId)
         .put(message);
   }
 }

@@ -12,9 +12,15 @@ import java.util.List;
 /** The body of a control frame. */
 sealed interface ControlMessage extends Encodable {
   /** What remains of a frame for records or a chunk, after the longest header. */
-  int MAX_BODY_BYTES = WormholePorts.MAX_FRAME_BYTES - 100;
+  int MAX_BODY_BYTES = WormholePorts.MAX_FRAME_BYTES - 104;
 
-  /** Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs. */
+  /**
+   * Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs.
+   *
+   * @param newlyFormatted whether the sender has been in no term
+   * @param coldCandidate whether a rule lets the sender form a term
+   * @param heardHostMask bit i is set if the sender has a recent probe from host i
+   */
   record Probe(
       long wallMicros,
       long epochMicros,
@@ -22,14 +28,16 @@ sealed interface ControlMessage extends Encodable {
       boolean voter,
       boolean diskEmpty,
       boolean hasCoordinator,
-      boolean forced,
+      boolean forced, boolean newlyFormatted, boolean syncingPromise, boolean coldCandidate, boolean halted, int heardHostMask,
       LogPosition last)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(0).putLong(wallMicros).putLong(epochMicros).putLong(cellMicros);
       encoder.putBoolean(voter).putBoolean(diskEmpty);
-      encoder.putBoolean(hasCoordinator).putBoolean(forced).put(last);
+      encoder.putBoolean(hasCoordinator).putBoolean(forced).putBoolean(newlyFormatted);
+encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
+encoder.putByte(heardHostMask).put(last);
     }
   }
 
@@ -89,11 +97,11 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
-  record SnapshotChunk(LogPosition position, int totalBytes, int offset, byte[] bytes)
+  record SnapshotChunk(long index, Digest hash, int totalBytes, int offset, byte[] bytes)
       implements ControlMessage {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(5).put(position).putInt(totalBytes).putInt(offset).putBytes(bytes);
+      encoder.putByte(5).putLong(index).put(hash).putInt(totalBytes).putInt(offset).putBytes(bytes);
     }
   }
 
@@ -123,8 +131,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),
-              decoder.getBoolean(),
-              LogPosition.readFrom(decoder));
+              decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getByte(), LogPosition.readFrom(decoder));
       case 1 ->
           new VoteRequest(
               decoder.getEnum(Ballot.values()),
@@ -134,8 +141,7 @@ sealed interface ControlMessage extends Encodable {
       case 3 -> readAppend(decoder);
       case 4 -> new Ack(decoder.getBoolean(), decoder.getCounter(), decoder.getBoolean());
       case 5 ->
-          new SnapshotChunk(
-              LogPosition.readFrom(decoder),
+          new SnapshotChunk(decoder.getCounter(), Digest.readFrom(decoder),
               decoder.getInt(),
               decoder.getInt(),
               decoder.getBytes(MAX_BODY_BYTES));

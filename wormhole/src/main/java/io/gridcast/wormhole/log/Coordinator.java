@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.log.LogRecord.Kind;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
@@ -41,7 +42,7 @@ final class Coordinator {
   private long syncedIndex;
 
   /** Appends the term's first record, which names the participants if this is a cold start. */
-  Coordinator(LogNode node, List<Boot> coldBoots, long nowNanos) {
+  Coordinator(LogNode node, Kind kind, List<Boot> coldBoots, long nowNanos) {
     this.node = node;
     term = node.store.getTerm();
     electedAtNanos = nowNanos;
@@ -58,11 +59,11 @@ final class Coordinator {
       }
     }
     syncedIndex = termStartIndex - 1;
-    if (!coldBoots.isEmpty()) {
-      node.beginEpochIfNeeded();
+    if (!coldBoots.isEmpty() || !node.clock.isKnown()) {
+node.beginEpochIfNeeded();
     }
     // Every term repeats the epoch, since the record that began it may not have committed.
-    appendRecord(coldBoots, node.application.encodeEpoch(node.clock.getEpochMicros()));
+    appendRecord(kind, coldBoots, node.application.encodeEpoch(node.clock.getEpochMicros()));
     if (!coldBoots.isEmpty()) {
       node.becomeVoter();
       node.runWhenSynced(this::advanceCommitIndex);
@@ -133,7 +134,7 @@ final class Coordinator {
     while (hasAppendablePayload()) {
       byte[] payload = node.application.takePayload();
       byteCount += payload.length;
-      appendRecord(List.of(), payload);
+      appendRecord(Kind.ORDINARY, List.of(), payload);
     }
     if (byteCount >= SHARED_ROUND_BYTES) {
       roundBudget.take(1, nowNanos);
@@ -142,8 +143,9 @@ final class Coordinator {
     return Long.MAX_VALUE;
   }
 
+  /** Commands wait for their history's first commit; see {@link LogPosition#covers}. */
   private boolean hasAppendablePayload() {
-    return node.store.getLastIndex() - node.commitIndex < MAX_UNCOMMITTED_RECORDS
+    return (isCurrent() || node.store.getLast().isHistoryCommitted()) && node.store.getLastIndex() - node.commitIndex < MAX_UNCOMMITTED_RECORDS
         && node.application.hasPayload();
   }
 
@@ -151,17 +153,17 @@ final class Coordinator {
   private void appendBootRecord() {
     for (FollowerProgress follower : followers) {
       if (follower.answered && !follower.voter && follower.bootRecordIndex == 0) {
-        appendRecord(List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD);
+        appendRecord(Kind.ORDINARY, List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD);
         follower.bootRecordIndex = node.store.getLastIndex();
       }
     }
   }
 
-  private void appendRecord(List<Boot> boots, byte[] payload) {
+  private void appendRecord(Kind kind, List<Boot> boots, byte[] payload) {
     LogPosition last = node.store.getLast();
     node.store.appendRecord(
         LogRecord.create(
-            last.index() + 1, last.hash(), term, node.getCellMicros(), boots, payload));
+            last.index() + 1, last.hash(), term, node.getCellMicros(), node.commitIndex, kind, boots, payload));
     node.runWhenSynced(
         () -> {
           syncedIndex = last.index() + 1;

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.log.LogRecord.Kind;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ballot;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /**
  * Campaigns and votes. A host votes only for a term above every term that it has seen, so it never
@@ -22,13 +23,15 @@ import java.util.function.Consumer;
  */
 final class Election {
   /** A cold start waits this many timeouts, so that an ordinary election comes first. */
-  private static final int COLD_TIMEOUT_COUNT = 4;
+  private static final int COLD_TIMEOUT_COUNT = 3;
+
+  private static final long NEVER = Long.MAX_VALUE;
 
   /** A cold start needs the grant of each of {@code coldBoots}; the others need a quorum. */
   private record Campaign(long term, Event outcome, List<Boot> coldBoots, Set<Boot> grants) {}
 
   private final LogNode node;
-  private final Consumer<List<Boot>> onElected;
+  private final BiConsumer<Kind, List<Boot>> onElected;
 
   /** A vote stays open during the next pre-vote, so grants from slow disks still win it. */
   private final Map<Ballot, Campaign> campaigns = new EnumMap<>(Ballot.class);
@@ -40,8 +43,14 @@ final class Election {
   private long campaignAtNanos;
   private long forcedUntilNanos;
 
+  /** Since when a rule has let this host form a term by a cold start, or {@link #NEVER}. */
+  private long coldCandidateSinceNanos = NEVER;
+
+  /** Until then a host that is syncing a promise delays the next cold start. */
+  private long promiseDeadlineNanos = Long.MIN_VALUE;
+
   /** {@code onElected} takes the participants of a cold start, or an empty list. */
-  Election(LogNode node, Consumer<List<Boot>> onElected, long nowNanos) {
+  Election(LogNode node, BiConsumer<Kind, List<Boot>> onElected, long nowNanos) {
     this.node = node;
     this.onElected = onElected;
     coordinatorHeardAtNanos = nowNanos - node.timeoutNanos;
@@ -55,7 +64,8 @@ final class Election {
     coordinatorHeardAtNanos = nowNanos;
     campaignAtNanos = nowNanos + node.timeoutNanos + rank * node.timeoutNanos / 12;
     forcedUntilNanos = nowNanos;
-    campaigns.clear();
+coldCandidateSinceNanos = NEVER;
+campaigns.clear();
   }
 
   /** The random part separates candidates that split a vote, which would otherwise repeat it. */
@@ -76,7 +86,8 @@ final class Election {
         node.voter,
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),
-        nowNanos < forcedUntilNanos,
+        nowNanos < forcedUntilNanos, node.store.getTerm() == 0, syncingPromise, coldCandidateSinceNanos != NEVER, !node.forkEvidence.isEmpty(),
+        getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
         node.store.getLast());
   }
 
@@ -91,7 +102,7 @@ final class Election {
     if (!eligible
         || syncingPromise
         || request.term() <= node.store.getTerm()
-        || LogPosition.RECENCY.compare(request.last(), node.store.getLast()) < 0) {
+        || !request.last().covers(node.store.getLast())) {
       return;
     }
     VoteGrant grant = new VoteGrant(request.ballot(), request.term());
@@ -135,7 +146,7 @@ final class Election {
     } else if (grant.term() == node.store.getTerm()) {
       campaigns.clear();
       node.countEvent(campaign.outcome());
-      onElected.accept(campaign.coldBoots());
+      onElected.accept(getRecordKind(campaign.outcome()), campaign.coldBoots());
     }
   }
 
@@ -146,37 +157,55 @@ final class Election {
     }
     node.coordinatorHost = LogNode.NO_HOST;
     postponeCampaign(nowNanos + node.heartbeatNanos);
-    if (syncingPromise) {
-      return campaignAtNanos;
-    }
-    long silentTimeoutCount = (nowNanos - coordinatorHeardAtNanos) / node.timeoutNanos;
-    if (silentTimeoutCount >= COLD_TIMEOUT_COUNT && tryColdStart(nowNanos)) {
-      return campaignAtNanos;
-    }
-    if (node.voter && node.clock.isKnown()) {
+    // A host that knows the cell's time goes first, since any other must begin an epoch.
+    boolean due = node.clock.isKnown() || nowNanos - coordinatorHeardAtNanos > COLD_TIMEOUT_COUNT * node.timeoutNanos;
+    if (!tryColdStart(nowNanos) && !syncingPromise && node.voter && due) {
       startCampaign(
           Ballot.PRE_VOTE, getHighestKnownTerm() + 1, Event.ELECTION_WON, List.of(), nowNanos);
     }
     return campaignAtNanos;
   }
 
-  private boolean tryColdStart(long nowNanos) {
-    NavigableMap<Integer, Probe> probes =
-        node.peers.getProbesSince(nowNanos - 3 * node.timeoutNanos);
+  /** Only a link that works in both directions can carry a promise. */
+  ColdStart evaluateColdStart(long nowNanos) {
+    NavigableMap<Integer, Probe> probes = getRecentProbes(nowNanos);
+    probes.values().removeIf(probe -> (probe.heardHostMask() >> node.host & 1) == 0);
     probes.put(node.host, createProbe(nowNanos));
-    boolean timeoutElapsed =
-        nowNanos - coordinatorHeardAtNanos >= node.settings.coldStartTimeout().toNanos();
-    Optional<Event> rule = ColdStart.selectRule(probes.values(), timeoutElapsed);
-    if (rule.isEmpty() || ColdStart.selectCandidate(probes) != node.host) {
+    return new ColdStart(node.host, node.store.getLast(), probes);
+  }
+
+  private NavigableMap<Integer, Probe> getRecentProbes(long nowNanos) {
+    return node.peers.getProbesSince(nowNanos - 3 * node.timeoutNanos);
+  }
+
+  private Kind getRecordKind(Event outcome) {
+    if (outcome == Event.COLD_START_FORCED || node.store.getLastIndex() == 0) {
+      return Kind.NEW_HISTORY;
+    }
+    return outcome == Event.ELECTION_WON ? Kind.ORDINARY : Kind.NEW_BRANCH;
+  }
+
+  private boolean tryColdStart(long nowNanos) {
+    ColdStart coldStart = evaluateColdStart(nowNanos);
+    long silentNanos = nowNanos - coordinatorHeardAtNanos;
+    Optional<Event> rule =
+        coldStart.selectRule(silentNanos >= node.settings.coldStartTimeout().toNanos());
+    coldCandidateSinceNanos =
+        rule.isEmpty() || syncingPromise ? NEVER : Math.min(coldCandidateSinceNanos, nowNanos);
+    // The candidates first learn of each other. A new term would void the promises being synced.
+    if (coldCandidateSinceNanos > nowNanos - COLD_TIMEOUT_COUNT * node.timeoutNanos
+        || coldStart.hasPreferredCandidate
+        || (nowNanos < promiseDeadlineNanos
+            && getRecentProbes(nowNanos).values().stream().anyMatch(Probe::syncingPromise))) {
       return false;
     }
     List<Boot> boots =
-        probes.keySet().stream()
+        coldStart.participants.stream()
             .map(
                 host ->
                     new Boot(host, host == node.host ? node.bootId : node.peers.get(host).bootId))
             .toList();
-    startCampaign(Ballot.COLD_VOTE, getHighestKnownTerm() + 1, rule.get(), boots, nowNanos);
+    startCampaign(Ballot.COLD_VOTE, getHighestKnownTerm() + 1, rule.orElseThrow(), boots, nowNanos);
     return true;
   }
 
@@ -205,7 +234,8 @@ final class Election {
   }
 
   private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {
-    node.adoptTerm(term);
+    node.adoptTerm(term, candidate);
+promiseDeadlineNanos = node.ports.getNanos() + node.settings.hostTimeout().toNanos();
     node.candidateHost = candidate;
     node.voter &= ballot != Ballot.COLD_VOTE;
     syncingPromise = true;

@@ -77,13 +77,12 @@ final class Follower {
   }
 
   void onSnapshotChunk(SnapshotChunk chunk) {
-    LogPosition position = chunk.position();
-    if (checkPosition(position.index(), position.hash()) || position.index() <= node.commitIndex) {
-      gapIndex = Math.max(position.index(), node.commitIndex);
+    if (checkPosition(chunk.index(), chunk.hash()) || chunk.index() <= node.commitIndex) {
+      gapIndex = Math.max(chunk.index(), node.commitIndex);
       return;
     }
-    if (position.index() != snapshotIndex) {
-      snapshotIndex = position.index();
+    if (chunk.index() != snapshotIndex) {
+      snapshotIndex = chunk.index();
       snapshotBuffer = ByteBuffer.allocate(chunk.totalBytes());
     }
     if (chunk.offset() == snapshotBuffer.position()) {

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -53,7 +54,7 @@ final class LogNode {
   private long durableSnapshotIndex;
   private boolean writingSnapshot;
 
-  LogNode(CoreSettings settings, WormholePorts ports, Storage storage, LogApplication application) {
+  LogNode(CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage, LogApplication application) {
     this.settings = settings;
     this.ports = ports;
     this.storage = storage;
@@ -68,12 +69,17 @@ final class LogNode {
     budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
     forkEvidence = new String(storage.read(FORK_FILE_NAME), StandardCharsets.UTF_8);
     Optional<Snapshot> snapshot = Snapshot.parse(storage.read(Snapshot.FILE_NAME));
-    snapshot.ifPresent(found -> found.restoreInto(application));
+    DiskOwner owner = new DiskOwner(cellId, host);
     // Segment sizes differ, so that the hosts do not all pause for a snapshot at the same record.
     int segmentBytes = settings.segmentBytes() + host * (settings.segmentBytes() / 29);
     store =
         new LogStore(
-            storage, segmentBytes, snapshot.map(Snapshot::position).orElse(LogPosition.START));
+            storage, owner, segmentBytes, snapshot.map(Snapshot::position).orElse(LogPosition.START));
+    if (store.foreignOwner == null) {
+      snapshot.ifPresent(found -> found.restoreInto(application));
+    } else {
+      forkEvidence = "the disk belongs to " + store.foreignOwner + ", not to " + owner;
+    }
     commitIndex = store.getBaseIndex();
     durableSnapshotIndex = commitIndex;
   }
@@ -81,7 +87,7 @@ final class LogNode {
   /** Returns the bytes that the frame takes on the channel. */
   int sendMessage(int receiver, ControlMessage message) {
     byte[] frame =
-        new ControlFrame(bootId, peers.get(receiver).bootId, store.getTerm(), message).encode();
+        new ControlFrame(bootId, peers.get(receiver).bootId, store.getTerm(), store.getLast().getBranchId(), message).encode();
     ports.sendControl(receiver, frame);
     return frame.length + ChannelBudget.FRAME_OVERHEAD_BYTES / 2;
   }
@@ -116,8 +122,10 @@ final class LogNode {
   }
 
   /** Leaves the current term, and with it its coordinator. */
-  void adoptTerm(long term) {
-    store.writePromise(term, store.isDiskEmpty());
+  void adoptTerm(long term, int sourceHost) {
+    // A host that was formatted after the cell's first start has lost its disk.
+    boolean reformatted = store.getTerm() == 0 && peers.get(sourceHost).branchId != 0;
+    store.writePromise(term, store.isDiskEmpty() || reformatted);
     coordinatorHost = NO_HOST;
     candidateHost = NO_HOST;
   }
@@ -160,7 +168,7 @@ final class LogNode {
   }
 
   Snapshot captureSnapshot() {
-    return Snapshot.capture(store.getPosition(commitIndex), application);
+    return Snapshot.capture(store.getPosition(commitIndex), application.estimateSnapshotBytes(), application::writeSnapshot);
   }
 
   /** Drops old records from memory, and frees the older segment by a snapshot. */

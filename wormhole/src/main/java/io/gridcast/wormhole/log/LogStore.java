@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import org.jspecify.annotations.Nullable;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -12,8 +13,14 @@ final class LogStore {
   private static final int PROMISE_ITEM = 0;
   private static final int RECORD_ITEM = 1;
 
+  private record Entry(LogRecord record, LogPosition position) {}
+
   final SegmentFiles files;
-  private final List<LogRecord> records = new ArrayList<>();
+
+  /** The host that wrote the files, if it is not this one. */
+  @Nullable DiskOwner foreignOwner;
+
+  private final List<Entry> records = new ArrayList<>();
   private LogPosition base;
   private long term;
   private boolean diskEmpty = true;
@@ -21,21 +28,32 @@ final class LogStore {
   /** The older segment may be overwritten once a durable snapshot reaches this index. */
   private long olderSegmentEndIndex;
 
+  /** The log's last record when the last recovered item was written. */
+  private long recoveredTerm;
+
+  private long recoveredIndex;
+
   /** Recovers the records that follow {@code snapshotPosition}. */
-  LogStore(Storage storage, int segmentBytes, LogPosition snapshotPosition) {
-    files = new SegmentFiles(storage, segmentBytes);
+  LogStore(Storage storage, DiskOwner owner, int segmentBytes, LogPosition snapshotPosition) {
+    files = new SegmentFiles(storage, owner, segmentBytes);
     base = snapshotPosition;
     term = base.term();
-    long highestStoredIndex = 0;
-    for (byte[] item : files.recoverItems()) {
-      highestStoredIndex = Math.max(highestStoredIndex, replayItem(new Decoder(item)));
+    List<Segment> segments = files.recoverSegments();
+    for (Segment segment : segments) {
+      for (SegmentBlock block : segment.blocks) {
+        foreignOwner = block.owner().equals(owner) ? foreignOwner : block.owner();
+        Decoder items = new Decoder(block.items());
+        while (items.getRemaining() > 0) {
+          replayItem(items);
+        }
+      }
     }
     olderSegmentEndIndex = getLastIndex();
-    if (!files.isStarted()) {
-      startNextSegment();
-    }
-    boolean snapshotLost = getLastIndex() == 0 && highestStoredIndex > 0;
-    writePromise(term, diskEmpty || snapshotLost); // A crash may have torn the segment's first.
+    // Damage to the snapshot or the older segment matters only if it leaves a gap.
+    boolean complete =
+        base.isAfter(recoveredTerm, recoveredIndex)
+            || (getLast().term() == recoveredTerm && getLastIndex() == recoveredIndex);
+    writePromise(term, diskEmpty || !complete || segments.get(1).damaged);
   }
 
   long getTerm() {
@@ -59,11 +77,11 @@ final class LogStore {
   }
 
   LogRecord getRecord(long index) {
-    return records.get((int) (index - base.index() - 1));
+    return getEntry(index).record();
   }
 
   LogPosition getPosition(long index) {
-    return index == base.index() ? base : getRecord(index).getPosition();
+    return index == base.index() ? base : getEntry(index).position();
   }
 
   boolean contains(long index, Digest hash) {
@@ -76,8 +94,8 @@ final class LogStore {
   void writePromise(long newTerm, boolean newDiskEmpty) {
     term = newTerm;
     diskEmpty = newDiskEmpty;
-    files.appendItem(
-        new Encoder(16).putByte(PROMISE_ITEM).putLong(term).putBoolean(diskEmpty).toBytes());
+    Encoder item = new Encoder(32).putByte(PROMISE_ITEM).putLong(term).putBoolean(diskEmpty);
+    files.appendItem(item.putLong(getLast().term()).putLong(getLastIndex()).toBytes());
   }
 
   /** Appends {@code record}, discarding any records from its index on. */
@@ -108,33 +126,35 @@ final class LogStore {
 
   void rotateIfPossible(long durableSnapshotIndex) {
     if (files.isFull() && durableSnapshotIndex >= olderSegmentEndIndex) {
-      startNextSegment();
+      olderSegmentEndIndex = getLastIndex();
+      files.startNextSegment();
+writePromise(term, diskEmpty);
     }
   }
 
-  private void startNextSegment() {
-    olderSegmentEndIndex = getLastIndex();
-    files.startNextSegment();
-    writePromise(term, diskEmpty);
+  private Entry getEntry(long index) {
+    return records.get((int) (index - base.index() - 1));
   }
 
-  /** Returns the item's index if it is a record, and otherwise 0. */
-  private long replayItem(Decoder item) {
+  private void replayItem(Decoder item) {
     if (item.getByte() == PROMISE_ITEM) {
       term = Math.max(term, item.getCounter());
       diskEmpty = item.getBoolean();
-      return 0;
+      recoveredTerm = item.getCounter();
+      recoveredIndex = item.getCounter();
+      return;
     }
-    long index = item.getCounter();
-    Digest previousHash = Digest.readFrom(item);
-    if (contains(index - 1, previousHash)) { // Otherwise the snapshot covers or supersedes it.
-      putRecord(LogRecord.readFrom(item, index, previousHash));
+    LogRecord record = LogRecord.readFrom(item, item.getCounter(), Digest.readFrom(item));
+    recoveredTerm = record.term();
+    recoveredIndex = record.index();
+    // Otherwise the snapshot covers or supersedes it.
+    if (contains(record.index() - 1, record.previousHash())) {
+      putRecord(record);
     }
-    return index;
   }
 
   private void putRecord(LogRecord record) {
     records.subList((int) (record.index() - base.index() - 1), records.size()).clear();
-    records.add(record);
+    records.add(new Entry(record, getLast().appendRecord(record)));
   }
 }

@@ -13,9 +13,13 @@ final class Peers {
   static final class Peer {
     long bootId;
     long term;
+ long branchId;
     long heardAtNanos;
     long probedAtNanos;
     @Nullable Probe probe;
+
+/** Why the last frame did not update {@code heardAtNanos}, or empty. */
+String failure = "";
   }
 
   private final Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
@@ -37,12 +41,18 @@ final class Peers {
     boolean bootChanged = peer.bootId != frame.senderBootId();
     peer.bootId = frame.senderBootId();
     peer.term = frame.senderTerm();
-    peer.heardAtNanos = nowNanos;
-    if (frame.message() instanceof Probe probe) {
+    peer.branchId = frame.senderBranchId();
+ if (frame.message() instanceof Probe probe) {
       peer.probe = probe;
       peer.probedAtNanos = nowNanos;
     } else if (bootChanged) {
       peer.probe = null;
+    }
+    if (peer.probe != null && peer.probe.halted()) {
+      peer.failure = "has halted with the alarm fork";
+    } else {
+      peer.failure = "";
+      peer.heardAtNanos = nowNanos;
     }
     return bootChanged;
   }

@@ -1,93 +1,84 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.Storage;
-import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
-import java.nio.ByteBuffer;
+import io.gridcast.wormhole.Storage;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A sequence of checksummed items in two files that are overwritten in turn. A sync therefore
- * changes no file's size and needs no journal commit.
- *
- * <p>A file starts with its generation. Each item is its length, its bytes, and a checksum that
- * covers the previous checksum, so nothing left from an earlier use or a torn write is read back.
+ * A sequence of items in two files that are overwritten in turn. A sync therefore changes no file's
+ * size and needs no journal commit. Each write has blocks of its own, so it can tear no other.
  */
 final class SegmentFiles {
   static final List<String> NAMES = List.of("segment-0", "segment-1");
 
-  private static final int VERSION = 2;
-  private static final int MAX_ITEM_BYTES = 2 * WormholePorts.MAX_FRAME_BYTES;
-  private static final int PREALLOCATION_BYTES = 256 << 10;
+  /** Names the newer segment, whose loss would otherwise leave the older one looking current. */
+  private static final String GENERATION_FILE_NAME = "generation";
 
-  private record Segment(long generation, List<byte[]> items, int size, int checksum) {}
+  private static final int PREALLOCATION_BLOCKS = 64;
+
+  /** Items fill about a quarter of a busy log's blocks. */
+  private static final int FILE_BYTES_PER_SEGMENT_BYTE = 4;
 
   private final Storage storage;
+  private final DiskOwner owner;
   private final int segmentBytes;
   private final int[] fileSizes = new int[NAMES.size()];
-  private final CRC32C crc = new CRC32C();
+  private final List<ByteArrayOutputStream> unwrittenBlocks = new ArrayList<>();
   private List<Runnable> unwrittenCallbacks = new ArrayList<>();
   private List<Runnable> lastWriteCallbacks = new ArrayList<>();
-  private Encoder unwritten = new Encoder(256);
-  private long generation = -1;
-  private int size;
-  private int submittedSize;
-  private int activeWriteCount;
-  private long syncCount;
-  private int checksum;
 
-  SegmentFiles(Storage storage, int segmentBytes) {
+  /** The newer segment as it was found, until this boot's first write. */
+  private @Nullable Segment recovered;
+
+  private long generation;
+  private long highestGeneration;
+private long savedGeneration;
+  private int fileIndex;
+  private int size;
+  private boolean writing;
+  private long syncCount;
+
+  SegmentFiles(Storage storage, DiskOwner owner, int segmentBytes) {
     this.storage = storage;
+    this.owner = owner;
     this.segmentBytes = segmentBytes;
   }
 
-  /** Returns the intact items in order, and continues after the last. */
-  List<byte[]> recoverItems() {
-    List<Segment> segments = new ArrayList<>();
-    for (int fileIndex = 0; fileIndex < NAMES.size(); fileIndex++) {
-      byte[] content = storage.read(NAMES.get(fileIndex));
-      fileSizes[fileIndex] = content.length;
-      parseSegment(content).ifPresent(segments::add);
-    }
-    segments.sort(Comparator.comparingLong(Segment::generation));
-    List<byte[]> items = new ArrayList<>();
-    for (Segment segment : segments) {
-      items.addAll(segment.items());
-      generation = segment.generation();
-      size = segment.size();
-      submittedSize = size;
-      checksum = segment.checksum();
-    }
-    return items;
-  }
-
-  boolean isStarted() {
-    return generation >= 0;
+  /** Returns the older and the newer segment, and continues after the newer. */
+  List<Segment> recoverSegments() {
+    List<Segment> segments = NAMES.stream().map(name -> new Segment(storage.read(name))).toList();
+    fileIndex = segments.get(1).generation > segments.get(0).generation ? 1 : 0;
+    Segment older = segments.get(1 - fileIndex);
+    Segment newer = segments.get(fileIndex);
+    highestGeneration = Math.max(older.highestGeneration, newer.highestGeneration);
+    generation = newer.generation > 0 ? newer.generation : ++highestGeneration;
+    size = newer.getSize();
+    fileSizes[1 - fileIndex] = older.content.length;
+    newer.damaged |= StoredFormat.startDecoding(storage.read(GENERATION_FILE_NAME)).map(Decoder::getCounter).orElse(0L) > newer.generation;
+    recovered = newer;
+    return List.of(older, newer);
   }
 
   boolean isFull() {
-    return size >= segmentBytes;
+return recovered == null && size / FILE_BYTES_PER_SEGMENT_BYTE >= segmentBytes;
   }
 
   /** Continues in the other file, whose items are discarded. */
   void startNextSegment() {
-    submitWrite();
-    generation++;
+    fileIndex = 1 - fileIndex;
+    generation = ++highestGeneration;
     size = 0;
-    submittedSize = 0;
-    checksum = 0;
-    appendItem(new Encoder(1 + Long.BYTES).putByte(VERSION).putLong(generation).toBytes());
   }
 
   void appendItem(byte[] item) {
-    checksum = computeChecksum(checksum, item);
-    unwritten.putBytes(item).putInt(checksum);
-    size += item.length + 2 * Integer.BYTES;
+    if (unwrittenBlocks.isEmpty()
+        || getLastBlock().size() + item.length > SegmentBlock.MAX_ITEM_BYTES) {
+      unwrittenBlocks.add(new ByteArrayOutputStream(item.length));
+    }
+    getLastBlock().writeBytes(item);
   }
 
   long getSyncCount() {
@@ -96,80 +87,85 @@ final class SegmentFiles {
 
   /** Runs {@code callback} when all items so far are durable, which may be at once. */
   void runWhenSynced(Runnable callback) {
-    if (size > submittedSize) {
+    if (!unwrittenBlocks.isEmpty()) {
       unwrittenCallbacks.add(callback);
-    } else if (activeWriteCount > 0) {
+    } else if (writing) {
       lastWriteCallbacks.add(callback);
     } else {
       callback.run();
     }
   }
 
-  /** Starts a write unless one is in progress, so that one sync serves all items that waited. */
+  /**
+   * Starts a write unless one is in progress, so that one sync serves all items that waited.
+   * Nothing is written until a callback needs it, so a refused host leaves its files unchanged.
+   */
   void startSync() {
-    if (activeWriteCount == 0) {
+    if (!writing && !unwrittenCallbacks.isEmpty()) {
       submitWrite();
     }
   }
 
+  private ByteArrayOutputStream getLastBlock() {
+    return unwrittenBlocks.get(unwrittenBlocks.size() - 1);
+  }
+
+  /**
+   * The first write copies the segment to a new file. After a failed sync the page cache shows
+   * blocks that no later sync stores, and writing them again in place could tear them.
+   */
   private void submitWrite() {
-    if (size == submittedSize) {
-      return;
-    }
-    int fileIndex = (int) (generation % NAMES.size());
-    if (size > fileSizes[fileIndex]) { // In steps, so that no single sync writes much.
-      int paddingBytes = Math.min(PREALLOCATION_BYTES, segmentBytes);
-      unwritten.putFixedBytes(new byte[paddingBytes]);
-      fileSizes[fileIndex] = size + paddingBytes;
-    }
+    int startOffset = recovered == null ? size : 0;
+    byte[] bytes = encodeBlocks(startOffset);
     List<Runnable> callbacks = unwrittenCallbacks;
     lastWriteCallbacks = callbacks;
     unwrittenCallbacks = new ArrayList<>();
-    activeWriteCount++;
-    storage.write(
-        NAMES.get(fileIndex),
-        submittedSize,
-        unwritten.toBytes(),
+    writing = true;
+long writtenGeneration = generation;
+    Runnable onDurable =
         () -> {
-          activeWriteCount--;
+          writing = false;
+saveGeneration(writtenGeneration);
           syncCount++;
           callbacks.forEach(Runnable::run);
-        });
-    unwritten = new Encoder(256);
-    submittedSize = size;
+        };
+    if (recovered == null) {
+      storage.write(NAMES.get(fileIndex), startOffset, bytes, onDurable);
+    } else {
+      System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
+      recovered = null;
+      storage.replace(NAMES.get(fileIndex), bytes, onDurable);
+    }
   }
 
-  private Optional<Segment> parseSegment(byte[] content) {
-    ByteBuffer buffer = ByteBuffer.wrap(content);
-    List<byte[]> items = new ArrayList<>();
-    int validSize = 0;
-    int lastChecksum = 0;
-    while (buffer.remaining() >= Integer.BYTES) {
-      int length = buffer.getInt();
-      if (length <= 0 || length > Math.min(MAX_ITEM_BYTES, buffer.remaining() - Integer.BYTES)) {
-        break;
-      }
-      byte[] item = new byte[length];
-      int storedChecksum = buffer.get(item).getInt();
-      if (storedChecksum != computeChecksum(lastChecksum, item)) {
-        break;
-      }
-      items.add(item);
-      validSize = buffer.position();
-      lastChecksum = storedChecksum;
+  private void saveGeneration(long durableGeneration) {
+    if (savedGeneration != durableGeneration) {
+      savedGeneration = durableGeneration;
+      byte[] bytes = StoredFormat.startEncoding(16).putLong(durableGeneration).toBytes();
+      storage.replace(GENERATION_FILE_NAME, StoredFormat.addChecksum(bytes), () -> {});
     }
-    if (items.isEmpty()) {
-      return Optional.empty();
-    }
-    Decoder header = new Decoder(items.remove(0));
-    header.expectVersion("cell log segment", VERSION);
-    return Optional.of(new Segment(header.getCounter(), items, validSize, lastChecksum));
   }
 
-  private int computeChecksum(int previousChecksum, byte[] item) {
-    crc.reset();
-    crc.update(ByteBuffer.allocate(Integer.BYTES).putInt(previousChecksum).array());
-    crc.update(item);
-    return (int) crc.getValue();
+  /** Takes the unwritten blocks, and returns the file's bytes from {@code startOffset}. */
+  private byte[] encodeBlocks(int startOffset) {
+    int syncedSize = size;
+    int endOffset = size + unwrittenBlocks.size() * SegmentBlock.BYTES;
+    int durableFileSize = fileSizes[fileIndex];
+    // The file grows before its last block is used, so that every truncation can be detected.
+    if (endOffset + SegmentBlock.BYTES >= durableFileSize) {
+      // In steps, so that no single sync writes much, and at different records on each host.
+      int blockCount = Math.min(PREALLOCATION_BLOCKS, 2 + segmentBytes / 1024) + owner.host();
+      endOffset += blockCount * SegmentBlock.BYTES;
+      fileSizes[fileIndex] = endOffset;
+    }
+    int fileSize = recovered == null ? durableFileSize : endOffset;
+    byte[] bytes = new byte[endOffset - startOffset];
+    for (ByteArrayOutputStream items : unwrittenBlocks) {
+      new SegmentBlock(owner, generation, syncedSize, fileSize, items.toByteArray())
+          .writeAt(bytes, size - startOffset);
+      size += SegmentBlock.BYTES;
+    }
+    unwrittenBlocks.clear();
+    return bytes;
   }
 }

@@ -1,6 +1,11 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.Image;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
@@ -63,7 +68,7 @@ public final class Wormhole {
                       task.run();
                       loop.execute(onDone);
                     }));
-    core = new WormholeCore(config.core(), ports, storage);
+    core = new WormholeCore(config.core(), config.cellId(), ports, storage);
     ports.setCore(core);
   }
 
@@ -72,13 +77,18 @@ public final class Wormhole {
    * without this, so that the cell knows that its disk is empty.
    */
   public static void initializeDataDirectory(WormholeConfig config) throws IOException {
+    initializeDataDirectory(config.dataDirectory(), config.cellId(), config.core().host(), null);
+  }
+
+  /** The same for a cell that starts from {@code genesis}, unless that is null. */
+  public static void initializeDataDirectory(Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
     BiConsumer<Runnable, Runnable> writer =
         (task, onDone) -> {
           task.run();
           onDone.run();
         };
-    try (FileStorage storage = new FileStorage(config.dataDirectory(), writer, writer)) {
-      WormholeCore.initializeStorage(storage);
+    try (FileStorage storage = new FileStorage(dataDirectory, writer, writer)) {
+      CellLog.initializeStorage(storage, cellId, host, genesis);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.config;
 
+import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,7 @@ class WormholeConfigTest {
     file = directory.resolve("wormhole.properties");
     config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL), new CellId(1),
             IntStream.range(0, 7)
                 .mapToObj(
                     host -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 7000 + host))

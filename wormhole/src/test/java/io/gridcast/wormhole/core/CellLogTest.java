@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -261,7 +262,7 @@ class CellLogTest {
 
   @Test
   void refusesToInitializeExistingLog() {
-    assertThatThrownBy(() -> WormholeCore.initializeStorage(cell.hosts.get(0).storage))
+    assertThatThrownBy(() -> CellLog.initializeStorage(cell.hosts.get(0).storage, cell.cellId, 0, null))
         .isInstanceOf(RefusedException.class);
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
@@ -37,7 +38,8 @@ final class SimulatedCell {
   final Random random;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, LogEntry>> entries = new TreeMap<>();
-  long nowNanos;
+  CellId cellId = new CellId(1);
+long nowNanos;
   IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
   double lossFraction;
@@ -99,8 +101,15 @@ final class SimulatedCell {
                         .allMatch(group -> isServing(host, group)));
   }
 
+  /** Crashes all hosts, and starts those from {@code fromIndex} to before {@code toIndex}. */
+  void restartOnly(int fromIndex, int toIndex) {
+    hosts.forEach(SimulatedHost::crash);
+    hosts.subList(fromIndex, toIndex).forEach(SimulatedHost::start);
+  }
+
+  /** Returns the hosts that are started and have not halted. */
   List<SimulatedHost> getRunningHosts() {
-    return hosts.stream().filter(host -> host.core != null).toList();
+    return hosts.stream().filter(host -> host.core != null && !host.getLogStatus().halted()).toList();
   }
 
   SimulatedHost getCoordinator() {

@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
@@ -29,7 +31,7 @@ final class SimulatedHost implements WormholePorts {
   final Map<Integer, ScriptedReplica> replicas = new TreeMap<>();
   final List<ReplicaLaunch> launches = new ArrayList<>();
   final List<AuditEvent> auditEvents = new ArrayList<>();
-  MemoryStorage storage = new MemoryStorage();
+  MemoryStorage storage;
   WormholeCore core;
   long clockOffsetMicros;
   long machineBootCount;
@@ -48,12 +50,17 @@ final class SimulatedHost implements WormholePorts {
     this.cell = cell;
     this.settings = settings;
     index = settings.host();
-    WormholeCore.initializeStorage(storage);
+    formatDisk(null);
+  }
+
+  void formatDisk(Genesis genesis) {
+    storage = new MemoryStorage();
+    CellLog.initializeStorage(storage, cell.cellId, index, genesis);
   }
 
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
-    core = new WormholeCore(settings, this, storage);
+    core = new WormholeCore(settings, cell.cellId, this, storage);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
   }

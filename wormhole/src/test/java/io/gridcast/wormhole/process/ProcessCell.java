@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
@@ -41,7 +42,7 @@ final class ProcessCell implements AutoCloseable {
       Digest digest = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
-              CoreSettings.createDefault(host, groups, Duration.ZERO),
+              CoreSettings.createDefault(host, groups, Duration.ZERO), new CellId(1),
               addresses,
               base.resolve("keys"),
               base.resolve("data"),

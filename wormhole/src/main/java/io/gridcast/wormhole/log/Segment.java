@@ -1,0 +1,51 @@
+package io.gridcast.wormhole.log;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What one segment file holds at the start of a boot. */
+final class Segment {
+  private static final byte[] RELEASED_HEADER = {0, 0, 0, 9, StoredFormat.RELEASED_VERSION};
+
+  final byte[] content;
+
+  /** The blocks of one generation, from the file's start to the first that is missing. */
+  final List<SegmentBlock> blocks = new ArrayList<>();
+
+  /** The generation of {@code blocks}, or 0 if there are none. */
+  long generation;
+
+  long highestGeneration;
+
+  /** Whether blocks are missing that had been synced, as opposed to a torn last write. */
+  boolean damaged;
+
+  Segment(byte[] content) {
+    this.content = content;
+    if (Arrays.equals(Arrays.copyOf(content, RELEASED_HEADER.length), RELEASED_HEADER)) {
+      throw StoredFormat.createUpgradeRefusal();
+    }
+    for (int index = 0; index < content.length / SegmentBlock.BYTES; index++) {
+      int offset = index * SegmentBlock.BYTES;
+      SegmentBlock.readAt(content, offset).ifPresent(block -> addBlock(block, offset));
+    }
+    damaged |= !blocks.isEmpty() && blocks.get(blocks.size() - 1).fileSize() > content.length;
+  }
+
+  int getSize() {
+    return blocks.size() * SegmentBlock.BYTES;
+  }
+
+  private void addBlock(SegmentBlock block, int offset) {
+    highestGeneration = Math.max(highestGeneration, block.generation());
+    if (offset == 0) {
+      generation = block.generation();
+    }
+    if (block.generation() == generation && block.syncedSize() > getSize()) {
+      damaged = true;
+    } else if (block.generation() == generation && offset == getSize()) {
+      blocks.add(block);
+    }
+  }
+}

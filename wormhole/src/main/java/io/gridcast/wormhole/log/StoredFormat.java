@@ -1,0 +1,49 @@
+package io.gridcast.wormhole.log;
+
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** The checksum and the version with which a snapshot and each block of a segment begin. */
+final class StoredFormat {
+  static final byte RELEASED_VERSION = 2;
+
+  private static final int VERSION = 3;
+
+  private StoredFormat() {}
+
+  static Encoder startEncoding(int expectedSize) {
+    return new Encoder(expectedSize).putInt(0).putByte(VERSION);
+  }
+
+  static byte[] addChecksum(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).putInt(computeChecksum(bytes)).array();
+  }
+
+  /** Returns the content after the version, or nothing if {@code bytes} is empty or damaged. */
+  static Optional<Decoder> startDecoding(byte[] bytes) {
+    Decoder decoder = new Decoder(bytes);
+    if (bytes.length <= Integer.BYTES || decoder.getInt() != computeChecksum(bytes)) {
+      return Optional.empty();
+    }
+    if (bytes[Integer.BYTES] == RELEASED_VERSION) {
+      throw createUpgradeRefusal();
+    }
+    decoder.expectVersion("cell log", VERSION);
+    return Optional.of(decoder);
+  }
+
+  static RefusedException createUpgradeRefusal() {
+    return new RefusedException(
+        "the cell log has version=" + RELEASED_VERSION + "; convert it with `gridcast upgrade`");
+  }
+
+  private static int computeChecksum(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
+    return (int) crc.getValue();
+  }
+}

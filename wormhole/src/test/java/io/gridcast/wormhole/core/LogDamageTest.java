@@ -1,0 +1,109 @@
+package io.gridcast.wormhole.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.admin.LogStatus;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Torn writes lose nothing that was synced, and other damage makes a disk count as lost. */
+class LogDamageTest {
+  private static final List<String> FILE_NAMES = List.of("segment-0", "segment-1", "snapshot");
+  private static final int BLOCK_BYTES = 4096;
+
+  @Test
+  void keepsCommittedEntriesWhenPowerFailureTearsWholeBlocks() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    cell.runTraffic(0, 500);
+    long committedIndex = cell.getGroup(0).lastIndex();
+    cell.hosts.forEach(host -> host.syncNanos = 2_000_000);
+    cell.voteForNextBatch(0, 0);
+    cell.runFor(1);
+    for (SimulatedHost host : cell.hosts) {
+      host.storage.tearActiveBlock();
+      host.crash();
+    }
+    cell.hosts.forEach(SimulatedHost::start);
+    assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().diskEmpty());
+    cell.startAllHosts();
+    assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().halted());
+    assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+  }
+
+  @Test
+  void waitsForTheOnlyIntactCopyOfCommittedEntries() {
+    SimulatedCell cell =
+        new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
+            .startAllHosts();
+    cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
+    cell.runTraffic(0, 1000);
+    long committedIndex = cell.getGroup(0).lastIndex();
+    for (SimulatedHost host : cell.hosts.subList(1, 4)) {
+      host.crash();
+      host.storage.setContent("segment-0", zeroBlock(host.storage.read("segment-0"), BLOCK_BYTES));
+    }
+    cell.restartOnly(1, 7);
+    cell.runFor(35_000);
+    assertThat(cell.findCoordinator()).isEmpty();
+
+    cell.hosts.get(0).start();
+    cell.runFor(500);
+    cell.hosts.get(6).core.forceColdStart();
+    cell.waitUntil(3000, cell::isComplete);
+    assertThat(cell.getRunningHosts()).hasSize(7);
+    assertThat(cell.getGroup(0).lastIndex()).isGreaterThan(committedIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 130, 1000})
+  void damagedDiskKeepsEveryRecordOrCountsAsLost(int trafficMillis) {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    cell.runTraffic(0, trafficMillis);
+    cell.runFor(10);
+    SimulatedHost host = cell.getFollower(1);
+    long lastIndex = host.getLogStatus().lastIndex();
+    MemoryStorage intact = host.storage;
+    int undetectedBlockCount = 0;
+    for (String name : FILE_NAMES) {
+      byte[] content = intact.read(name);
+      for (int offset = 0; offset < content.length; offset += 37) {
+        byte[] flipped = content.clone();
+        flipped[offset] ^= 1;
+        assertThat(isLossUndetected(host, intact, name, flipped, lastIndex))
+            .as("file=%s flipped at offset=%d", name, offset)
+            .isFalse();
+      }
+      for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
+        assertThat(isLossUndetected(host, intact, name, Arrays.copyOf(content, offset), lastIndex))
+            .as("file=%s truncated to length=%d", name, offset)
+            .isFalse();
+        undetectedBlockCount +=
+            isLossUndetected(host, intact, name, zeroBlock(content, offset), lastIndex) ? 1 : 0;
+      }
+      assertThat(isLossUndetected(host, intact, name, new byte[content.length], lastIndex))
+          .as("file=%s zeroed", name)
+          .isFalse();
+    }
+    assertThat(undetectedBlockCount).as("only the last write can look torn").isLessThanOrEqualTo(1);
+  }
+
+  private static boolean isLossUndetected(
+      SimulatedHost host, MemoryStorage intact, String name, byte[] content, long lastIndex) {
+    host.storage = intact.copySynced();
+    host.storage.setContent(name, content);
+    host.start();
+    LogStatus status = host.getLogStatus();
+    return status.lastIndex() < lastIndex && !status.diskEmpty();
+  }
+
+  private static byte[] zeroBlock(byte[] content, int offset) {
+    byte[] damaged = content.clone();
+    Arrays.fill(damaged, offset, Math.min(content.length, offset + BLOCK_BYTES), (byte) 0);
+    return damaged;
+  }
+}
