@@ -1,6 +1,5 @@
 package io.gridcast.fuzz;
 
-import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.bench.workload.WorkloadReader;
@@ -13,6 +12,7 @@ import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
@@ -126,7 +126,8 @@ final class FileTargets {
     Path path = Path.of("/unused");
     WormholeConfig config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL), new CellId(1),
+            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            new CellId(1),
             IntStream.range(0, Thresholds.SLOT_COUNT)
                 .mapToObj(
                     host -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 7400 + host))

@@ -1,6 +1,5 @@
 package io.gridcast.deployment.bundle;
 
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
@@ -10,6 +9,7 @@ import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -77,10 +77,10 @@ public record HostBundle(
   }
 
   public CellId getCellId() {
-return CellId.deriveFrom(wormholeKeys);
-}
+    return CellId.deriveFrom(wormholeKeys);
+  }
 
-public int getSlot() {
+  public int getSlot() {
     return inventory.getSlot(host);
   }
 

@@ -38,7 +38,8 @@ final class HostConfigurator {
     Path replicaConfigs = writeReplicaConfigs(bundle);
     WormholeConfig config =
         new WormholeConfig(
-            inventory.getCoreSettings(bundle.host()), bundle.getCellId(),
+            inventory.getCoreSettings(bundle.host()),
+            bundle.getCellId(),
             inventory.getCellHosts(bundle.host().cell()).stream()
                 .map(host -> new InetSocketAddress(host.controlAddress(), host.basePort()))
                 .toList(),

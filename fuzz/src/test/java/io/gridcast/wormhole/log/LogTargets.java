@@ -6,17 +6,19 @@ import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
 import io.gridcast.fuzz.Step;
 import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /** The cell log's frames and files. */
 public final class LogTargets {
   private static final int SEGMENT_BYTES = 256;
-  private static final LogPosition ORIGIN = new LogPosition(0, 0, 0, Digest.ZERO);
+  private static final DiskOwner OWNER = new DiskOwner(new CellId(1), 0);
 
   private LogTargets() {}
 
@@ -39,7 +41,7 @@ public final class LogTargets {
         Samples.encodeSamples(ControlMessage.class).stream()
             .map(
                 message ->
-                    new ControlFrame(1, 2, 3, Decoder.decode(message, ControlMessage::readFrom))
+                    new ControlFrame(1, 2, 3, 4, Decoder.decode(message, ControlMessage::readFrom))
                         .encode())
             .toList();
     byte[] recordItem =
@@ -49,12 +51,7 @@ public final class LogTargets {
             .put(Digest.ZERO)
             .put(Samples.createSample(LogRecord.class))
             .toBytes();
-    byte[] items =
-        Step.encodeScript(
-            List.of(
-                new Step(0, new Encoder(9).putByte(2).putLong(0).toBytes()),
-                new Step(0, new byte[10]),
-                new Step(0, recordItem)));
+    byte[] items = Step.encodeScript(List.of(new Step(0, new byte[26]), new Step(0, recordItem)));
     return List.of(
         FuzzTarget.create(
                 "control-frame",
@@ -69,42 +66,42 @@ public final class LogTargets {
                 "log-segment",
                 List.of(items),
                 input -> {
-                  new LogStore(new SegmentStorage(input), SEGMENT_BYTES, ORIGIN).files.startSync();
-                  new LogStore(new SegmentStorage(addChecksums(input)), SEGMENT_BYTES, ORIGIN)
-                      .files.startSync();
+                  recoverSegment(input);
+                  recoverSegment(addChecksums(input));
                 })
-            .withException(MalformedDataException.class),
+            .withException(MalformedDataException.class)
+            .withException(RefusedException.class),
         FuzzTarget.create(
                 "snapshot-header",
-                List.of(new Encoder(64).putByte(2).put(ORIGIN).toBytes()),
+                List.of(new Encoder(64).putByte(3).put(LogPosition.START).toBytes()),
                 input -> {
                   Snapshot.parse(input);
                   assertThat(
                           Snapshot.parse(
-                              new Encoder(64)
-                                  .putInt(computeChecksum(input))
-                                  .putFixedBytes(input)
-                                  .toBytes()))
+                              StoredFormat.addChecksum(
+                                  new Encoder(64).putInt(0).putFixedBytes(input).toBytes())))
                       .matches(snapshot -> snapshot.isPresent() || input.length == 0);
                 })
-            .withException(MalformedDataException.class));
+            .withException(MalformedDataException.class)
+            .withException(RefusedException.class));
   }
 
-  /** Frames each step as a segment item, so that the fuzzer gets past the chained checksums. */
+  private static void recoverSegment(byte[] content) {
+    LogStore store =
+        new LogStore(new SegmentStorage(content), OWNER, SEGMENT_BYTES, LogPosition.START);
+    store.files.runWhenSynced(() -> {});
+    store.files.startSync();
+  }
+
+  /** Makes each step a block, so that the fuzzer gets past the checksums. */
   private static byte[] addChecksums(byte[] input) {
     Encoder segment = new Encoder(input.length);
-    int checksum = 0;
     for (Step step : Step.parseScript(input)) {
-      checksum =
-          computeChecksum(new Encoder(64).putInt(checksum).putFixedBytes(step.data()).toBytes());
-      segment.putBytes(step.data()).putInt(checksum);
+      byte[] block = new byte[SegmentBlock.BYTES];
+      int length = Math.min(step.data().length, SegmentBlock.MAX_ITEM_BYTES);
+      new SegmentBlock(OWNER, 1, 0, 0, Arrays.copyOf(step.data(), length)).writeAt(block, 0);
+      segment.putFixedBytes(block);
     }
     return segment.toBytes();
-  }
-
-  private static int computeChecksum(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
   }
 }

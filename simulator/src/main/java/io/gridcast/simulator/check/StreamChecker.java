@@ -12,6 +12,9 @@ public final class StreamChecker {
   private final boolean isOutbox;
   private long nextSequence = 1;
 
+  /** Earlier events were delivered in a previous history, and may have been acknowledged. */
+  private long firstUndeliveredSequence;
+
   StreamChecker(String name, List<ReferenceState.EmittedEvent> emitted, boolean isOutbox) {
     this.name = name;
     this.emitted = emitted;
@@ -50,11 +53,20 @@ public final class StreamChecker {
           name, firstMissing, endSequence, nextSequence, emitted.size());
     }
     for (; nextSequence < endSequence; nextSequence++) {
-      if (isOutbox && getEmitted(nextSequence).expiryMicros() == Transaction.NO_EXPIRY) {
+      if (isOutbox
+          && nextSequence >= firstUndeliveredSequence
+          && getEmitted(nextSequence).expiryMicros() == Transaction.NO_EXPIRY) {
         throw Invariant.DURABILITY.createViolation(
             "%s lost the unacknowledged sequence=%d", name, nextSequence);
       }
     }
+  }
+
+  /** A new history repeats the events that the stream retains. */
+  public void restartAt(long sequence) {
+    checkGap(nextSequence, sequence);
+    firstUndeliveredSequence = Math.max(firstUndeliveredSequence, nextSequence);
+    nextSequence = sequence;
   }
 
   private ReferenceState.EmittedEvent getEmitted(long sequence) {

@@ -1,6 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.protocol.Limits;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.RetainedSize;
@@ -9,6 +8,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /** Seven hosts and their groups, with the checks that span them. It boots when it is created. */
 public final class Cell {
-static final CellId ID = new CellId(1);
+  static final CellId ID = new CellId(1);
 
   private static final long SAMPLE_INTERVAL_NANOS = 100 * Nanos.MILLISECOND;
   private static final long POLL_INTERVAL_NANOS = 10 * Nanos.MILLISECOND;

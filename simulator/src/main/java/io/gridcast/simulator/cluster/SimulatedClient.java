@@ -15,6 +15,7 @@ import io.gridcast.client.RequestTimeoutException;
 import io.gridcast.client.Result;
 import io.gridcast.client.ResultListener;
 import io.gridcast.client.SendOptions;
+import io.gridcast.client.StreamCursor;
 import io.gridcast.client.StreamStart;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
@@ -285,6 +286,11 @@ public final class SimulatedClient {
     @Override
     public void onView(Event event, View view) {
       checker.checkEvent(event);
+    }
+
+    @Override
+    public void onHistoryChange(StreamCursor cursor) {
+      checker.restartAt(cursor.nextSequence());
     }
 
     @Override

@@ -1,13 +1,12 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.api.Signer;
-import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +42,10 @@ public final class SimulatedHost {
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     machine.setRunningProcess(process);
     CellLog.initializeStorage(
-        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()), Cell.ID, index, null);
+        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()),
+        Cell.ID,
+        index,
+        null);
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
 

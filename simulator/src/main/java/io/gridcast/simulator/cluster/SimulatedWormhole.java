@@ -47,7 +47,8 @@ public final class SimulatedWormhole implements WormholePorts {
     this.process = process;
     core =
         new WormholeCore(
-            environment.getSettings().toCoreSettings(host.getIndex()), Cell.ID,
+            environment.getSettings().toCoreSettings(host.getIndex()),
+            Cell.ID,
             this,
             new WormholeStorage(
                 directory,

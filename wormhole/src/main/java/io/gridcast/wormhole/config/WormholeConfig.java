@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.config;
 
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -32,7 +32,9 @@ import java.util.stream.Collectors;
  *     {slot}}, {@code {image}}, {@code {directory}} and {@code {socket}} are replaced.
  */
 public record WormholeConfig(
-    CoreSettings core, CellId cellId, List<InetSocketAddress> controlAddresses,
+    CoreSettings core,
+    CellId cellId,
+    List<InetSocketAddress> controlAddresses,
     Path keyFile,
     Path dataDirectory,
     Path replicasDirectory,
@@ -93,7 +95,8 @@ public record WormholeConfig(
     try {
       WormholeConfig config =
           new WormholeConfig(
-              readCore(file), file.getValue("cell_id", CellId::parseHex),
+              readCore(file),
+              file.getValue("cell_id", CellId::parseHex),
               file.getList("control_address", WormholeConfig::parseAddress),
               file.getValue("key_file", resolver),
               file.getValue("data_directory", resolver),
@@ -116,7 +119,7 @@ public record WormholeConfig(
   public void write(Path path) throws IOException {
     Map<String, Object> values = new HashMap<>();
     values.put("cell_id", cellId);
-values.put("host", core.host());
+    values.put("host", core.host());
     values.put(
         "groups", core.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
     values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());

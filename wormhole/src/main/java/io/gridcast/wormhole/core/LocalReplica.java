@@ -77,7 +77,9 @@ final class LocalReplica {
     boolean owned = slot.bootId == context.bootId();
     if (session != null && !(owned && slot.incarnation == session.incarnation)) {
       killProcess();
-    } else if (session != null && (session.hasFallenBehind(group) || !session.historyId.equals(context.historyId().get()))) {
+    } else if (session != null
+        && (session.hasFallenBehind(group)
+            || !session.historyId.equals(context.historyId().get()))) {
       onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
     }
     if (owned && slot.incarnation > startedIncarnation) {

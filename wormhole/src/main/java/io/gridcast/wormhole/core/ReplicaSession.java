@@ -33,7 +33,7 @@ final class ReplicaSession {
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
-final HistoryId historyId;
+  final HistoryId historyId;
   final long[] counters = new long[CounterReport.MAX_COUNTERS];
   AppliedReport appliedReport = new AppliedReport(0, Digest.ZERO);
   boolean writable = true;
@@ -58,7 +58,7 @@ final HistoryId historyId;
   ReplicaSession(HostContext context, long incarnation, long nowNanos) {
     this.context = context;
     this.incarnation = incarnation;
-historyId = context.historyId().get();
+    historyId = context.historyId().get();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
     joinCommand = new RepeatedCommand(context.outbox());

@@ -62,7 +62,12 @@ final class StatusBuilder {
 
   private void addLogAlarms(LogStatus status) {
     if (status.halted()) {
-      alarms.add(new Alarm(AlarmType.FORK, -1, settings.host(), "host=" + settings.host() + " halted, and keeps its data: " + log.getForkEvidence()));
+      alarms.add(
+          new Alarm(
+              AlarmType.FORK,
+              -1,
+              settings.host(),
+              "host=" + settings.host() + " halted, and keeps its data: " + log.getForkEvidence()));
     } else if (status.coordinatorHost() < 0) {
       alarms.add(
           new Alarm(
@@ -74,7 +79,9 @@ final class StatusBuilder {
                   + " voter="
                   + status.voter()
                   + " diskEmpty="
-                  + status.diskEmpty() + " " + log.describeColdStart()));
+                  + status.diskEmpty()
+                  + " "
+                  + log.describeColdStart()));
     }
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       if (!log.isReachable(host)) {

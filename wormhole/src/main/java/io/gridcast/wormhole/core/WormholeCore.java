@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
@@ -58,7 +58,8 @@ public final class WormholeCore {
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getBootId());
     HostContext context =
-        new HostContext(settings.host(), log.getBootId(), log::getHistoryId, ports, state, outbox, barriers);
+        new HostContext(
+            settings.host(), log.getBootId(), log::getHistoryId, ports, state, outbox, barriers);
     orders = new OperatorOrders(context);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
@@ -105,7 +106,7 @@ public final class WormholeCore {
   public long poll() {
     if (!log.getForkEvidence().isEmpty()) {
       replicas.values().forEach(LocalReplica::killProcess);
-return log.poll();
+      return log.poll();
     }
     long nowNanos = ports.getNanos();
 

@@ -1,16 +1,15 @@
 package io.gridcast.wormhole.log;
 
-import java.util.Arrays;
-import io.gridcast.wormhole.api.MalformedDataException;
-import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
@@ -20,6 +19,7 @@ import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
 import io.gridcast.wormhole.log.ControlMessage.VoteGrant;
 import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Set;
@@ -47,7 +47,11 @@ public final class CellLog {
   private long runningSinceNanos;
 
   public CellLog(
-      CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage, LogApplication application) {
+      CoreSettings settings,
+      CellId cellId,
+      WormholePorts ports,
+      Storage storage,
+      LogApplication application) {
     node = new LogNode(settings, cellId, ports, storage, application);
     long nowNanos = ports.getNanos();
     election = new Election(node, this::onElected, nowNanos);
@@ -310,7 +314,7 @@ public final class CellLog {
     coordinator = new Coordinator(node, kind, coldBoots, node.ports.getNanos());
     node.coordinatorHost = node.host;
     // The others learn of a new epoch and a new branch from a probe.
- node.broadcastMessage(election.createProbe(node.ports.getNanos()));
+    node.broadcastMessage(election.createProbe(node.ports.getNanos()));
   }
 
   private Follower followCoordinator(int sender, long nowNanos) {
@@ -328,8 +332,8 @@ public final class CellLog {
   /** Drops a role that has ended, and tells the application of a change. */
   private void updateRole(long nowNanos) {
     if (!node.forkEvidence.isEmpty()) {
-node.voter = false;
- node.coordinatorHost = LogNode.NO_HOST;
+      node.voter = false;
+      node.coordinatorHost = LogNode.NO_HOST;
     }
     if (coordinator != null && node.coordinatorHost != node.host) {
       coordinator = null;

@@ -34,7 +34,10 @@ final class ColdStart {
         (host, probe) -> {
           boolean covered = last.covers(probe.last());
           boolean covering = probe.last().covers(last);
-          hasPreferredCandidate |= probe.coldCandidate() && !probe.halted() && (covered == covering ? host < localHost : covering);
+          hasPreferredCandidate |=
+              probe.coldCandidate()
+                  && !probe.halted()
+                  && (covered == covering ? host < localHost : covering);
           if (!covered && last.replaces(probe.last())) {
             replacedCount++; // An operator gave up what this host has in excess.
           } else if (probe.halted()) {
@@ -44,7 +47,7 @@ final class ColdStart {
           } else if (!probe.syncingPromise()) {
             participants.add(host);
             logCount += probe.last().index() > 0 ? 1 : 0;
-            if (probe.diskEmpty() || (probe.newlyFormatted() && last.index() > 0)) {
+            if (probe.diskEmpty() || (probe.newlyFormatted() && last.hasAdmitted(host))) {
               lostDiskHosts.add(host);
             }
           }

@@ -5,7 +5,12 @@ import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 
 /** A message between two boots. One meant for an earlier boot of its receiver is ignored. */
-record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, long senderBranchId, ControlMessage message)
+record ControlFrame(
+    long senderBootId,
+    long receiverBootId,
+    long senderTerm,
+    long senderBranchId,
+    ControlMessage message)
     implements Encodable {
   private static final int VERSION = 3;
 
@@ -14,7 +19,8 @@ record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, lon
     return new ControlFrame(
         decoder.getLong(),
         decoder.getLong(),
-        decoder.getCounter(), decoder.getLong(),
+        decoder.getCounter(),
+        decoder.getLong(),
         ControlMessage.readFrom(decoder));
   }
 
@@ -24,7 +30,8 @@ record ControlFrame(long senderBootId, long receiverBootId, long senderTerm, lon
         .putByte(VERSION)
         .putLong(senderBootId)
         .putLong(receiverBootId)
-        .putLong(senderTerm).putLong(senderBranchId)
+        .putLong(senderTerm)
+        .putLong(senderBranchId)
         .put(message);
   }
 }

@@ -28,7 +28,12 @@ sealed interface ControlMessage extends Encodable {
       boolean voter,
       boolean diskEmpty,
       boolean hasCoordinator,
-      boolean forced, boolean newlyFormatted, boolean syncingPromise, boolean coldCandidate, boolean halted, int heardHostMask,
+      boolean forced,
+      boolean newlyFormatted,
+      boolean syncingPromise,
+      boolean coldCandidate,
+      boolean halted,
+      int heardHostMask,
       LogPosition last)
       implements ControlMessage {
     @Override
@@ -36,8 +41,8 @@ sealed interface ControlMessage extends Encodable {
       encoder.putByte(0).putLong(wallMicros).putLong(epochMicros).putLong(cellMicros);
       encoder.putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced).putBoolean(newlyFormatted);
-encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
-encoder.putByte(heardHostMask).put(last);
+      encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
+      encoder.putByte(heardHostMask).put(last);
     }
   }
 
@@ -131,7 +136,13 @@ encoder.putByte(heardHostMask).put(last);
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),
-              decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getBoolean(),decoder.getByte(), LogPosition.readFrom(decoder));
+              decoder.getBoolean(),
+              decoder.getBoolean(),
+              decoder.getBoolean(),
+              decoder.getBoolean(),
+              decoder.getBoolean(),
+              decoder.getByte(),
+              LogPosition.readFrom(decoder));
       case 1 ->
           new VoteRequest(
               decoder.getEnum(Ballot.values()),
@@ -141,7 +152,9 @@ encoder.putByte(heardHostMask).put(last);
       case 3 -> readAppend(decoder);
       case 4 -> new Ack(decoder.getBoolean(), decoder.getCounter(), decoder.getBoolean());
       case 5 ->
-          new SnapshotChunk(decoder.getCounter(), Digest.readFrom(decoder),
+          new SnapshotChunk(
+              decoder.getCounter(),
+              Digest.readFrom(decoder),
               decoder.getInt(),
               decoder.getInt(),
               decoder.getBytes(MAX_BODY_BYTES));

@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.log.LogRecord.Kind;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.LogRecord.Boot;
+import io.gridcast.wormhole.log.LogRecord.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +60,7 @@ final class Coordinator {
     }
     syncedIndex = termStartIndex - 1;
     if (!coldBoots.isEmpty() || !node.clock.isKnown()) {
-node.beginEpochIfNeeded();
+      node.beginEpochIfNeeded();
     }
     // Every term repeats the epoch, since the record that began it may not have committed.
     appendRecord(kind, coldBoots, node.application.encodeEpoch(node.clock.getEpochMicros()));
@@ -145,7 +145,8 @@ node.beginEpochIfNeeded();
 
   /** Commands wait for their history's first commit; see {@link LogPosition#covers}. */
   private boolean hasAppendablePayload() {
-    return (isCurrent() || node.store.getLast().isHistoryCommitted()) && node.store.getLastIndex() - node.commitIndex < MAX_UNCOMMITTED_RECORDS
+    return (isCurrent() || node.store.getLast().isHistoryCommitted())
+        && node.store.getLastIndex() - node.commitIndex < MAX_UNCOMMITTED_RECORDS
         && node.application.hasPayload();
   }
 
@@ -163,7 +164,14 @@ node.beginEpochIfNeeded();
     LogPosition last = node.store.getLast();
     node.store.appendRecord(
         LogRecord.create(
-            last.index() + 1, last.hash(), term, node.getCellMicros(), node.commitIndex, kind, boots, payload));
+            last.index() + 1,
+            last.hash(),
+            term,
+            node.getCellMicros(),
+            node.commitIndex,
+            kind,
+            boots,
+            payload));
     node.runWhenSynced(
         () -> {
           syncedIndex = last.index() + 1;

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.log.LogRecord.Kind;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ballot;
@@ -8,6 +7,7 @@ import io.gridcast.wormhole.log.ControlMessage.Probe;
 import io.gridcast.wormhole.log.ControlMessage.VoteGrant;
 import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import io.gridcast.wormhole.log.LogRecord.Boot;
+import io.gridcast.wormhole.log.LogRecord.Kind;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -64,8 +64,8 @@ final class Election {
     coordinatorHeardAtNanos = nowNanos;
     campaignAtNanos = nowNanos + node.timeoutNanos + rank * node.timeoutNanos / 12;
     forcedUntilNanos = nowNanos;
-coldCandidateSinceNanos = NEVER;
-campaigns.clear();
+    coldCandidateSinceNanos = NEVER;
+    campaigns.clear();
   }
 
   /** The random part separates candidates that split a vote, which would otherwise repeat it. */
@@ -86,7 +86,11 @@ campaigns.clear();
         node.voter,
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),
-        nowNanos < forcedUntilNanos, node.store.getTerm() == 0, syncingPromise, coldCandidateSinceNanos != NEVER, !node.forkEvidence.isEmpty(),
+        nowNanos < forcedUntilNanos,
+        node.store.getTerm() == 0,
+        syncingPromise,
+        coldCandidateSinceNanos != NEVER,
+        !node.forkEvidence.isEmpty(),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
         node.store.getLast());
   }
@@ -158,7 +162,9 @@ campaigns.clear();
     node.coordinatorHost = LogNode.NO_HOST;
     postponeCampaign(nowNanos + node.heartbeatNanos);
     // A host that knows the cell's time goes first, since any other must begin an epoch.
-    boolean due = node.clock.isKnown() || nowNanos - coordinatorHeardAtNanos > COLD_TIMEOUT_COUNT * node.timeoutNanos;
+    boolean due =
+        node.clock.isKnown()
+            || nowNanos - coordinatorHeardAtNanos > COLD_TIMEOUT_COUNT * node.timeoutNanos;
     if (!tryColdStart(nowNanos) && !syncingPromise && node.voter && due) {
       startCampaign(
           Ballot.PRE_VOTE, getHighestKnownTerm() + 1, Event.ELECTION_WON, List.of(), nowNanos);
@@ -235,7 +241,7 @@ campaigns.clear();
 
   private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {
     node.adoptTerm(term, candidate);
-promiseDeadlineNanos = node.ports.getNanos() + node.settings.hostTimeout().toNanos();
+    promiseDeadlineNanos = node.ports.getNanos() + node.settings.hostTimeout().toNanos();
     node.candidateHost = candidate;
     node.voter &= ballot != Ballot.COLD_VOTE;
     syncingPromise = true;

@@ -177,7 +177,9 @@ final class FollowerProgress {
       }
       int endOffset = Math.min(bytes.length, snapshotSentBytes + ControlMessage.MAX_BODY_BYTES);
       SnapshotChunk chunk =
-          new SnapshotChunk(snapshot.position().index(), snapshot.position().hash(),
+          new SnapshotChunk(
+              snapshot.position().index(),
+              snapshot.position().hash(),
               bytes.length,
               snapshotSentBytes,
               Arrays.copyOfRange(bytes, snapshotSentBytes, endOffset));

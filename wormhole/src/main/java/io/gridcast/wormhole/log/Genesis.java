@@ -3,6 +3,7 @@ package io.gridcast.wormhole.log;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /**
@@ -17,7 +18,8 @@ public record Genesis(HistoryId historyId, long cellMicros, byte[] state) {
             new Encoder(256).put(historyId).putLong(cellMicros).putBytes(state).toBytes());
     Branch branch = new Branch(hash.word0(), historyId, 1, 0);
     return Snapshot.capture(
-        new LogPosition(1, 1, cellMicros, 1, hash, List.of(branch)),
+        new LogPosition(
+            1, 1, cellMicros, 1, hash, (1 << Thresholds.SLOT_COUNT) - 1, List.of(branch)),
         state.length,
         encoder -> encoder.putFixedBytes(state));
   }

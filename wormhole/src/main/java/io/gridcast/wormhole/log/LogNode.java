@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.LogStatus.Event;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
@@ -54,7 +54,12 @@ final class LogNode {
   private long durableSnapshotIndex;
   private boolean writingSnapshot;
 
-  LogNode(CoreSettings settings, CellId cellId, WormholePorts ports, Storage storage, LogApplication application) {
+  LogNode(
+      CoreSettings settings,
+      CellId cellId,
+      WormholePorts ports,
+      Storage storage,
+      LogApplication application) {
     this.settings = settings;
     this.ports = ports;
     this.storage = storage;
@@ -74,7 +79,10 @@ final class LogNode {
     int segmentBytes = settings.segmentBytes() + host * (settings.segmentBytes() / 29);
     store =
         new LogStore(
-            storage, owner, segmentBytes, snapshot.map(Snapshot::position).orElse(LogPosition.START));
+            storage,
+            owner,
+            segmentBytes,
+            snapshot.map(Snapshot::position).orElse(LogPosition.START));
     if (store.foreignOwner == null) {
       snapshot.ifPresent(found -> found.restoreInto(application));
     } else {
@@ -87,7 +95,13 @@ final class LogNode {
   /** Returns the bytes that the frame takes on the channel. */
   int sendMessage(int receiver, ControlMessage message) {
     byte[] frame =
-        new ControlFrame(bootId, peers.get(receiver).bootId, store.getTerm(), store.getLast().getBranchId(), message).encode();
+        new ControlFrame(
+                bootId,
+                peers.get(receiver).bootId,
+                store.getTerm(),
+                store.getLast().getBranchId(),
+                message)
+            .encode();
     ports.sendControl(receiver, frame);
     return frame.length + ChannelBudget.FRAME_OVERHEAD_BYTES / 2;
   }
@@ -123,8 +137,8 @@ final class LogNode {
 
   /** Leaves the current term, and with it its coordinator. */
   void adoptTerm(long term, int sourceHost) {
-    // A host that was formatted after the cell's first start has lost its disk.
-    boolean reformatted = store.getTerm() == 0 && peers.get(sourceHost).branchId != 0;
+    ControlMessage.Probe source = peers.get(sourceHost).probe;
+    boolean reformatted = store.getTerm() == 0 && source != null && source.last().hasAdmitted(host);
     store.writePromise(term, store.isDiskEmpty() || reformatted);
     coordinatorHost = NO_HOST;
     candidateHost = NO_HOST;
@@ -168,7 +182,10 @@ final class LogNode {
   }
 
   Snapshot captureSnapshot() {
-    return Snapshot.capture(store.getPosition(commitIndex), application.estimateSnapshotBytes(), application::writeSnapshot);
+    return Snapshot.capture(
+        store.getPosition(commitIndex),
+        application.estimateSnapshotBytes(),
+        application::writeSnapshot);
   }
 
   /** Drops old records from memory, and frees the older segment by a snapshot. */

@@ -12,6 +12,7 @@ import java.util.List;
  * Identifies a record and, through its hash, every record before it.
  *
  * @param commitIndex what was known to be committed when the record was appended
+ * @param admittedHostMask bit i is set if a record has named a boot of host i
  * @param branches the log's most recent branches, oldest first
  */
 record LogPosition(
@@ -20,9 +21,11 @@ record LogPosition(
     long timestampMicros,
     long commitIndex,
     Digest hash,
+    int admittedHostMask,
     List<Branch> branches)
     implements Encodable {
-  static final LogPosition START = new LogPosition(0, 0, 0, 0, Digest.ZERO, List.of(Branch.NONE));
+  static final LogPosition START =
+      new LogPosition(0, 0, 0, 0, Digest.ZERO, 0, List.of(Branch.NONE));
 
   /** As many as fit a probe. */
   private static final int MAX_BRANCHES = 32;
@@ -40,12 +43,17 @@ record LogPosition(
         nextBranches.remove(0);
       }
     }
+    int nextMask = admittedHostMask;
+    for (LogRecord.Boot boot : record.boots()) {
+      nextMask |= 1 << boot.host();
+    }
     return new LogPosition(
         record.index(),
         record.term(),
         record.timestampMicros(),
         Math.max(commitIndex, record.commitIndex()),
         record.hash(),
+        nextMask,
         nextBranches);
   }
 
@@ -55,6 +63,11 @@ record LogPosition(
 
   long getBranchId() {
     return getBranch(index).id();
+  }
+
+  /** A host that was admitted, and is now newly formatted, has lost its disk. */
+  boolean hasAdmitted(int host) {
+    return (admittedHostMask >> host & 1) == 1;
   }
 
   boolean isHistoryCommitted() {
@@ -71,7 +84,9 @@ record LogPosition(
       return true;
     }
     // A history takes no commands until its first record commits, so a later term may discard it.
-    return !other.isHistoryCommitted() && other.term < term && covers(other.dropUncommittedHistory());
+    return !other.isHistoryCommitted()
+        && other.term < term
+        && covers(other.dropUncommittedHistory());
   }
 
   boolean divergesFrom(LogPosition other) {
@@ -119,7 +134,7 @@ record LogPosition(
     return first.equals(Branch.NONE)
         ? this
         : new LogPosition(
-            first.startIndex() - 1, first.previousTerm(), 0, commitIndex, Digest.ZERO, branches);
+            first.startIndex() - 1, first.previousTerm(), 0, commitIndex, Digest.ZERO, 0, branches);
   }
 
   static LogPosition readFrom(Decoder decoder) {
@@ -129,13 +144,14 @@ record LogPosition(
         decoder.getCounter(),
         decoder.getCounter(),
         Digest.readFrom(decoder),
+        decoder.getByte(),
         decoder.getList(MAX_BRANCHES, Branch::readFrom));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putLong(index).putLong(term).putLong(timestampMicros).putLong(commitIndex);
-    encoder.put(hash).putList(branches);
+    encoder.put(hash).putByte(admittedHostMask).putList(branches);
   }
 
   @Override

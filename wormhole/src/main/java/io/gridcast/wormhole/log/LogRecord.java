@@ -17,7 +17,10 @@ import java.util.List;
 public record LogRecord(
     long index,
     long term,
-    long timestampMicros, long commitIndex, Kind kind, List<Boot> boots,
+    long timestampMicros,
+    long commitIndex,
+    Kind kind,
+    List<Boot> boots,
     byte[] payload,
     Digest previousHash,
     Digest hash)
@@ -26,7 +29,11 @@ public record LogRecord(
   public static final int MAX_PAYLOAD_BYTES = 1180;
 
   /** A cold start begins a branch. A cell's first one, and a forced one, begin a history too. */
-  public enum Kind { ORDINARY, NEW_BRANCH, NEW_HISTORY }
+  public enum Kind {
+    ORDINARY,
+    NEW_BRANCH,
+    NEW_HISTORY
+  }
 
   /** One run of one wormhole process. */
   public record Boot(int host, long bootId) implements Encodable {
@@ -40,13 +47,26 @@ public record LogRecord(
       long index,
       Digest previousHash,
       long term,
-      long timestampMicros, long commitIndex, Kind kind, List<Boot> boots,
+      long timestampMicros,
+      long commitIndex,
+      Kind kind,
+      List<Boot> boots,
       byte[] payload) {
     LogRecord unhashed =
-        new LogRecord(index, term, timestampMicros, commitIndex, kind, boots, payload, previousHash, Digest.ZERO);
+        new LogRecord(
+            index,
+            term,
+            timestampMicros,
+            commitIndex,
+            kind,
+            boots,
+            payload,
+            previousHash,
+            Digest.ZERO);
     Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + unhashed.getEncodedSize());
     Digest hash = Digest.compute(encoder.put(previousHash).putLong(index).put(unhashed).toBytes());
-    return new LogRecord(index, term, timestampMicros, commitIndex, kind, boots, payload, previousHash, hash);
+    return new LogRecord(
+        index, term, timestampMicros, commitIndex, kind, boots, payload, previousHash, hash);
   }
 
   /** Reads a record whose position is known from its context. */
@@ -56,17 +76,23 @@ public record LogRecord(
         previousHash,
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getCounter(), decoder.getEnum(Kind.values()), decoder.getList(Thresholds.SLOT_COUNT, input -> new Boot(input.getSlot(), input.getLong())),
+        decoder.getCounter(),
+        decoder.getEnum(Kind.values()),
+        decoder.getList(Thresholds.SLOT_COUNT, input -> new Boot(input.getSlot(), input.getLong())),
         decoder.getBytes(MAX_PAYLOAD_BYTES));
   }
 
   int getEncodedSize() {
-    return 3 * Long.BYTES + 1 + 2 * Integer.BYTES + boots.size() * (1 + Long.BYTES) + payload.length;
+    return 3 * Long.BYTES
+        + 1
+        + 2 * Integer.BYTES
+        + boots.size() * (1 + Long.BYTES)
+        + payload.length;
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putLong(term).putLong(timestampMicros).putLong(commitIndex).putEnum(kind);
- encoder.putList(boots).putBytes(payload);
+    encoder.putList(boots).putBytes(payload);
   }
 }

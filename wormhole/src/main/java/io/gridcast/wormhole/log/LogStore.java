@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.log;
 
-import org.jspecify.annotations.Nullable;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The records after a base position, the highest term seen, and whether the disk was lost. */
 final class LogStore {
@@ -128,7 +128,7 @@ final class LogStore {
     if (files.isFull() && durableSnapshotIndex >= olderSegmentEndIndex) {
       olderSegmentEndIndex = getLastIndex();
       files.startNextSegment();
-writePromise(term, diskEmpty);
+      writePromise(term, diskEmpty);
     }
   }
 

@@ -13,13 +13,13 @@ final class Peers {
   static final class Peer {
     long bootId;
     long term;
- long branchId;
+    long branchId;
     long heardAtNanos;
     long probedAtNanos;
     @Nullable Probe probe;
 
-/** Why the last frame did not update {@code heardAtNanos}, or empty. */
-String failure = "";
+    /** Why the last frame did not update {@code heardAtNanos}, or empty. */
+    String failure = "";
   }
 
   private final Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
@@ -42,7 +42,7 @@ String failure = "";
     peer.bootId = frame.senderBootId();
     peer.term = frame.senderTerm();
     peer.branchId = frame.senderBranchId();
- if (frame.message() instanceof Probe probe) {
+    if (frame.message() instanceof Probe probe) {
       peer.probe = probe;
       peer.probedAtNanos = nowNanos;
     } else if (bootChanged) {

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.api.Decoder;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +35,7 @@ final class SegmentFiles {
 
   private long generation;
   private long highestGeneration;
-private long savedGeneration;
+  private long savedGeneration;
   private int fileIndex;
   private int size;
   private boolean writing;
@@ -57,13 +57,17 @@ private long savedGeneration;
     generation = newer.generation > 0 ? newer.generation : ++highestGeneration;
     size = newer.getSize();
     fileSizes[1 - fileIndex] = older.content.length;
-    newer.damaged |= StoredFormat.startDecoding(storage.read(GENERATION_FILE_NAME)).map(Decoder::getCounter).orElse(0L) > newer.generation;
+    newer.damaged |=
+        StoredFormat.startDecoding(storage.read(GENERATION_FILE_NAME))
+                .map(Decoder::getCounter)
+                .orElse(0L)
+            > newer.generation;
     recovered = newer;
     return List.of(older, newer);
   }
 
   boolean isFull() {
-return recovered == null && size / FILE_BYTES_PER_SEGMENT_BYTE >= segmentBytes;
+    return recovered == null && size / FILE_BYTES_PER_SEGMENT_BYTE >= segmentBytes;
   }
 
   /** Continues in the other file, whose items are discarded. */
@@ -121,11 +125,11 @@ return recovered == null && size / FILE_BYTES_PER_SEGMENT_BYTE >= segmentBytes;
     lastWriteCallbacks = callbacks;
     unwrittenCallbacks = new ArrayList<>();
     writing = true;
-long writtenGeneration = generation;
+    long writtenGeneration = generation;
     Runnable onDurable =
         () -> {
           writing = false;
-saveGeneration(writtenGeneration);
+          saveGeneration(writtenGeneration);
           syncCount++;
           callbacks.forEach(Runnable::run);
         };

@@ -1,23 +1,22 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.Image;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import io.gridcast.wormhole.log.Genesis;
-import io.gridcast.wormhole.log.CellLog;
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.log.Genesis;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +24,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
@@ -81,7 +81,8 @@ public final class Wormhole {
   }
 
   /** The same for a cell that starts from {@code genesis}, unless that is null. */
-  public static void initializeDataDirectory(Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
+  public static void initializeDataDirectory(
+      Path dataDirectory, CellId cellId, int host, @Nullable Genesis genesis) throws IOException {
     BiConsumer<Runnable, Runnable> writer =
         (task, onDone) -> {
           task.run();

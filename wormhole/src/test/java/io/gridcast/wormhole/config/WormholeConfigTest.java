@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.config;
 
-import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -29,7 +29,8 @@ class WormholeConfigTest {
     file = directory.resolve("wormhole.properties");
     config =
         new WormholeConfig(
-            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL), new CellId(1),
+            CoreSettings.createDefault(2, List.of(3, 13), CoreSettings.DEFAULT_REBUILD_INTERVAL),
+            new CellId(1),
             IntStream.range(0, 7)
                 .mapToObj(
                     host -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 7000 + host))

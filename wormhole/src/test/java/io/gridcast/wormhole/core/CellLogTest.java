@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -262,7 +262,8 @@ class CellLogTest {
 
   @Test
   void refusesToInitializeExistingLog() {
-    assertThatThrownBy(() -> CellLog.initializeStorage(cell.hosts.get(0).storage, cell.cellId, 0, null))
+    assertThatThrownBy(
+            () -> CellLog.initializeStorage(cell.hosts.get(0).storage, cell.cellId, 0, null))
         .isInstanceOf(RefusedException.class);
   }
 

@@ -1,14 +1,14 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.log.Genesis;
-import io.gridcast.wormhole.api.WormholeCall;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.log.Genesis;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,7 +195,8 @@ class HistoryTest {
       state.reactiveRefillMicros = host.index == 0 ? 1 : 2;
       Encoder encoder = new Encoder(128);
       state.writeSnapshot(encoder);
-      host.formatDisk(new Genesis(HistoryId.UPGRADED, SimulatedCell.EPOCH_MICROS, encoder.toBytes()));
+      host.formatDisk(
+          new Genesis(HistoryId.UPGRADED, SimulatedCell.EPOCH_MICROS, encoder.toBytes()));
     }
     restartAndAssertHalted(0, 1, copyDisks(cell));
     assertThat(getCertifiedHistory()).isEqualTo(HistoryId.UPGRADED);

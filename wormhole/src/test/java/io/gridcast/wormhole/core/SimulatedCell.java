@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -39,7 +39,7 @@ final class SimulatedCell {
   final List<SimulatedHost> hosts = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, LogEntry>> entries = new TreeMap<>();
   CellId cellId = new CellId(1);
-long nowNanos;
+  long nowNanos;
   IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
   double lossFraction;
@@ -109,7 +109,9 @@ long nowNanos;
 
   /** Returns the hosts that are started and have not halted. */
   List<SimulatedHost> getRunningHosts() {
-    return hosts.stream().filter(host -> host.core != null && !host.getLogStatus().halted()).toList();
+    return hosts.stream()
+        .filter(host -> host.core != null && !host.getLogStatus().halted())
+        .toList();
   }
 
   SimulatedHost getCoordinator() {

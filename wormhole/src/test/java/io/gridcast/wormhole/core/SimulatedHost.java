@@ -1,7 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.log.Genesis;
-import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
@@ -16,6 +14,8 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.log.Genesis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

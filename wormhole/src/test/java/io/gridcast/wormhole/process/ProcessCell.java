@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.CellId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -42,7 +42,8 @@ final class ProcessCell implements AutoCloseable {
       Digest digest = writeImage(base.resolve("images"), "version 1");
       WormholeConfig config =
           new WormholeConfig(
-              CoreSettings.createDefault(host, groups, Duration.ZERO), new CellId(1),
+              CoreSettings.createDefault(host, groups, Duration.ZERO),
+              new CellId(1),
               addresses,
               base.resolve("keys"),
               base.resolve("data"),
