@@ -63,7 +63,9 @@ class RolloutIT {
     try (Run dev = startDev(firstJar)) {
       Digest firstImage = Deployment.openHostBundles(directory).get(0).image();
       assertThat(sendUpdate(1)).containsExactly(1);
-      assertThat(pinImage(buildImage(0)).exitCode()).isEqualTo(2);
+      Outcome refusal = pinImage(buildImage(0));
+      assertThat(refusal.exitCode()).isEqualTo(2);
+      assertThat(refusal.errors()).hasLineCount(1).contains("does not start");
       assertThat(pinImage(buildImage(2)).exitCode()).isZero();
       rebuildSlots(0, 1, 2);
       assertThatThrownBy(() -> sendUpdate(2)).hasMessageContaining("unknown type");

@@ -71,7 +71,7 @@ public final class ImageCommand {
     final Digest prepareImage() throws IOException {
       Digest image = parseDigest("DIGEST", digestText);
       for (HostBundle host : deployment.openHostBundles()) {
-        ImageCaches.prepareImage(host.getImageStore(), image, this::printNote);
+        ImageCaches.prepareImage(host.getImageStore(), image);
       }
       return image;
     }

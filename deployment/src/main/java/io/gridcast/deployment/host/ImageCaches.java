@@ -28,11 +28,12 @@ public final class ImageCaches {
   /** Prepares every image of the bundle, since the cell log may pin any of them. */
   static void prepareImages(HostBundle bundle, Consumer<String> log) throws IOException {
     ImageStore store = bundle.getImageStore();
-    prepareImage(store, bundle.image(), log);
+    Consumer<String> warn = reason -> log.accept("warning: replicas will start slowly: " + reason);
+    prepareImage(store, bundle.image(), warn);
     for (Digest image : store.listImages()) {
       try {
         if (!image.equals(bundle.image())) {
-          prepareImage(store, image, log);
+          prepareImage(store, image, warn);
         }
       } catch (ConfigurationException e) {
         log.accept("warning: " + e.getMessage());
@@ -41,12 +42,21 @@ public final class ImageCaches {
   }
 
   /**
-   * Verifies and syncs the image, and builds its cache, unless that is current. Without one, starts
-   * are slower.
+   * Verifies and syncs the image, and throws unless a trial group runs on it, as a pin requires.
    */
+  public static void prepareImage(ImageStore store, Digest image) throws IOException {
+    prepareImage(
+        store,
+        image,
+        reason -> {
+          throw new ConfigurationException("image=" + image + " does not start: " + reason);
+        });
+  }
+
+  /** Builds the cache, unless it is current. The wormhole reads its stamp as proof of the trial. */
   @SuppressWarnings("try") // The lock is only held.
-  public static synchronized void prepareImage(ImageStore store, Digest image, Consumer<String> log)
-      throws IOException {
+  private static synchronized void prepareImage(
+      ImageStore store, Digest image, Consumer<String> onTrainingFailure) throws IOException {
     store.verifyImage(image);
     Path directory = store.getImageDirectory(image);
     FileTrees.makeReadable(directory); // A copy to this host may have lost the modes.
@@ -70,7 +80,7 @@ public final class ImageCaches {
             directory,
             createSampleUpdates());
       } catch (IOException e) {
-        log.accept("warning: replicas will start slowly: " + e.getMessage());
+        onTrainingFailure.accept(e.getMessage());
         return;
       } finally {
         FileTrees.makeReadable(Files.createDirectories(cache));
