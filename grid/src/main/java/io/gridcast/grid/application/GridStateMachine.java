@@ -80,7 +80,7 @@ public final class GridStateMachine implements StateMachine {
       return new GatewayLease(state, substation, message).getState().encode();
     }
     if (query instanceof GridQuery.ListGatewayReports list) {
-      int maxCount = GridQuery.ListGatewayReports.RETAINED_COUNT;
+      int maxCount = GridQuery.ListGatewayReports.PAGE_SIZE;
       return listRows(Table.GATEWAY_REPORTS, substation, list.fromReportNumber(), maxCount, state);
     }
     if (query instanceof GridQuery.ReadCommand read) {

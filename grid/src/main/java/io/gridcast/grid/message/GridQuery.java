@@ -136,7 +136,7 @@ public sealed interface GridQuery<R> extends Encodable {
     @Override
     public List<Long> decodeResult(byte[] bytes) {
       return GridResults.decodeList(
-          bytes, RETAINED_COUNT, decoder -> GridFormat.checkVersion(decoder).getLong());
+          bytes, PAGE_SIZE, decoder -> GridFormat.checkVersion(decoder).getLong());
     }
 
     @Override
