@@ -24,7 +24,8 @@ application threw in its constructor took every group down to 4 members.
 - The first fallback was the slot's own last working image. Simulator seeds 78 and 95 never converged after a
   halt, with a slot left on the faulty image. A slot that has no usable image of its own now takes another slot's.
 - Fixing a group's first version at the first pin would make an application that never started necessary for
-  every replay. It is fixed at the first join.
+  every replay. Taking the pinned version at the first join failed too: a pin between the first launches and
+  that join named a version that the joiners lacked. It is now the first joiner's own version.
 
 ## The trade-off that remains
 

@@ -202,16 +202,34 @@ final class CellState {
 
   private void addJoiner(GroupState group, Join join) {
     SlotState slot = group.slots[join.slot()];
+    if (group.applications.isEmpty() && slot.isRunning(join.incarnation())) {
+      selectFirstApplication(group, join.slot());
+    }
     if (slot.isRunning(join.incarnation())
         && group.view.slots().get(join.slot()).state() == Member.State.DOWN) {
-      if (group.applications.isEmpty()) {
-        // Only now, so that an application that never started is not needed for a replay.
-        group.applications.put(0L, rollout.pinnedImage.manifest().getTargetApplication());
-      }
+
       slot.wipePending = false;
       slot.joinIndex = group.getNextIndex();
       slot.joinCheckpoint = group.checkpoint;
       commitView(group, join.slot(), Member.State.JOINING, join.key(), join.settings(), "");
+    }
+  }
+
+  /**
+   * Takes the first joiner's version, so that no replay needs one that never started. After a pin
+   * during the cell's first start, the incarnations that do not fit it start again.
+   */
+  private void selectFirstApplication(GroupState group, int joinerSlot) {
+    Digest version = group.slots[joinerSlot].image.manifest().getTargetApplication();
+    if (!rollout.pinnedImage.hasApplication(version)) {
+      stopIncarnation(group, joinerSlot, StopCause.REBUILD);
+      return;
+    }
+    group.applications.put(0L, version);
+    for (int slot = 0; slot < group.slots.length; slot++) {
+      if (group.slots[slot].bootId != 0 && !group.canRun(group.slots[slot].image)) {
+        stopIncarnation(group, slot, StopCause.REBUILD);
+      }
     }
   }
 

@@ -118,6 +118,24 @@ class RolloutTest {
     assertThat(cell.getGroup(0).view().isMember(6)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsWithVersionThatEverySlotHasAfterPinBeforeTheFirstView(boolean keepsOldVersion) {
+    SimulatedCell newCell =
+        new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 50));
+    newCell.hosts.forEach(SimulatedHost::start);
+    newCell.waitUntil(
+        1000, () -> newCell.hosts.stream().noneMatch(host -> host.launches.isEmpty()));
+    Image image = keepsOldVersion ? NEW_IMAGE : createImage(1, NEW_VERSION);
+    newCell.getCoordinator().core.pinImage(image, false);
+    newCell.waitUntil(5000, newCell::isComplete);
+    Image expectedImage = keepsOldVersion ? FIRST_IMAGE : image;
+    assertThat(newCell.getGroup(0).applications())
+        .isEqualTo(expectedImage.manifest().applications());
+    assertThat(newCell.getGroup(0).slots())
+        .allMatch(slot -> slot.image().equals(expectedImage.digest()));
+  }
+
   private static Image createImage(int stateVersion, Digest... versions) {
     ImageManifest manifest = new ImageManifest(stateVersion, List.of(versions));
     return new Image(Digest.compute(manifest.encode()), manifest);
