@@ -65,6 +65,9 @@ class BenchIT {
         .containsOnly("true");
     assertThat(report.get("completed").asLong()).isPositive();
     assertThat(report.at("/checked/events").asLong()).isPositive();
+    assertThat(report.at("/checked/group_events").asLong()).isPositive();
+    assertThat(report.at("/view_comparisons").asLong()).isPositive();
+    assertThat(report.at("/claim_latency_ms/count").asLong()).isPositive();
     assertThat(report.at("/checked/records_read_back").asLong()).isEqualTo(128);
     assertThat(outputDirectory.resolve("history.jsonl")).isNotEmptyFile();
     assertThat(dataDirectory).isEmptyDirectory();

@@ -4,6 +4,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Thresholds;
@@ -26,8 +27,17 @@ final class Garbage implements Behaviour {
   private long nextRoundNanos = Long.MIN_VALUE;
   private int roundCount;
 
+  /** Clients avoid a replica that sends them garbage, and other attacks need one request first. */
+  private boolean hasReceivedRequest;
+
   Garbage(Attacker attacker) {
     this.attacker = attacker;
+  }
+
+  @Override
+  public boolean allowRequest(Connection client, SignedRequest request) {
+    hasReceivedRequest = true;
+    return true;
   }
 
   @Override
@@ -44,7 +54,8 @@ final class Garbage implements Behaviour {
     byte[] oversizedFrame =
         roundCount % ROUNDS_PER_OVERSIZED_FRAME == 0 ? new byte[Limits.MAX_FRAME_BYTES + 1] : null;
     for (Connection connection : attacker.listConnections()) {
-      if (connection.credential != null || connection.isPeerIn(targetMask)) {
+      if ((connection.credential != null && hasReceivedRequest)
+          || connection.isPeerIn(targetMask)) {
         attacker.injectFrame(
             AttackKind.GARBAGE,
             connection,

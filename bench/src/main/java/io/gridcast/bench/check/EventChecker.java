@@ -26,7 +26,7 @@ final class EventChecker {
   /** The completion time of a call that a receiver did not accept. */
   static final long NOT_DELIVERED = Long.MAX_VALUE;
 
-  private static final long COMMAND_LIFETIME_MICROS = Command.DEFAULT_LIFETIME_MILLIS * 1000L;
+  static final long COMMAND_LIFETIME_MICROS = Command.DEFAULT_LIFETIME_MILLIS * 1000L;
 
   private final ViolationLog violations;
   private final List<Integer> consoles;
@@ -85,7 +85,9 @@ final class EventChecker {
     received.forEach(
         (subscriber, stream) -> {
           checkSequenceNumbers(stream);
-          checkContents(subscriber, stream);
+          if (subscriber.stream != StreamId.GROUP) {
+            checkContents(subscriber, stream);
+          }
         });
   }
 
@@ -95,7 +97,7 @@ final class EventChecker {
         call.answeredMicros(), deliveryMicrosByCall.getOrDefault(call.getId(), Long.MIN_VALUE));
   }
 
-  private static List<Long> identifyCommand(Call call) {
+  static List<Long> identifyCommand(Call call) {
     return List.of((long) call.invocation().substation(), Receipts.getNumber(call));
   }
 
@@ -114,7 +116,11 @@ final class EventChecker {
   }
 
   private void checkSequenceNumbers(List<Delivery> stream) {
-    long expectedSequence = 1;
+    // Only the group stream is not followed from its first event.
+    long expectedSequence =
+        !stream.isEmpty() && stream.get(0).stream() == StreamId.GROUP
+            ? stream.get(0).sequence()
+            : 1;
     for (Delivery delivery : stream) {
       if (delivery.sequence() != expectedSequence) {
         long shownSequence = expectedSequence;

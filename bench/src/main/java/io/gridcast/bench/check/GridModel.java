@@ -6,6 +6,7 @@ import io.gridcast.bench.history.RecordDigest;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
@@ -33,12 +34,14 @@ final class GridModel {
   private final ViolationLog violations;
   private final Map<Key, Register> registers = new HashMap<>();
   private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
+  private final Map<Key, Call> commands = new HashMap<>();
   private long readRecordCount;
 
   private enum Table {
     POINT,
     RECORD,
-    COMMAND_COUNTER
+    COMMAND_COUNTER,
+    COMMAND
   }
 
   private record Key(Table table, int substation, long number) {}
@@ -58,7 +61,7 @@ final class GridModel {
 
   /** Notes, before the replay, a call whose outcome is unknown. */
   void addUnknownCall(Call call) {
-    if (!call.getKind().isQuery() && call.getKind() != Invocation.Kind.COMMAND_RESULT) {
+    if (!call.getKind().isQuery() && !call.getKind().isResponse()) {
       getRegister(call).unknownWriteCount++;
     }
   }
@@ -66,11 +69,31 @@ final class GridModel {
   /** Applies the next call in the agreed order. */
   void applyCall(Call call) {
     switch (call.getKind()) {
-      case TELEMETRY, ALARM, COMMAND, RECORD_LOAD, RECORD_OVERWRITE -> applyWrite(call);
+      case TELEMETRY, ALARM, RECORD_LOAD, RECORD_OVERWRITE -> applyWrite(call);
+      case COMMAND -> {
+        applyWrite(call);
+        commands.put(
+            new Key(Table.COMMAND, call.invocation().substation(), Receipts.getNumber(call)), call);
+      }
+      case COMMAND_CLAIM -> checkGrant(call);
       case COMMAND_RESULT -> checkCommandResult(call);
       case LIST_POINTS -> addListedPoints(call);
       case READ_RECORD -> checkRecord(call);
     }
+  }
+
+  /** Checks a rejection, after the replay. Only the claim of an expired command is invalid. */
+  void checkRejection(Call call) {
+    if (call.getKind() == Invocation.Kind.COMMAND_CLAIM
+        && call.formatResult().equals(CommandClaim.Status.EXPIRED.getRejectionReason())) {
+      Call command = findCommand(call);
+      if (command == null
+          || call.answeredMicros()
+              >= command.invocation().sentMicros() + EventChecker.COMMAND_LIFETIME_MICROS) {
+        return;
+      }
+    }
+    violations.add(Kind.WRONG_ANSWER, () -> call + " is valid, but: " + call.formatResult());
   }
 
   /** Compares the points that the final queries listed with the model; returns their count. */
@@ -173,6 +196,28 @@ final class GridModel {
   private static RecordInfo describeRecord(Call write, long version) {
     int dataBytes = write.invocation().byteCount() - RecordWrite.OVERHEAD_BYTES;
     return new RecordInfo(write.invocation().key(), version, dataBytes, write.timestampMicros());
+  }
+
+  /** Returns null for a command whose own outcome is unknown. */
+  private @Nullable Call findCommand(Call claim) {
+    return commands.get(
+        new Key(Table.COMMAND, claim.invocation().substation(), claim.invocation().key()));
+  }
+
+  private void checkGrant(Call claim) {
+    Call command = findCommand(claim);
+    if (command == null) {
+      return;
+    }
+    long expiryMicros = command.timestampMicros() + EventChecker.COMMAND_LIFETIME_MICROS;
+    CommandClaim.Receipt grant =
+        new CommandClaim.Receipt(
+            CommandClaim.Status.GRANTED, claim.timestampMicros(), expiryMicros);
+    if (claim.timestampMicros() >= expiryMicros || !Receipts.hasResult(claim, grant)) {
+      violations.add(
+          Kind.WRONG_ANSWER,
+          () -> claim + " returned " + claim.formatResult() + " for expiryMicros=" + expiryMicros);
+    }
   }
 
   /** A substation reports each command once, so the group must never call it a duplicate. */

@@ -1,15 +1,18 @@
 package io.gridcast.bench.check;
 
 import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.Delivery;
 import io.gridcast.bench.history.GroupHistory;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.bench.workload.Workload;
+import io.gridcast.protocol.StreamId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,6 +45,7 @@ public final class HistoryChecker {
     EventChecker events =
         new EventChecker(workload.topology().listConsoles(history.group()), violations);
     List<Call> appliedCalls = new ArrayList<>();
+    List<Call> rejectedCalls = new ArrayList<>();
     for (Call call : history.calls()) {
       if (call.isApplied()) {
         appliedCalls.add(call);
@@ -52,7 +56,7 @@ public final class HistoryChecker {
       } else if (call.getKind().isQuery()) {
         violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
       } else if (call.status() == Call.Status.REJECTED && !call.isRefused()) {
-        violations.add(Kind.WRONG_ANSWER, () -> call + " is valid, but: " + call.formatResult());
+        rejectedCalls.add(call);
       }
     }
     appliedCalls.sort(Comparator.comparingLong(Call::logIndex).thenComparingLong(Call::getId));
@@ -62,7 +66,18 @@ public final class HistoryChecker {
       model.applyCall(call);
       events.addAppliedCall(call);
     }
+    rejectedCalls.forEach(model::checkRejection);
     events.checkDeliveries(history.deliveries());
+    List<Delivery> groupStream =
+        history.deliveries().stream()
+            .filter(delivery -> delivery.stream() == StreamId.GROUP)
+            .toList();
+    StreamViews streamViews =
+        workload.topology().listConsoles(history.group()).isEmpty()
+            ? StreamViews.NONE
+            : new GroupStreamChecker(
+                    workload.topology().substationCount(), appliedCalls, violations)
+                .checkStream(groupStream);
 
     LatencyTally tally = new LatencyTally(workload, timeline, scheduleLateness);
     for (Call call : history.calls()) {
@@ -72,14 +87,16 @@ public final class HistoryChecker {
     return tally.createSummary(
         history.group(),
         appliedCalls.isEmpty() ? 0 : appliedCalls.get(appliedCalls.size() - 1).logIndex(),
+        streamViews,
         new Coverage(
             history.calls().size(),
-            history.deliveries().size(),
+            history.deliveries().size() - groupStream.size(),
             model.checkListedPoints(),
             appliedCalls.stream()
                 .filter(call -> call.getKind() == Invocation.Kind.RECORD_LOAD)
                 .count(),
-            model.getReadRecordCount()));
+            model.getReadRecordCount(),
+            groupStream.size()));
   }
 
   public List<Violation> listViolations() {

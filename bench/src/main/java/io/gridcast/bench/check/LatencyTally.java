@@ -8,9 +8,11 @@ import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.GroupSummary.LateMessage;
 import io.gridcast.bench.result.LatencyHistogram;
 import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.Command;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +29,13 @@ final class LatencyTally {
   private final LatencyHistogram commandLatency = new LatencyHistogram();
   private final Map<Long, LatencyHistogram> latencyByIncompleteView = new TreeMap<>();
   private final List<LateMessage> lateMessages = new ArrayList<>();
+  private final LatencyHistogram claimLatency = new LatencyHistogram();
+
+  /** The scheduled time of each measured command, and the time of each grant. */
+  private final Map<List<Long>, Long> commandMicros = new HashMap<>();
+
+  private final Map<List<Long>, Long> grantMicros = new HashMap<>();
+  private long lateCommandCount;
   private MessageCounts counts = MessageCounts.ZERO;
 
   /** The tally also adds to {@code timeline} and {@code scheduleLateness}, which groups share. */
@@ -39,6 +48,9 @@ final class LatencyTally {
 
   void addCall(Call call, long completionMicros) {
     Invocation invocation = call.invocation();
+    if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM && call.isApplied()) {
+      grantMicros.put(EventChecker.identifyCommand(call), call.answeredMicros());
+    }
     if (!invocation.kind().isScheduled()) {
       return;
     }
@@ -54,6 +66,10 @@ final class LatencyTally {
     latency.recordMicros(latencyMicros);
     if (invocation.kind() == Invocation.Kind.COMMAND) {
       commandLatency.recordMicros(latencyMicros);
+      lateCommandCount += latencyMicros > deadlineMicros ? 1 : 0;
+      if (call.isApplied()) {
+        commandMicros.put(EventChecker.identifyCommand(call), invocation.scheduledMicros());
+      }
     }
     if (invocation.incompleteView() != 0) {
       recordLatency(latencyByIncompleteView, invocation.incompleteView(), latencyMicros);
@@ -80,15 +96,26 @@ final class LatencyTally {
     }
   }
 
-  GroupSummary createSummary(int group, long lastLogIndex, Coverage coverage) {
+  GroupSummary createSummary(
+      int group, long lastLogIndex, StreamViews streamViews, Coverage coverage) {
+    // A command that gets no grant lasts its lifetime.
+    commandMicros.forEach(
+        (command, startMicros) ->
+            claimLatency.recordMicros(
+                grantMicros.getOrDefault(
+                        command, startMicros + EventChecker.COMMAND_LIFETIME_MICROS)
+                    - startMicros));
     return new GroupSummary(
         group,
         counts,
         latency,
         commandLatency,
+        lateCommandCount,
+        claimLatency,
         latencyByIncompleteView,
         lateMessages,
         lastLogIndex,
+        streamViews,
         coverage);
   }
 

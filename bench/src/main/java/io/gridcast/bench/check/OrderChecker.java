@@ -2,7 +2,6 @@ package io.gridcast.bench.check;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.bench.history.Call;
-import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import java.util.HashMap;
@@ -24,8 +23,8 @@ final class OrderChecker {
   private static void checkSubmissionOrder(List<Call> appliedCalls, ViolationLog violations) {
     Map<ClientId, Call> previousCalls = new HashMap<>();
     for (Call call : appliedCalls) {
-      // Another thread submits command results, so their ids say nothing about submission order.
-      if (call.getKind() != Invocation.Kind.COMMAND_RESULT) {
+      // Another thread submits responses, so their ids say nothing about submission order.
+      if (!call.getKind().isResponse()) {
         Call previous = previousCalls.put(call.invocation().client(), call);
         if (previous != null && previous.getId() > call.getId()) {
           violations.add(Kind.REORDERED_MESSAGE, () -> previous + " overtook " + call);

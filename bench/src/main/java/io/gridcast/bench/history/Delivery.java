@@ -10,6 +10,7 @@ import io.gridcast.wormhole.api.Encoder;
  * An event, or a gap, as one subscriber received it.
  *
  * @param nextSequence {@code sequence + 1}, or the end of the gap
+ * @param timestampMicros the agreed time of the event; 0 for a gap
  */
 public record Delivery(
     int group,
@@ -19,6 +20,7 @@ public record Delivery(
     long sequence,
     long nextSequence,
     long receivedMicros,
+    long timestampMicros,
     EventContent content)
     implements HistoryEntry {
   /** How the client library reported it. */
@@ -37,6 +39,7 @@ public record Delivery(
         decoder.getLong(),
         decoder.getLong(),
         decoder.getLong() - originEpochMicros,
+        decoder.getLong(),
         EventContent.readFrom(decoder));
   }
 
@@ -44,6 +47,6 @@ public record Delivery(
   public void writeTo(Encoder encoder) {
     ClientIds.write(encoder.putBoolean(false).putInt(group), receiver);
     encoder.putEnum(stream).putEnum(status).putLong(sequence).putLong(nextSequence);
-    encoder.putLong(receivedMicros).put(content);
+    encoder.putLong(receivedMicros).putLong(timestampMicros).put(content);
   }
 }

@@ -1,17 +1,24 @@
 package io.gridcast.bench.history;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.bench.result.StreamViews;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.View;
 
 /**
  * What an event says, reduced to values that the checker can predict from the call that caused it.
  *
- * @param number the point's version for an alarm, else the command number
+ * @param number the point's version for an alarm, a view's number, or the command number
+ * @param substation for an update, its {@link #identifySender sender}
  * @param checksum of the message that the event carries
  */
 public record EventContent(Kind kind, int substation, long number, long logIndex, int checksum)
@@ -26,18 +33,50 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
     ALARM,
     COMMAND,
     COMMAND_RESULT,
+    UPDATE,
+    VIEW,
     UNKNOWN
   }
 
   /** Summarizes {@code event}; a payload that the grid application never emits is UNKNOWN. */
   public static EventContent summarize(Event event) {
-    GridEvent decoded;
     try {
-      decoded = GridEvent.decode(event.payload());
-    } catch (MalformedDataException e) {
+      if (event.kind() == Event.Kind.APPLICATION) {
+        return summarizeGridEvent(event);
+      }
+      ClientId sender = event.sender();
+      if (sender != null) {
+        byte[] content =
+            GridUpdate.decode(event.payload()) instanceof RecordWrite write
+                ? write.data()
+                : event.payload();
+        return createForUpdate(sender, event.logIndex(), HistoryEntry.computeChecksum(content));
+      }
+      View view = Decoder.decode(event.payload(), View::readFrom);
       return new EventContent(
-          Kind.UNKNOWN, 0, 0, event.logIndex(), HistoryEntry.computeChecksum(event.payload()));
+          Kind.VIEW, 0, view.number(), event.logIndex(), StreamViews.computeChecksum(view));
+    } catch (MalformedDataException e) {
+      ClientId sender = event.sender();
+      return new EventContent(
+          Kind.UNKNOWN,
+          sender == null ? 0 : identifySender(sender),
+          0,
+          event.logIndex(),
+          HistoryEntry.computeChecksum(event.payload()));
     }
+  }
+
+  public static EventContent createForUpdate(ClientId sender, long logIndex, int checksum) {
+    return new EventContent(Kind.UPDATE, identifySender(sender), 0, logIndex, checksum);
+  }
+
+  /** Returns a substation's index, or the complement of any other client's. */
+  private static int identifySender(ClientId sender) {
+    return sender.role() == Role.SUBSTATION ? sender.index() : ~sender.index();
+  }
+
+  private static EventContent summarizeGridEvent(Event event) {
+    GridEvent decoded = GridEvent.decode(event.payload());
     if (decoded instanceof GridEvent.Alarm alarm) {
       return create(Kind.ALARM, alarm.substation(), alarm.version(), event, alarm.update());
     }

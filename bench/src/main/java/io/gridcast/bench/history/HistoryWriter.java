@@ -71,6 +71,7 @@ public final class HistoryWriter implements AutoCloseable {
       json.writeNumberField("substation", content.substation());
       json.writeNumberField("number", content.number());
       json.writeNumberField("log_index", content.logIndex());
+      json.writeNumberField("timestamp_us", delivery.timestampMicros());
       json.writeNumberField("checksum", Integer.toUnsignedLong(content.checksum()));
     }
     endLine();

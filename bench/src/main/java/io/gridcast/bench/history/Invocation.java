@@ -35,6 +35,7 @@ public record Invocation(
     ALARM,
     COMMAND,
     RECORD_OVERWRITE,
+    COMMAND_CLAIM,
     COMMAND_RESULT,
     RECORD_LOAD,
     LIST_POINTS,
@@ -43,6 +44,16 @@ public record Invocation(
     /** Returns whether the traffic schedule sends it, which makes it count in the figures. */
     public boolean isScheduled() {
       return this == TELEMETRY || this == ALARM || this == COMMAND || this == RECORD_OVERWRITE;
+    }
+
+    /** Returns whether a substation sends it from a callback, in response to a command. */
+    public boolean isResponse() {
+      return this == COMMAND_CLAIM || this == COMMAND_RESULT;
+    }
+
+    /** Returns whether it is an update that follows the subscription to the group stream. */
+    public boolean isStreamed() {
+      return isScheduled() || isResponse();
     }
 
     public boolean isQuery() {

@@ -1,5 +1,6 @@
 package io.gridcast.bench.host;
 
+import io.gridcast.bench.result.AuditViews;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
@@ -48,7 +49,7 @@ final class AuditFollower implements AutoCloseable {
   private void applyEvent(AuditEvent event) {
     journal.append(new HostRecord.Audit(event.formatLine()));
     if (event.type() == AuditEvent.Type.VIEW && event.slot() == slot) {
-      Member.State state = Member.State.valueOf(event.reason().split(":", -1)[0]);
+      Member.State state = AuditViews.parseState(event);
       Occupant previous = occupants.get(event.group());
       IncarnationId replica =
           state == Member.State.DOWN && previous != null

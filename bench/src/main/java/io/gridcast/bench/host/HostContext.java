@@ -74,6 +74,7 @@ record HostContext(
             RunClock.toMicros(fault.endSeconds()),
             actionCount,
             0,
+            0,
             evidence));
   }
 

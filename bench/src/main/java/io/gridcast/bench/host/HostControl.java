@@ -79,13 +79,16 @@ final class HostControl {
     sendSignal("STOP", processes);
   }
 
-  synchronized void resumeProcesses(List<ProcessHandle> processes)
+  /** Returns the processes that were running already, so that their pause had ended early. */
+  synchronized List<ProcessHandle> resumeProcesses(List<ProcessHandle> processes)
       throws IOException, InterruptedException {
+    List<ProcessHandle> running = processes.stream().filter(ProcessFiles::isRunning).toList();
     processes.forEach(
         process ->
             pauseCounts.computeIfPresent(process, (key, count) -> count == 1 ? null : count - 1));
     sendSignal(
         "CONT", processes.stream().filter(process -> !pauseCounts.containsKey(process)).toList());
+    return running;
   }
 
   /**

@@ -71,12 +71,7 @@ final class HostFault extends ScheduledFault {
     context.control().pauseProcesses(processes);
     boolean isStopped =
         Tasks.waitUntil(
-            EFFECT_TIMEOUT,
-            () ->
-                processes.stream()
-                    .allMatch(
-                        process ->
-                            ProcessFiles.isStopped(process) || ProcessFiles.hasExited(process)));
+            EFFECT_TIMEOUT, () -> processes.stream().noneMatch(ProcessFiles::isRunning));
     long stoppedCount = processes.stream().filter(ProcessFiles::isStopped).count();
     recordStrike(
         victims,
@@ -84,7 +79,10 @@ final class HostFault extends ScheduledFault {
         isStopped ? stoppedCount : 0,
         stoppedCount + " of " + processes.size() + " processes stopped");
     sleepUntilEnd();
-    context.control().resumeProcesses(processes);
+    List<ProcessHandle> running = context.control().resumeProcesses(processes);
+    if (!running.isEmpty()) {
+      recordStrike(victims, startMicros, 0, "pids " + running + " ran before the end");
+    }
   }
 
   private void killHost() throws IOException, InterruptedException {

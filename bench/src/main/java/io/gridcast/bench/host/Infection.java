@@ -1,5 +1,6 @@
 package io.gridcast.bench.host;
 
+import io.gridcast.bench.IdleTimer;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
@@ -20,6 +21,7 @@ final class Infection {
   private final IncarnationId replica;
   private final long startMicros;
   private final long baselineCount;
+  private final IdleTimer idleTimer;
   private long actionCount;
   private @Nullable StolenKeys stolenKeys;
 
@@ -28,6 +30,7 @@ final class Infection {
     this.fault = fault;
     this.replica = replica;
     this.startMicros = startMicros;
+    idleTimer = new IdleTimer(startMicros);
     baselineCount = report.map(this::getCount).orElse(0L);
   }
 
@@ -71,6 +74,13 @@ final class Infection {
     }
   }
 
+  /** Samples the progress, of a kind that needs no rebuild in order to act. */
+  void sampleIdleTime(long nowMicros) {
+    if (fault.kind() != FaultKind.STOLEN_KEYS && !fault.kind().needsJoiner()) {
+      idleTimer.recordSample(actionCount, nowMicros);
+    }
+  }
+
   HostRecord.Strike createStrike(long endMicros, long actions, long acceptedCount, String detail) {
     String unit =
         switch (fault.kind()) {
@@ -86,6 +96,7 @@ final class Infection {
         endMicros,
         actions,
         acceptedCount,
+        idleTimer.getMaxIdleMicros(),
         "incarnation " + replica.incarnation() + ": " + actions + unit + detail);
   }
 

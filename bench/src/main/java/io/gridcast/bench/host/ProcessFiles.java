@@ -44,6 +44,10 @@ final class ProcessFiles {
     return process.isAlive() && hasState(process, 'T');
   }
 
+  static boolean isRunning(ProcessHandle process) {
+    return !isStopped(process) && !hasExited(process);
+  }
+
   static boolean hasExited(ProcessHandle process) {
     return !process.isAlive() || hasState(process, 'Z');
   }

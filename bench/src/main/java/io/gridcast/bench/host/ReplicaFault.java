@@ -9,7 +9,6 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,8 +24,10 @@ import java.util.TreeSet;
  */
 final class ReplicaFault extends ScheduledFault {
   private final Set<Integer> remainingGroups = new TreeSet<>();
-  private final List<ProcessHandle> pausedProcesses = new ArrayList<>();
+  private final Map<ProcessHandle, Pause> pausedProcesses = new HashMap<>();
   private Map<IncarnationId, ProcessHandle> targets = Map.of();
+
+  private record Pause(IncarnationId replica, long startMicros) {}
 
   ReplicaFault(HostContext context, Fault fault) {
     super(context, fault);
@@ -66,7 +67,17 @@ final class ReplicaFault extends ScheduledFault {
     }
     if (!pausedProcesses.isEmpty()) {
       sleepUntilEnd();
-      context.control().resumeProcesses(pausedProcesses);
+      for (ProcessHandle running :
+          context.control().resumeProcesses(List.copyOf(pausedProcesses.keySet()))) {
+        Pause pause = Objects.requireNonNull(pausedProcesses.get(running));
+        context.recordStrike(
+            fault,
+            HostContext.nameSlot(pause.replica),
+            List.of(pause.replica),
+            pause.startMicros,
+            0,
+            "pid " + running.pid() + " ran before the end");
+      }
     }
   }
 
@@ -92,7 +103,8 @@ final class ReplicaFault extends ScheduledFault {
     Map<IncarnationId, Optional<String>> diskEvidence = new HashMap<>();
     if (fault.kind() == FaultKind.PAUSE) {
       context.control().pauseProcesses(processes);
-      pausedProcesses.addAll(processes);
+      targets.forEach(
+          (replica, process) -> pausedProcesses.put(process, new Pause(replica, startMicros)));
     } else {
       if (fault.kind() != FaultKind.KILL) {
         // The wormhole restarts a killed replica at once, so its disk is replaced before the kill.

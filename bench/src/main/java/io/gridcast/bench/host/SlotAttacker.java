@@ -116,6 +116,7 @@ final class SlotAttacker {
             .findStolenKeys()
             .ifPresent(keys -> unusedTheft = new KeyTheft(infection, keys, nowMicros));
       }
+      infection.sampleIdleTime(nowMicros);
       if (isRemoved || hasEnded(infection.getFault(), nowMicros)) {
         infections.remove(infection);
         finishedActionCounts.merge(infection.getFault(), infection.getActionCount(), Long::sum);

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The substations and consoles of one group. It submits their messages, records what they receive,
- * and plays the substations' part: each command is answered with a result.
+ * and plays the substations' part: each command is claimed, and then answered with a result.
  */
 final class GroupDriver {
   /** For loading and reading back the state, where latency does not count. */
@@ -65,6 +65,15 @@ final class GroupDriver {
 
   /** Negative while an event is ahead of the answer that announces it. */
   private final AtomicLong pendingEventCount = new AtomicLong();
+
+  /** The highest log index of an answered update, and the last one in the group stream. */
+  private final AtomicLong answeredLogIndex = new AtomicLong();
+
+  /** Hostile clients' updates lower it, so it shows only that the last entry is incomplete. */
+  private final AtomicLong unstreamedUpdateCount = new AtomicLong();
+
+  private volatile long streamedLogIndex;
+  private volatile boolean isGroupStreamStarted;
 
   /** {@code epochClock} counts from the Unix epoch, since the run's origin is not yet known. */
   GroupDriver(
@@ -103,6 +112,29 @@ final class GroupDriver {
         });
   }
 
+  /** Follows the group stream with the first console, if there is one. */
+  void subscribeToGroupStream() {
+    clients.entrySet().stream()
+        .filter(client -> client.getKey().role() == Role.CONSOLE)
+        .limit(1)
+        .forEach(
+            console ->
+                console
+                    .getValue()
+                    .subscribe(
+                        StreamId.GROUP,
+                        StreamStart.NOW,
+                        new Receiver(console.getKey(), StreamId.GROUP)));
+  }
+
+  /** Returns whether the group stream has reached the entry of every answered update. */
+  boolean isGroupStreamCurrent() {
+    return consoleCount == 0
+        || (isGroupStreamStarted
+            && streamedLogIndex >= answeredLogIndex.get()
+            && unstreamedUpdateCount.get() <= 0);
+  }
+
   /** Returns whether every slot is a member in the view of one of the clients. */
   boolean hasCompleteView() {
     return getIncompleteView(getView()) == 0;
@@ -126,7 +158,10 @@ final class GroupDriver {
   }
 
   boolean isDrained() {
-    return !hasPendingCalls() && pendingEventCount.get() <= 0 && !hasPendingCalls();
+    return !hasPendingCalls()
+        && pendingEventCount.get() <= 0
+        && isGroupStreamCurrent()
+        && !hasPendingCalls();
   }
 
   /** Returns all slots, ordered by their mean rank among the clients; non-members come last. */
@@ -189,6 +224,7 @@ final class GroupDriver {
     return 0;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The history records each outcome.
   private Call recordCall(
       Invocation invocation, @Nullable Result result, @Nullable Throwable error) {
     long nowMicros = epochClock.getMicros();
@@ -208,6 +244,15 @@ final class GroupDriver {
               result.timestampMicros(),
               value);
       pendingEventCount.addAndGet(countEvents(call));
+      if (invocation.kind().isStreamed()) {
+        answeredLogIndex.accumulateAndGet(call.logIndex(), Math::max);
+        unstreamedUpdateCount.incrementAndGet();
+      }
+      if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM) {
+        submitNow(
+            PlannedMessage.createOwn(
+                Invocation.Kind.COMMAND_RESULT, invocation.substation(), invocation.key(), 0));
+      }
     } else {
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
       byte[] text =
@@ -258,41 +303,68 @@ final class GroupDriver {
 
         submitNow(
             PlannedMessage.createOwn(
-                Invocation.Kind.COMMAND_RESULT, client.index(), content.number(), 0));
+                Invocation.Kind.COMMAND_CLAIM, client.index(), content.number(), 0));
       }
-      recordDelivery(
-          Delivery.Status.ACCEPTED, event.sequence(), event.sequence() + 1, nowMicros, content);
+      recordEvent(Delivery.Status.ACCEPTED, event, nowMicros, content);
+    }
+
+    @Override
+    public void onStart(long nextSequence) {
+      if (stream == StreamId.GROUP) {
+        isGroupStreamStarted = true;
+      }
+    }
+
+    @Override
+    public void onView(Event event, View view) {
+      onEvent(event);
     }
 
     @Override
     public void onExpired(Event event) {
-      recordDelivery(
-          Delivery.Status.EXPIRED,
-          event.sequence(),
-          event.sequence() + 1,
-          epochClock.getMicros(),
-          EventContent.summarize(event));
+      recordEvent(
+          Delivery.Status.EXPIRED, event, epochClock.getMicros(), EventContent.summarize(event));
     }
 
     @Override
     public void onGap(long firstMissing, long nextSequence) {
       recordDelivery(
-          Delivery.Status.GAP,
-          firstMissing,
-          nextSequence,
-          epochClock.getMicros(),
-          EventContent.NONE);
+          new Delivery(
+              group,
+              client,
+              stream,
+              Delivery.Status.GAP,
+              firstMissing,
+              nextSequence,
+              epochClock.getMicros(),
+              0,
+              EventContent.NONE));
     }
 
-    private void recordDelivery(
-        Delivery.Status status,
-        long sequence,
-        long nextSequence,
-        long nowMicros,
-        EventContent content) {
-      history.append(
-          new Delivery(group, client, stream, status, sequence, nextSequence, nowMicros, content));
-      pendingEventCount.addAndGet(sequence - nextSequence);
+    private void recordEvent(
+        Delivery.Status status, Event event, long nowMicros, EventContent content) {
+      recordDelivery(
+          new Delivery(
+              group,
+              client,
+              stream,
+              status,
+              event.sequence(),
+              event.sequence() + 1,
+              nowMicros,
+              event.timestampMicros(),
+              content));
+    }
+
+    private void recordDelivery(Delivery delivery) {
+      history.append(delivery);
+      if (stream == StreamId.GROUP) {
+        streamedLogIndex = delivery.content().logIndex();
+        unstreamedUpdateCount.addAndGet(
+            delivery.content().kind() == EventContent.Kind.UPDATE ? -1 : 0);
+      } else {
+        pendingEventCount.addAndGet(delivery.sequence() - delivery.nextSequence());
+      }
     }
   }
 }

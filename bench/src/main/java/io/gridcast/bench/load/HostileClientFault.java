@@ -1,6 +1,7 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.bench.IdleTimer;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.workload.Fault;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -29,11 +31,20 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
     clock.sleepUntil(RunClock.toMicros(fault.startSeconds()));
     long startMicros = clock.getMicros();
     Map<Integer, HostileClients> running = new TreeMap<>();
+    Map<Integer, IdleTimer> idleTimers = new TreeMap<>();
     try {
       bundles.forEach(
           (group, own) ->
               running.put(group, HostileClients.start(own, group, workload.seed() + group)));
-      clock.sleepUntil(RunClock.toMicros(fault.endSeconds()));
+      long endMicros = RunClock.toMicros(fault.endSeconds());
+      do {
+        clock.sleepUntil(Math.min(endMicros, clock.getMicros() + RunClock.MICROS_PER_SECOND));
+        running.forEach(
+            (group, clients) ->
+                idleTimers
+                    .computeIfAbsent(group, unused -> new IdleTimer(startMicros))
+                    .recordSample(clients.getActionCount(), clock.getMicros()));
+      } while (clock.getMicros() < endMicros);
     } finally {
       running.values().forEach(HostileClients::close);
     }
@@ -49,6 +60,7 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
                     clock.getMicros(),
                     clients.getActionCount(),
                     0,
+                    Objects.requireNonNull(idleTimers.get(group)).getMaxIdleMicros(),
                     fault.clientCount()
                         + " clients sent "
                         + clients.getActionCount()

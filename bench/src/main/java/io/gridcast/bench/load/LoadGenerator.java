@@ -114,6 +114,14 @@ public final class LoadGenerator implements AutoCloseable {
       long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       log.accept("loaded " + totalMib + " MiB of state in " + elapsedMillis + " ms");
     }
+    // Only now, or all the loaded state would pass through the subscribers.
+    drivers.values().forEach(GroupDriver::subscribeToGroupStream);
+    if (!Tasks.waitUntil(
+        CONNECT_TIMEOUT,
+        () -> drivers.values().stream().allMatch(GroupDriver::isGroupStreamCurrent))) {
+      throw new BenchException(
+          "a group stream did not start in " + CONNECT_TIMEOUT.toSeconds() + " s");
+    }
   }
 
   /** Returns a group's slots as its clients ranked them when that choice was first asked for. */

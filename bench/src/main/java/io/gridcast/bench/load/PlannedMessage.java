@@ -3,6 +3,7 @@ package io.gridcast.bench.load;
 import io.gridcast.api.ClientId;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
@@ -50,6 +51,7 @@ record PlannedMessage(
       }
       case RECORD_LOAD, RECORD_OVERWRITE ->
           new RecordWrite(key, createBytes(RecordLayout.RECORD_BYTES, random));
+      case COMMAND_CLAIM -> new CommandClaim(key);
       case COMMAND_RESULT -> new CommandResult(key, CommandResult.Status.SUCCEEDED, "");
       case LIST_POINTS -> new GridQuery.ListPoints(substation, key < 0 ? null : getPoint());
       case READ_RECORD -> new GridQuery.ReadRecord(substation, key);

@@ -24,12 +24,15 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges from the hosts' strikes and the audit logs whether each fault took effect, and how. */
 final class FaultAnalysis {
   private static final int MAX_EVIDENCE_COUNT = 3;
 
+  private final Workload workload;
   private final int cellCount;
   private final MembershipHistory membership;
   private final List<Strike> strikes;
@@ -44,6 +47,7 @@ final class FaultAnalysis {
       MembershipHistory membership,
       List<Strike> strikes,
       Collection<Counters> counters) {
+    this.workload = workload;
     this.cellCount = cellCount;
     this.membership = membership;
     this.strikes = strikes;
@@ -64,7 +68,9 @@ final class FaultAnalysis {
     return victims.contains(replica);
   }
 
-  FaultResult judgeFault(Fault fault, ViolationLog violations) {
+  /** A host that failed outside the workload has interrupted its faults for an unknown time. */
+  FaultResult judgeFault(
+      Fault fault, Predicate<IncarnationId> isOnFailedHost, ViolationLog violations) {
     List<Strike> own = strikes.stream().filter(strike -> strike.fault() == fault.index()).toList();
     long targetCount = countTargets(fault);
     long struckCount = own.stream().map(Strike::target).distinct().count();
@@ -74,30 +80,34 @@ final class FaultAnalysis {
             .map(Strike::target)
             .distinct()
             .count();
-    // Some attacks act only when asked, so one that took all its targets needs any effect at all.
-    boolean tookEffect =
+    List<String> interruptions =
+        FaultContinuity.listInterruptions(
+            workload,
+            membership,
+            fault,
+            own.stream()
+                .filter(strike -> strike.victims().stream().noneMatch(isOnFailedHost))
+                .toList());
+    // A rebuild can remove one attacker before its first action, which is no interruption.
+    boolean hasStruck =
         fault.kind().isAttack()
             ? struckCount == targetCount && affectedCount > 0
             : affectedCount == targetCount;
+    boolean tookEffect = hasStruck && interruptions.isEmpty();
     List<String> evidence =
-        own.stream()
-            .sorted(Comparator.comparing(strike -> hasEffect(fault, strike) != tookEffect))
+        Stream.concat(
+                interruptions.stream(),
+                own.stream()
+                    .sorted(Comparator.comparing(strike -> hasEffect(fault, strike) != tookEffect))
+                    .map(strike -> strike.target() + ": " + strike.evidence()))
             .limit(MAX_EVIDENCE_COUNT)
-            .map(strike -> strike.target() + ": " + strike.evidence())
             .toList();
     if (!tookEffect) {
       violations.add(
           Kind.INEFFECTIVE_FAULT,
           () ->
-              fault
-                  + " struck "
-                  + struckCount
-                  + " and affected "
-                  + affectedCount
-                  + " of "
-                  + targetCount
-                  + " targets: "
-                  + evidence);
+              "%s struck %s and affected %s of %s targets: %s"
+                  .formatted(fault, struckCount, affectedCount, targetCount, evidence));
     }
     own.stream()
         .filter(strike -> strike.acceptedCount() > 0)
@@ -113,6 +123,7 @@ final class FaultAnalysis {
         affectedCount,
         own.size(),
         own.stream().mapToLong(Strike::actionCount).sum(),
+        RunClock.toSeconds(own.stream().mapToLong(Strike::maxIdleMicros).max().orElse(0)),
         evidence,
         isAttack ? null : measureLastView(own),
         isAttack || fault.kind() == FaultKind.HOSTILE_CLIENT ? countRejections(fault) : null,

@@ -1,5 +1,6 @@
 package io.gridcast.bench.report;
 
+import io.gridcast.bench.result.AuditViews;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
@@ -23,6 +24,7 @@ final class MembershipHistory {
   private final List<AuditEvent> events = new ArrayList<>();
   private final List<Rebuild> rebuilds = new ArrayList<>();
   private final Map<IncarnationId, Long> removalMicros = new HashMap<>();
+  private final Map<IncarnationId, Long> admissionMicros = new LinkedHashMap<>();
   private final List<Exclusion> exclusions = new ArrayList<>();
   private final Map<List<Integer>, IncarnationId> occupants = new HashMap<>();
 
@@ -88,6 +90,11 @@ final class MembershipHistory {
     return removalMicros;
   }
 
+  /** Returns when each incarnation that became a member did so. */
+  Map<IncarnationId, Long> getAdmissionMicros() {
+    return admissionMicros;
+  }
+
   long getRunMicros(AuditEvent event) {
     return event.timestampMicros() - originEpochMicros;
   }
@@ -100,7 +107,11 @@ final class MembershipHistory {
 
     switch (event.type()) {
       case VIEW -> {
-        if (!event.reason().startsWith(Member.State.DOWN.name())) {
+        Member.State state = AuditViews.parseState(event);
+        if (state == Member.State.MEMBER) {
+          admissionMicros.putIfAbsent(named, timeMicros);
+        }
+        if (state != Member.State.DOWN) {
           occupants.put(slot, named);
 
         } else if (occupants.containsKey(slot)) {

@@ -16,9 +16,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Measures the rebuilds that overlap the measured time. */
 final class RebuildAnalysis {
+  /** An attack that follows the admission must not appear to precede it. */
+  private static final long CLOCK_TOLERANCE_MICROS = RunClock.toMicros(0.1);
+
   private final Workload workload;
   private final MembershipHistory membership;
   private final long durationMicros;
@@ -64,6 +68,23 @@ final class RebuildAnalysis {
         countAlarms(AuditEvent.Type.OVERDUE),
         countAlarms(AuditEvent.Type.REBUILD_SKIPPED),
         results.stream().mapToLong(RebuildResult::bytesFetched).sum());
+  }
+
+  /** Returns the longest rebuild whose successor no fault held. */
+  double getMaxUnstalledSeconds(FaultWindows faults) {
+    return IntStream.range(0, rebuilds.size())
+        .filter(
+            index -> {
+              Rebuild rebuild = rebuilds.get(index);
+              return !faults.isSlotFaulty(
+                  rebuild.removed().group(),
+                  rebuild.removed().slot(),
+                  rebuild.startMicros(),
+                  rebuild.endMicros() - CLOCK_TOLERANCE_MICROS);
+            })
+        .mapToDouble(index -> results.get(index).durationS())
+        .max()
+        .orElse(0);
   }
 
   /**

@@ -17,6 +17,7 @@ public record Report(
     long sent,
     long completed,
     long late,
+    long lateCommands,
     long expired,
     long refused,
     List<Violation> violations,
@@ -24,6 +25,7 @@ public record Report(
     double throughputPerS,
     Percentiles latencyMs,
     Percentiles commandLatencyMs,
+    Percentiles claimLatencyMs,
     int worstGroup,
     Percentiles worstGroupLatencyMs,
     Rebuilds rebuilds,
@@ -40,6 +42,7 @@ public record Report(
     Generators generators,
     Coverage checked,
     long digestComparisons,
+    long viewComparisons,
     Setup setup,
     List<FaultResult> faults,
     List<LateMessage> firstLateMessages,
@@ -102,6 +105,7 @@ public record Report(
    * @param targets replicas, hosts or groups that it should strike
    * @param affectedTargets those on which it had an effect
    * @param actions signals, orders, or frames that were sent, altered or dropped
+   * @param maxIdleS the longest time in which a continuous fault did nothing to one target
    * @param lastViewMs from the first strike to the last view that removed a victim
    * @param rejected what the correct members of its groups and the wormholes rejected in the run
    * @param memberSeconds the time that attackers spent as members, summed
@@ -118,6 +122,7 @@ public record Report(
       long affectedTargets,
       long strikes,
       long actions,
+      double maxIdleS,
       List<String> evidence,
       @Nullable Double lastViewMs,
       @Nullable Map<String, Long> rejected,

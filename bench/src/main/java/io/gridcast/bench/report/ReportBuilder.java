@@ -31,7 +31,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +53,9 @@ public final class ReportBuilder {
   private final Map<IncarnationId, Counters> counters = new LinkedHashMap<>();
   private final MembershipHistory membership;
   private final FaultAnalysis faults;
+  private final FaultWindows faultWindows;
+  private final RecoveryChecker recovery;
+  private final long runEndMicros;
   private final RebuildAnalysis rebuilds;
   private final ResourceAnalysis resources;
 
@@ -80,7 +82,10 @@ public final class ReportBuilder {
     faults =
         new FaultAnalysis(
             workload, cellCount, membership, results.listStrikes(), counters.values());
-    long runEndMicros =
+    faultWindows =
+        new FaultWindows(workload, results.listStrikes(), membership, cellCount, this.failedHosts);
+    recovery = new RecoveryChecker(workload, membership, faultWindows, violations);
+    runEndMicros =
         results.listRecords(HostRecord.End.class).stream()
             .mapToLong(HostRecord.End::timeMicros)
             .max()
@@ -141,8 +146,8 @@ public final class ReportBuilder {
   private Report buildReport(String name) {
     results.generators().forEach(generator -> violations.addAll(generator.violations()));
     long digestComparisonCount = checkReplicas();
-    List<FaultResult> faultResults =
-        workload.faults().stream().map(fault -> faults.judgeFault(fault, violations)).toList();
+    long viewComparisonCount = ViewChecker.checkViews(membership, groups, violations);
+    List<FaultResult> faultResults = judgeFaults();
     Report.Exclusions exclusions = classifyExclusions();
     MessageCounts counts =
         groups.stream().map(GroupSummary::counts).reduce(MessageCounts.ZERO, MessageCounts::add);
@@ -162,6 +167,7 @@ public final class ReportBuilder {
         counts.sent(),
         counts.completed(),
         counts.late(),
+        countLateCommands(),
         counts.expired(),
         counts.refused(),
         violations.listViolations(),
@@ -169,6 +175,7 @@ public final class ReportBuilder {
         counts.completed() / seconds,
         latency,
         mergePercentiles(groups.stream().map(GroupSummary::commandLatency)),
+        mergePercentiles(groups.stream().map(GroupSummary::claimLatency)),
         worstGroup.group(),
         worstGroup.latency().computePercentiles(),
         rebuilds.summarizeRebuilds(),
@@ -182,13 +189,11 @@ public final class ReportBuilder {
         (resources.sumUsage(Usage::payloadBytes) + clientBytes) / seconds,
         resources.describeControlChannel(),
         streamCounter(ReplicaCounter.CHECKPOINT_PAUSE_MAX_MICROS).max().orElse(0) / 1000.0,
-        new Report.Batches(
-            streamCounter(ReplicaCounter.PROPOSED_BATCHES).sum(),
-            streamCounter(ReplicaCounter.HEDGED_BATCHES).sum(),
-            streamCounter(ReplicaCounter.FETCHED_BATCHES).sum()),
+        countBatches(),
         describeGenerators(),
         groups.stream().map(GroupSummary::coverage).reduce(Coverage.ZERO, Coverage::add),
         digestComparisonCount,
+        viewComparisonCount,
         describeSetup(),
         faultResults,
         listFirstLateMessages(),
@@ -207,9 +212,29 @@ public final class ReportBuilder {
     return ReplicaChecker.checkDigests(samples, violations);
   }
 
+  private List<FaultResult> judgeFaults() {
+    return workload.faults().stream()
+        .map(fault -> faults.judgeFault(fault, this::isOnFailedHost, violations))
+        .toList();
+  }
+
+  private Report.Batches countBatches() {
+    return new Report.Batches(
+        streamCounter(ReplicaCounter.PROPOSED_BATCHES).sum(),
+        streamCounter(ReplicaCounter.HEDGED_BATCHES).sum(),
+        streamCounter(ReplicaCounter.FETCHED_BATCHES).sum());
+  }
+
+  private long countLateCommands() {
+    return groups.stream().mapToLong(GroupSummary::lateCommandCount).sum();
+  }
+
+  private boolean isOnFailedHost(IncarnationId replica) {
+    return faultWindows.isOnFailedHost(replica.group(), replica.slot());
+  }
+
   private boolean hasFailed(IncarnationId replica) {
-    int host = replica.group() % cellCount * Thresholds.SLOT_COUNT + replica.slot();
-    return faults.isVictim(replica) || failedHosts.contains(host);
+    return faults.isVictim(replica) || isOnFailedHost(replica);
   }
 
   private Report.Exclusions classifyExclusions() {
@@ -217,7 +242,7 @@ public final class ReportBuilder {
         membership.listExclusions().stream()
             .filter(exclusion -> !hasFailed(exclusion.replica()))
             .toList();
-    if (workload.expectations().maxLateCount() != Expectations.UNLIMITED) {
+    if (workload.expectations().isTimely()) {
       for (Exclusion exclusion : correct) {
         violations.add(
             Kind.CORRECT_MEMBER_EXCLUDED,
@@ -239,17 +264,7 @@ public final class ReportBuilder {
       warnings.add(
           "hosts " + failedHosts + " failed outside the workload; their replicas count as failed");
     }
-    Set<IncarnationId> explained = new HashSet<>();
-    membership.listRebuilds().forEach(rebuild -> explained.add(rebuild.removed()));
-    List<String> restarts =
-        membership.getRemovalMicros().entrySet().stream()
-            .filter(
-                removal -> !explained.contains(removal.getKey()) && !hasFailed(removal.getKey()))
-            .sorted(Map.Entry.comparingByValue())
-            .map(
-                removal ->
-                    removal.getKey() + " at " + RunClock.toSeconds(removal.getValue()) + " s")
-            .toList();
+    List<String> restarts = recovery.listRestarts();
     if (!restarts.isEmpty()) {
       warnings.add(
           restarts.size()
@@ -264,9 +279,14 @@ public final class ReportBuilder {
     if (expected.maxLateCount() != Expectations.UNLIMITED) {
       checkBound("max_late", counts.late(), expected.maxLateCount());
     }
+    if (expected.isTimely()) {
+      checkBound("max_late_commands", countLateCommands(), expected.maxLateCommandCount());
+      recovery.checkRecovery(runEndMicros);
+    }
     checkBound("p99_ms", latency.p99(), expected.p99Millis());
     checkBound("max_ms", latency.max(), expected.maxMillis());
-    checkBound("rebuild_s", rebuilds.summarizeRebuilds().maxS(), expected.rebuildSeconds());
+    checkBound(
+        "rebuild_s", rebuilds.getMaxUnstalledSeconds(faultWindows), expected.rebuildSeconds());
     long rebuildCount = rebuilds.countCompletedPlannedRebuilds();
     if (rebuildCount < expected.minRebuildCount()) {
       violations.add(

@@ -48,7 +48,10 @@ public final class TextReport {
             report.late(),
             report.setup().deadlineMs()));
     figures.put("latency", formatPercentiles(report.latencyMs()));
-    figures.put("commands", formatPercentiles(report.commandLatencyMs()));
+    figures.put(
+        "commands",
+        formatPercentiles(report.commandLatencyMs()) + "; " + report.lateCommands() + " late");
+    figures.put("claims", formatPercentiles(report.claimLatencyMs()));
     figures.put("during rebuilds", formatPercentiles(report.rebuildLatencyMs()));
     figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
     Report.Rebuilds rebuilds = report.rebuilds();
@@ -87,19 +90,23 @@ public final class TextReport {
             channel.wormholeLatenessMaxMs(),
             report.checkpointPauseMaxMs()));
     figures.put("batches", formatBatches(report.batches()));
-    Coverage checked = report.checked();
-    figures.put(
-        "checked",
-        String.format(
-            Locale.ROOT,
-            "%d calls, %d events, %d replica digests; read back %d points and %d of %d records",
-            checked.calls(),
-            checked.events(),
-            report.digestComparisons(),
-            checked.pointsReadBack(),
-            checked.recordsReadBack(),
-            checked.recordsLoaded()));
+    figures.put("checked", formatCoverage(report));
     return figures;
+  }
+
+  private static String formatCoverage(Report report) {
+    Coverage checked = report.checked();
+    return String.format(
+        Locale.ROOT,
+        "%d calls, %d events, %d views, %d replica digests;"
+            + " read back %d points and %d of %d records",
+        checked.calls(),
+        checked.events() + checked.groupEvents(),
+        report.viewComparisons(),
+        report.digestComparisons(),
+        checked.pointsReadBack(),
+        checked.recordsReadBack(),
+        checked.recordsLoaded());
   }
 
   static String formatPercentiles(Percentiles latency) {

@@ -2,8 +2,13 @@ package io.gridcast.bench.result;
 
 /** How much evidence the checker judged, warm-up included. */
 public record Coverage(
-    long calls, long events, long pointsReadBack, long recordsLoaded, long recordsReadBack) {
-  public static final Coverage ZERO = new Coverage(0, 0, 0, 0, 0);
+    long calls,
+    long events,
+    long pointsReadBack,
+    long recordsLoaded,
+    long recordsReadBack,
+    long groupEvents) {
+  public static final Coverage ZERO = new Coverage(0, 0, 0, 0, 0, 0);
 
   public Coverage add(Coverage other) {
     return new Coverage(
@@ -11,6 +16,7 @@ public record Coverage(
         events + other.events,
         pointsReadBack + other.pointsReadBack,
         recordsLoaded + other.recordsLoaded,
-        recordsReadBack + other.recordsReadBack);
+        recordsReadBack + other.recordsReadBack,
+        groupEvents + other.groupEvents);
   }
 }

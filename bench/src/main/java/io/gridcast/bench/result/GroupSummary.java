@@ -14,9 +14,12 @@ public record GroupSummary(
     MessageCounts counts,
     LatencyHistogram latency,
     LatencyHistogram commandLatency,
+    long lateCommandCount,
+    LatencyHistogram claimLatency,
     Map<Long, LatencyHistogram> latencyByIncompleteView,
     List<LateMessage> firstLateMessages,
     long lastLogIndex,
+    StreamViews streamViews,
     Coverage coverage) {
   /** A message that missed the deadline; its line in history.jsonl has the same group and id. */
   public record LateMessage(

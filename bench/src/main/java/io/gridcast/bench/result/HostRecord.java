@@ -86,6 +86,7 @@ public sealed interface HostRecord {
    * @param target names the replica's slot, the host, or the group of hostile clients
    * @param actionCount frames, signals or orders that had an effect; 0 if there was none
    * @param acceptedCount times that a correct party accepted a stolen key
+   * @param maxIdleMicros the longest time without an action, if the fault must act continuously
    */
   record Strike(
       int fault,
@@ -95,6 +96,7 @@ public sealed interface HostRecord {
       long endMicros,
       long actionCount,
       long acceptedCount,
+      long maxIdleMicros,
       String evidence)
       implements HostRecord {}
 

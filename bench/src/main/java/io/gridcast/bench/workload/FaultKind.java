@@ -70,6 +70,11 @@ public enum FaultKind {
     return this == KILL || this == EMPTY_DISK || this == STALE_DISK || this == REBUILD;
   }
 
+  /** Returns whether it can act only while another replica fetches the state. */
+  public boolean needsJoiner() {
+    return this == CORRUPT_STATE || this == SLOW_STATE;
+  }
+
   /** Returns whether a replica carries it out, which needs the test kit's replica main class. */
   public boolean needsInstrumentedReplica() {
     return isAttack() || this == PARTITION || this == PARTITION_HOST;

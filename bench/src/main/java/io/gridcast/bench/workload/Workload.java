@@ -28,12 +28,18 @@ public record Workload(
   public record Expectations(
       double deadlineMillis,
       long maxLateCount,
+      long maxLateCommandCount,
       double p99Millis,
       double maxMillis,
       double rebuildSeconds,
       long minRebuildCount) {
-    /** The value of {@code maxLateCount} that allows any number of late messages. */
+    /** The bound that allows any number of late messages. */
     public static final long UNLIMITED = -1;
+
+    /** Returns whether the faults are within the promises on timeliness and on recovery. */
+    public boolean isTimely() {
+      return maxLateCommandCount != UNLIMITED;
+    }
   }
 
   /** Returns the bytes of state that {@code group} loads before the warm-up. */

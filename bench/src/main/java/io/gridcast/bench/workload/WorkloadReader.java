@@ -194,9 +194,11 @@ public final class WorkloadReader {
 
   private static Expectations readExpectations(TomlSection section) {
     double unbounded = Double.POSITIVE_INFINITY;
+    long maxLateCount = section.getLong("max_late", Expectations.UNLIMITED, Long.MAX_VALUE, 0);
     return new Expectations(
         section.getDouble("deadline_ms", 0.001, MAX_MILLIS, 200),
-        section.getLong("max_late", Expectations.UNLIMITED, Long.MAX_VALUE, 0),
+        maxLateCount,
+        section.getLong("max_late_commands", Expectations.UNLIMITED, Long.MAX_VALUE, maxLateCount),
         section.getDouble("p99_ms", 0, MAX_MILLIS, unbounded),
         section.getDouble("max_ms", 0, MAX_MILLIS, unbounded),
         section.getDouble("rebuild_s", 0, MAX_SECONDS, unbounded),

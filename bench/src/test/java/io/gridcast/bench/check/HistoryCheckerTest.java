@@ -15,10 +15,12 @@ import io.gridcast.bench.result.Coverage;
 import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.Json;
 import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.PointId;
@@ -33,12 +35,21 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each test damages a correct history in one way, and names every violation that must follow. */
 class HistoryCheckerTest {
@@ -57,6 +68,8 @@ class HistoryCheckerTest {
               WorkloadReader.Overrides.NONE));
   private final Map<Long, Call> calls = new TreeMap<>();
   private final List<Delivery> deliveries = new ArrayList<>();
+
+  private Consumer<List<EventContent>> groupStreamChange = stream -> {};
 
   /** Call n is sent at n ms, answered 0.5 ms later, and has log index, timestamp and checksum n. */
   @BeforeEach
@@ -85,6 +98,7 @@ class HistoryCheckerTest {
             1,
             2,
             6000,
+            5,
             new EventContent(EventContent.Kind.COMMAND_RESULT, 0, 1, 5, 5)));
   }
 
@@ -94,7 +108,7 @@ class HistoryCheckerTest {
     assertThat(summary.counts()).isEqualTo(new MessageCounts(4, 4, 0, 0, 0));
     assertThat(summary.commandLatency().computePercentiles().max()).isEqualTo(0.9);
     assertThat(summary.latency().computePercentiles().max()).isEqualTo(1.1);
-    assertThat(summary.coverage()).isEqualTo(new Coverage(8, 6, 1, 1, 1));
+    assertThat(summary.coverage()).isEqualTo(new Coverage(8, 6, 1, 1, 1, 5));
   }
 
   @Test
@@ -159,7 +173,7 @@ class HistoryCheckerTest {
     putCall(9, Invocation.Kind.TELEMETRY, 1, new PointUpdate.Receipt(1, 0, 9).encode());
     putCall(10, Invocation.Kind.TELEMETRY, 2, new PointUpdate.Receipt(1, 0, 10).encode());
     moveCall(9, 11, 12_000, new PointUpdate.Receipt(1, 0, 11).encode());
-    checkHistory(Kind.REORDERED_MESSAGE);
+    checkHistory(Kind.REORDERED_MESSAGE, Kind.REORDERED_EVENT);
   }
 
   @Test
@@ -186,6 +200,7 @@ class HistoryCheckerTest {
         10, Invocation.Kind.COMMAND, Call.Status.REJECTED, "the outbox of substation-0 is full");
     putFailure(11, Invocation.Kind.TELEMETRY, Call.Status.EXPIRED, "expired");
     assertThat(checkHistory().counts()).isEqualTo(new MessageCounts(7, 4, 3, 1, 2));
+    assertThat(checkHistory().lateCommandCount()).isOne();
   }
 
   @Test
@@ -225,6 +240,92 @@ class HistoryCheckerTest {
     checkHistory(Kind.LOST_EVENT);
   }
 
+  static Stream<Arguments> listGroupStreamChanges() {
+    return Stream.of(
+        createChange("missing update", stream -> stream.remove(1), Kind.LOST_EVENT),
+        createChange("no events", List::clear, Kind.LOST_EVENT),
+        createChange(
+            "gap within the retention",
+            stream -> stream.set(1, EventContent.NONE),
+            Kind.LOST_EVENT),
+        createChange(
+            "repeated update", stream -> stream.add(1, stream.get(1)), Kind.DUPLICATED_EVENT),
+        createChange(
+            "swapped senders", stream -> Collections.swap(stream, 2, 3), Kind.REORDERED_EVENT),
+        createChange(
+            "unsent update",
+            stream -> stream.add(EventContent.createForUpdate(CONSOLE, 9, 9)),
+            Kind.FORGED_EVENT),
+        createChange(
+            "skipped view",
+            stream -> stream.addAll(List.of(createView(3, 9), createView(5, 10))),
+            Kind.SPLIT_VIEW));
+  }
+
+  private static Arguments createChange(
+      String name, Consumer<List<EventContent>> change, Kind expectedKind) {
+    return Arguments.of(Named.of(name, change), expectedKind);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listGroupStreamChanges")
+  void catchesChangedGroupStream(Consumer<List<EventContent>> change, Kind expectedKind) {
+    groupStreamChange = change;
+    checkHistory(expectedKind);
+  }
+
+  @Test
+  void collectsViewsAndIgnoresTheUpdatesOfAdditionalSubstations() {
+    groupStreamChange =
+        stream ->
+            stream.addAll(
+                List.of(
+                    createView(3, 9),
+                    EventContent.createForUpdate(ClientId.ofSubstation(1), 10, 0)));
+    assertThat(checkHistory().streamViews())
+        .isEqualTo(new StreamViews(1, 10, Map.of(3L, new StreamViews.ReceivedView(77, 5, 10))));
+  }
+
+  @Test
+  void excusesOnlyTheUpdatesInAGapBeyondTheRetention() {
+    for (long id = 10; id < 60_000; id++) {
+      putCall(id, Invocation.Kind.COMMAND_RESULT, id, CommandResult.Receipt.RECORDED.encode());
+    }
+    groupStreamChange =
+        stream -> {
+          stream.remove(200);
+          stream.subList(1, 100).clear();
+          stream.add(1, EventContent.NONE);
+        };
+    checkHistory(Kind.LOST_EVENT);
+    assertThat(checker.listViolations().get(0).count()).isOne();
+  }
+
+  @Test
+  void timesClaimFromTheCommandsScheduledTime() {
+    putGrant(9);
+    assertThat(checkHistory().claimLatency().computePercentiles().max()).isBetween(5.6, 5.61);
+  }
+
+  @Test
+  void catchesGrantAfterTheExpiry() {
+    putGrant(4 + LIFETIME_MICROS);
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void catchesClaimRejectedBeforeTheExpiry() {
+    putExpiredClaim(9);
+    checkHistory(Kind.WRONG_ANSWER);
+  }
+
+  @Test
+  void timesExpiredClaimAsTheCommandsLifetime() {
+    putExpiredClaim(11_000);
+    assertThat(checkHistory().claimLatency().computePercentiles().max())
+        .isGreaterThanOrEqualTo(10_000);
+  }
+
   @Test
   void judgesTheSameAfterSpoolingAndWritesOneLinePerEntry(@TempDir Path directory)
       throws IOException {
@@ -244,12 +345,51 @@ class HistoryCheckerTest {
   }
 
   private GroupSummary checkHistory(Kind... expectedKinds) {
+    List<Delivery> all = Stream.concat(deliveries.stream(), createGroupStream().stream()).toList();
     GroupSummary summary =
-        checker.checkGroup(new GroupHistory(0, List.copyOf(calls.values()), deliveries));
+        checker.checkGroup(new GroupHistory(0, List.copyOf(calls.values()), all));
     assertThat(checker.listViolations())
         .map(Violation::kind)
         .containsExactlyInAnyOrder(expectedKinds);
     return summary;
+  }
+
+  /** Returns the applied updates, changed by {@code groupStreamChange} and then numbered. */
+  private List<Delivery> createGroupStream() {
+    List<EventContent> stream = new ArrayList<>();
+    calls.values().stream()
+        .filter(call -> call.isApplied() && call.getKind().isStreamed())
+        .sorted(Comparator.comparingLong(Call::logIndex))
+        .forEach(
+            call ->
+                stream.add(
+                    EventContent.createForUpdate(
+                        call.invocation().client(),
+                        call.logIndex(),
+                        call.invocation().checksum())));
+    groupStreamChange.accept(stream);
+    return IntStream.range(0, stream.size())
+        .mapToObj(index -> createGroupEvent(stream.get(index), index + 500L))
+        .toList();
+  }
+
+  private static Delivery createGroupEvent(EventContent content, long sequence) {
+    Delivery.Status status =
+        content.equals(EventContent.NONE) ? Delivery.Status.GAP : Delivery.Status.ACCEPTED;
+    return new Delivery(
+        0,
+        CONSOLE,
+        StreamId.GROUP,
+        status,
+        sequence,
+        sequence + 1,
+        100_000_000,
+        content.logIndex(),
+        content);
+  }
+
+  private static EventContent createView(long number, long logIndex) {
+    return new EventContent(EventContent.Kind.VIEW, 0, number, logIndex, 77);
   }
 
   private static Invocation createInvocation(long id, Invocation.Kind kind, long key) {
@@ -270,6 +410,29 @@ class HistoryCheckerTest {
             id,
             id,
             result));
+  }
+
+  private void putGrant(long id) {
+    putCall(
+        id,
+        Invocation.Kind.COMMAND_CLAIM,
+        1,
+        new CommandClaim.Receipt(CommandClaim.Status.GRANTED, id, 4 + LIFETIME_MICROS).encode());
+  }
+
+  private void putExpiredClaim(long id) {
+    byte[] reason =
+        CommandClaim.Status.EXPIRED.getRejectionReason().getBytes(StandardCharsets.UTF_8);
+    calls.put(
+        id,
+        new Call(
+            0,
+            createInvocation(id, Invocation.Kind.COMMAND_CLAIM, 1),
+            Call.Status.REJECTED,
+            id * 1000 + 1,
+            0,
+            0,
+            reason));
   }
 
   private void moveCall(long id, long logIndex, long answeredMicros, byte[] result) {
@@ -315,6 +478,7 @@ class HistoryCheckerTest {
         sequence,
         sequence + 1,
         receivedMicros,
+        id,
         content);
   }
 
@@ -323,6 +487,6 @@ class HistoryCheckerTest {
         status == Delivery.Status.GAP
             ? EventContent.NONE
             : new EventContent(EventContent.Kind.COMMAND, 0, 1, 4, 4);
-    return new Delivery(0, SUBSTATION, StreamId.OUTBOX, status, 1, 2, receivedMicros, content);
+    return new Delivery(0, SUBSTATION, StreamId.OUTBOX, status, 1, 2, receivedMicros, 4, content);
   }
 }

@@ -16,6 +16,7 @@ import io.gridcast.bench.result.Json;
 import io.gridcast.bench.result.LatencyHistogram;
 import io.gridcast.bench.result.MessageCounts;
 import io.gridcast.bench.result.RunResults;
+import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.workload.Workload;
@@ -23,7 +24,10 @@ import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +40,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes result files as hosts and generators do, and checks the merge's verdict. */
 class ReportBuilderTest {
@@ -50,6 +56,9 @@ class ReportBuilderTest {
   private final LatencyHistogram latency = new LatencyHistogram();
   private final Map<Long, LatencyHistogram> latencyByView = new HashMap<>();
   private long lateCount;
+  private long lateCommandCount;
+  private int durationSeconds = 10;
+  private StreamViews streamViews = StreamViews.NONE;
 
   @BeforeEach
   void createCorrectRun() {
@@ -80,7 +89,8 @@ class ReportBuilderTest {
             + " /worst_group_latency_ms/p99 /rebuilds/count /rebuilds/max_s /rebuilds/planned"
             + " /rebuilds/reactive /rebuilds/ordered /rebuilds/overdue /rebuilds/bytes_fetched"
             + " /rebuild_latency_ms/p99 /exclusions/hostile /exclusions/correct /cpu_ms_per_message"
-            + " /replica_pss_mib /control_bytes_per_s /payload_bytes_per_s";
+            + " /replica_pss_mib /control_bytes_per_s /payload_bytes_per_s"
+            + " /late_commands /claim_latency_ms/p99";
     assertThat(pointers.split(" ", -1))
         .filteredOn(pointer -> json.at(pointer).isMissingNode())
         .isEmpty();
@@ -210,6 +220,137 @@ class ReportBuilderTest {
   }
 
   @Test
+  void boundsLateCommandsAloneAndThenKeepsTheChecksOnMembers() throws IOException {
+    lateCount = 5;
+    lateCommandCount = 1;
+    addRebuild(RebuildKind.REACTIVE);
+    Report report =
+        buildReport(
+            "expect = {max_late = -1, max_late_commands = 0}",
+            Kind.CORRECT_MEMBER_EXCLUDED,
+            Kind.EXPECTATION);
+    assertThat(report.violations().get(1).evidence())
+        .containsExactly("max_late_commands: 1 exceeds 0");
+  }
+
+  @Test
+  void failsCrashOfCorrectMemberAlthoughARebuildFollows() throws IOException {
+    addAudit(2, AuditEvent.Type.VIEW, 1, 15, RebuildKind.NONE, "DOWN:CRASHED");
+    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 15, RebuildKind.PLANNED, "NONE");
+    buildReport("", Kind.CORRECT_MEMBER_RESTARTED);
+  }
+
+  @Test
+  void failsCrashLongAfterAPause() throws IOException {
+    addStrike(2, 1, 1, 2, 1, 0);
+    addAudit(9, AuditEvent.Type.VIEW, 1, 15, RebuildKind.NONE, "DOWN:CRASHED");
+    buildReport(createFault("pause", "for_s = 1"), Kind.CORRECT_MEMBER_RESTARTED);
+  }
+
+  @Test
+  void failsOverdueAndSkippedRebuildsOfAHostilePredecessor() throws IOException {
+    addSilentStrike(12);
+    addAudit(2, AuditEvent.Type.REBUILD_SKIPPED, 1, 14, RebuildKind.PLANNED, "TOO_FEW_REPORTS");
+    addAudit(3, AuditEvent.Type.VIEW, 1, 15, RebuildKind.PLANNED, "DOWN:REBUILD");
+    addAudit(9, AuditEvent.Type.OVERDUE, 2, 15, RebuildKind.PLANNED, "DEADLINE");
+    buildReport(
+        "rebuild_interval_s = 18\n" + SILENT_FAULT, Kind.OVERDUE_REBUILD, Kind.SKIPPED_REBUILD);
+  }
+
+  @Test
+  void exemptsRebuildWhoseSuccessorIsPaused() throws IOException {
+    addRebuild(RebuildKind.PLANNED);
+    addStrike(2, 2, 4, 5, 1, 0);
+    addAudit(5, AuditEvent.Type.OVERDUE, 2, 16, RebuildKind.PLANNED, "DEADLINE");
+    buildReport(createFault("pause", "for_s = 4") + "expect = {rebuild_s = 1}");
+  }
+
+  @Test
+  void exemptsRebuildThatThreePausedMembersCouldNotConfirm() throws IOException {
+    List.of(3, 4, 5).forEach(slot -> addStrike(slot, 1, 1, 10, 1, 0));
+    addAudit(8, AuditEvent.Type.REBUILD_SKIPPED, 1, 14, RebuildKind.PLANNED, "TOO_FEW_REPORTS");
+    buildReport(createFault("pause", "for_s = 9").replace("[2]", "[3, 4, 5]"));
+  }
+
+  @Test
+  void failsSlotThatOutlivesTheExposureBoundAcrossARestart() throws IOException {
+    addSilentStrike(1);
+    addAudit(1, AuditEvent.Type.VIEW, 1, 15, RebuildKind.NONE, "DOWN:CRASHED");
+    addAudit(2, AuditEvent.Type.VIEW, 2, 16, RebuildKind.NONE, "MEMBER");
+    hosts.get(0).add(new HostRecord.End(106_000_000));
+    buildReport(
+        "rebuild_interval_s = 15\n" + createFault("kill", "for_s = 1"), Kind.EXPOSURE_EXCEEDED);
+  }
+
+  @Test
+  void countsExposureFromTheLastRebuild() throws IOException {
+    addRebuild(RebuildKind.PLANNED);
+    hosts.get(0).add(new HostRecord.End(113_000_000));
+    buildReport("rebuild_interval_s = 15\n");
+  }
+
+  @Test
+  void failsAttackThatStoppedAfterItsFirstActions() throws IOException {
+    addStrike(2, 1, 1, 10, 12, 6);
+    buildReport(SILENT_FAULT, Kind.INEFFECTIVE_FAULT);
+  }
+
+  @Test
+  void failsAttackThatDidNotReinfect() throws IOException {
+    durationSeconds = 20;
+    addSilentStrike(12);
+    addRebuild(RebuildKind.PLANNED);
+    buildReport(createFault("silent", "reinfect = true"), Kind.INEFFECTIVE_FAULT);
+  }
+
+  @Test
+  void failsStolenKeyThatWasNeverUsed() throws IOException {
+    durationSeconds = 40;
+    addStrike(2, 1, 1, 9, 0, 0);
+    addStrike(3, 1, 1, 9, 5, 0);
+    addRebuild(RebuildKind.PLANNED, 1, 9);
+    buildReport(
+        createFault("stolen_keys", "reinfect = false").replace("[2]", "[2, 3]"),
+        Kind.INEFFECTIVE_FAULT);
+  }
+
+  @Test
+  void failsAttackOnTransfersThatAffectedNoneOfThree() throws IOException {
+    durationSeconds = 20;
+    addStrike(3, 1, 1, 2, 5, 0);
+    addStrike(3, 2, 2, 20, 0, 0);
+    List.of(1, 2, 3)
+        .forEach(incarnation -> addRebuild(RebuildKind.PLANNED, incarnation, 3L * incarnation));
+    buildReport(
+        createFault("slow_state", "reinfect = true").replace("[2]", "[3]"), Kind.INEFFECTIVE_FAULT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 1, -6, true", "14, 2, -6, false", "14, 1, -4, false", "15, 1, -6, false"})
+  void comparesReceivedViewWithTheAuditLog(
+      long number, long incarnation, long previousSecond, boolean isCorrect) throws IOException {
+    View view =
+        View.INITIAL.replaceSlot(
+            2, new Member(Member.State.MEMBER, incarnation, VerificationKey.NONE));
+    long previousMicros = ORIGIN_MICROS + RunClock.MICROS_PER_SECOND * previousSecond;
+    streamViews =
+        new StreamViews(
+            1,
+            ORIGIN_MICROS,
+            Map.of(
+                number,
+                new StreamViews.ReceivedView(
+                    StreamViews.computeChecksum(view), previousMicros, ORIGIN_MICROS)));
+    buildReport("", isCorrect ? new Kind[0] : new Kind[] {Kind.SPLIT_VIEW});
+  }
+
+  @Test
+  void catchesViewThatTheGroupStreamLacks() throws IOException {
+    streamViews = new StreamViews(1, ORIGIN_MICROS, Map.of());
+    buildReport("", Kind.SPLIT_VIEW);
+  }
+
+  @Test
   void refusesToJudgeWithoutEveryHost() {
     hosts.get(4).removeIf(HostRecord.End.class::isInstance);
     assertThatThrownBy(() -> buildReport(""))
@@ -249,9 +390,12 @@ class ReportBuilderTest {
             new MessageCounts(14, 14, lateCount, 0, 0),
             latency,
             latency,
+            lateCommandCount,
+            latency,
             latencyByView,
             List.of(),
             LAST_LOG_INDEX,
+            streamViews,
             Coverage.ZERO);
     new GeneratorSummary(
             Json.FORMAT_VERSION,
@@ -268,7 +412,9 @@ class ReportBuilderTest {
     Workload workload =
         WorkloadReader.parse(
             "test",
-            "duration_s = 10\ngroups = 1\nsubstations = 1\nconsoles = 1\nrate_per_s = 1\n"
+            "duration_s = "
+                + durationSeconds
+                + "\ngroups = 1\nsubstations = 1\nconsoles = 1\nrate_per_s = 83\n"
                 + extraText,
             WorkloadReader.Overrides.NONE);
     Report report =
@@ -279,31 +425,51 @@ class ReportBuilderTest {
     return report;
   }
 
+  private static String createFault(String kind, String option) {
+    return "fault = [{kind = \"%s\", at_s = 1, replicas = [2], %s}]\n".formatted(kind, option);
+  }
+
   private void addSilentStrike(long actionCount) {
+    addStrike(2, 1, 1, 10, actionCount, 0);
+  }
+
+  private void addStrike(
+      int slot,
+      long incarnation,
+      int startSecond,
+      int endSecond,
+      long actionCount,
+      int idleSeconds) {
     hosts
-        .get(2)
+        .get(slot)
         .add(
             new HostRecord.Strike(
                 0,
-                "group 0 slot 2",
-                List.of(new IncarnationId(0, 2, 1)),
-                1_000_000,
-                10_000_000,
+                "group 0 slot " + slot,
+                List.of(new IncarnationId(0, slot, incarnation)),
+                RunClock.toMicros(startSecond),
+                RunClock.toMicros(endSecond),
                 actionCount,
                 0,
+                RunClock.toMicros(idleSeconds),
                 ""));
   }
 
   /** Slot 2 leaves the view at 3 s and is a member again at 5 s. */
   private void addRebuild(RebuildKind kind) {
-    addAudit(3, AuditEvent.Type.VIEW, 1, 15, kind, "DOWN:REBUILD");
+    addRebuild(kind, 1, 3);
+  }
+
+  private void addRebuild(RebuildKind kind, long incarnation, long second) {
+    long view = 12 + 3 * incarnation;
+    addAudit(second, AuditEvent.Type.VIEW, incarnation, view, kind, "DOWN:REBUILD");
     if (kind == RebuildKind.REACTIVE) {
-      addAudit(3, AuditEvent.Type.EXCLUDED, 1, 15, kind, "SILENT");
+      addAudit(second, AuditEvent.Type.EXCLUDED, incarnation, view, kind, "SILENT");
     }
-    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 15, kind, "NONE");
-    addAudit(4, AuditEvent.Type.VIEW, 2, 16, kind, "JOINING");
-    addAudit(5, AuditEvent.Type.VIEW, 2, 17, kind, "MEMBER");
-    addAudit(5, AuditEvent.Type.REBUILD_FINISHED, 2, 17, kind, "NONE");
+    addAudit(second, AuditEvent.Type.REBUILD_STARTED, incarnation, view, kind, "NONE");
+    addAudit(second + 1, AuditEvent.Type.VIEW, incarnation + 1, view + 1, kind, "JOINING");
+    addAudit(second + 2, AuditEvent.Type.VIEW, incarnation + 1, view + 2, kind, "MEMBER");
+    addAudit(second + 2, AuditEvent.Type.REBUILD_FINISHED, incarnation + 1, view + 2, kind, "NONE");
   }
 
   private void addAudit(

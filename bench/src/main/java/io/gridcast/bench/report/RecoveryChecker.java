@@ -1,0 +1,154 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.RunClock;
+import io.gridcast.bench.result.AuditViews;
+import io.gridcast.bench.result.IncarnationId;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.Workload;
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Member;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+
+/** Checks that correct replicas keep running, and that rebuilds happen within their bounds. */
+final class RecoveryChecker {
+  /**
+   * A fault explains what is committed this long after it: hosts and announcements time out sooner.
+   */
+  private static final long DETECTION_MICROS = RunClock.toMicros(6);
+
+  /** The agreed time can be this far behind the clock of the host that injects a fault. */
+  private static final long CLOCK_TOLERANCE_MICROS = RunClock.toMicros(1);
+
+  private final MembershipHistory membership;
+  private final FaultWindows faults;
+  private final ViolationLog violations;
+  private final CoreSettings settings;
+  private final long warmupStartMicros;
+
+  RecoveryChecker(
+      Workload workload,
+      MembershipHistory membership,
+      FaultWindows faults,
+      ViolationLog violations) {
+    this.membership = membership;
+    this.faults = faults;
+    this.violations = violations;
+    settings =
+        CoreSettings.createDefault(
+            0, List.of(0), Duration.ofMillis(Math.round(workload.rebuildIntervalSeconds() * 1000)));
+    warmupStartMicros = -RunClock.toMicros(workload.warmupSeconds());
+  }
+
+  /** Describes each removal since the warm-up began that neither a rebuild nor a fault explains. */
+  List<String> listRestarts() {
+    return listUnexplained(
+        AuditEvent.Type.VIEW,
+        (event, timeMicros) ->
+            AuditViews.parseState(event) != Member.State.DOWN
+                || event.reason().endsWith(":REBUILD")
+                || faults.isIncarnationFaulty(
+                    identifyReplica(event),
+                    timeMicros - DETECTION_MICROS,
+                    timeMicros + CLOCK_TOLERANCE_MICROS));
+  }
+
+  void checkRecovery(long runEndMicros) {
+    long deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
+    addViolations(Kind.CORRECT_MEMBER_RESTARTED, listRestarts());
+    addViolations(
+        Kind.OVERDUE_REBUILD,
+        listUnexplained(
+            AuditEvent.Type.OVERDUE,
+            (event, timeMicros) ->
+                faults.isSlotFaulty(
+                        event.group(), event.slot(), timeMicros - deadlineMicros, timeMicros)
+                    || faults.lacksQuorum(
+                        event.group(), event.slot(), timeMicros - deadlineMicros, timeMicros)));
+    addViolations(
+        Kind.SKIPPED_REBUILD,
+        listUnexplained(
+            AuditEvent.Type.REBUILD_SKIPPED,
+            (event, timeMicros) ->
+                faults.lacksQuorum(
+                    event.group(), event.slot(), timeMicros - DETECTION_MICROS, timeMicros)));
+    if (!settings.getExposureBound().isZero()) {
+      checkExposure(runEndMicros);
+    }
+  }
+
+  /** A restart keeps the directory, so age runs from the slot's last rebuild or first view. */
+  private void checkExposure(long runEndMicros) {
+    long maxAgeMicros =
+        settings.getExposureBound().minusNanos(Budgets.LEASE_NANOS).toMillis() * 1000;
+    Map<List<Integer>, NavigableSet<Long>> wipeTimes = new HashMap<>();
+    for (AuditEvent event : membership.listEvents(AuditEvent.Type.REBUILD_STARTED)) {
+      wipeTimes
+          .computeIfAbsent(List.of(event.group(), event.slot()), unused -> new TreeSet<>())
+          .add(membership.getRunMicros(event));
+    }
+    Set<IncarnationId> checkedReplicas = new HashSet<>();
+    for (AuditEvent event : membership.listEvents(AuditEvent.Type.VIEW)) {
+      IncarnationId replica = identifyReplica(event);
+      if (AuditViews.parseState(event) == Member.State.DOWN || !checkedReplicas.add(replica)) {
+        continue;
+      }
+      long joinMicros = membership.getRunMicros(event);
+      NavigableSet<Long> times =
+          wipeTimes.computeIfAbsent(
+              List.of(event.group(), event.slot()), unused -> new TreeSet<>());
+      long wipeMicros = Objects.requireNonNullElse(times.floor(joinMicros), joinMicros);
+      times.add(wipeMicros);
+      long ageMicros =
+          membership.getRemovalMicros().getOrDefault(replica, runEndMicros) - wipeMicros;
+      if (ageMicros > maxAgeMicros) {
+        violations.add(
+            Kind.EXPOSURE_EXCEEDED,
+            () ->
+                replica
+                    + " reached an age of "
+                    + RunClock.toSeconds(ageMicros)
+                    + " s; the bound is "
+                    + RunClock.toSeconds(maxAgeMicros)
+                    + " s");
+      }
+    }
+  }
+
+  private List<String> listUnexplained(
+      AuditEvent.Type type, BiPredicate<AuditEvent, Long> isExplained) {
+    List<String> descriptions = new ArrayList<>();
+    for (AuditEvent event : membership.listEvents(type)) {
+      long timeMicros = membership.getRunMicros(event);
+      if (timeMicros >= warmupStartMicros && !isExplained.test(event, timeMicros)) {
+        descriptions.add(
+            identifyReplica(event)
+                + " at "
+                + RunClock.toSeconds(timeMicros)
+                + " s: "
+                + event.reason());
+      }
+    }
+    return descriptions;
+  }
+
+  private void addViolations(Kind kind, List<String> descriptions) {
+    descriptions.forEach(description -> violations.add(kind, () -> description));
+  }
+
+  private static IncarnationId identifyReplica(AuditEvent event) {
+    return new IncarnationId(event.group(), event.slot(), event.incarnation());
+  }
+}

@@ -1,0 +1,64 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.result.AuditViews;
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.StreamViews;
+import io.gridcast.bench.result.Violation.Kind;
+import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Compares the views that subscribers received with those that the wormholes committed. */
+final class ViewChecker {
+  private ViewChecker() {}
+
+  /** Returns the number of views that it compared. */
+  static long checkViews(
+      MembershipHistory membership, List<GroupSummary> groups, ViolationLog violations) {
+    Map<Integer, List<AuditEvent>> events =
+        membership.listEvents(AuditEvent.Type.VIEW).stream()
+            .collect(Collectors.groupingBy(AuditEvent::group));
+    return groups.stream()
+        .mapToLong(
+            group ->
+                checkGroup(
+                    group.streamViews(), events.getOrDefault(group.group(), List.of()), violations))
+        .sum();
+  }
+
+  private static long checkGroup(
+      StreamViews stream, List<AuditEvent> events, ViolationLog violations) {
+    Map<Long, StreamViews.ReceivedView> uncommitted = new TreeMap<>(stream.byNumber());
+    View view = View.INITIAL;
+    for (AuditEvent event : events) {
+      view =
+          view.replaceSlot(
+              event.slot(),
+              new Member(AuditViews.parseState(event), event.incarnation(), VerificationKey.NONE));
+      StreamViews.ReceivedView received = uncommitted.remove(event.viewNumber());
+      long timeMicros = event.timestampMicros();
+      boolean isConsistent =
+          received == null
+              ? timeMicros <= stream.firstMicros() || timeMicros >= stream.lastMicros()
+              : received.checksum() == StreamViews.computeChecksum(view)
+                  && received.previousMicros() <= timeMicros
+                  && timeMicros <= received.nextMicros();
+      if (!isConsistent) {
+        violations.add(
+            Kind.SPLIT_VIEW,
+            () -> "the group stream has " + received + " for [" + event.formatLine() + "]");
+      }
+    }
+    uncommitted.forEach(
+        (number, received) ->
+            violations.add(
+                Kind.SPLIT_VIEW, () -> "no audit log has view=" + number + ", " + received));
+    return stream.byNumber().size() - (long) uncommitted.size();
+  }
+}
