@@ -15,13 +15,18 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Prepares images for this machine. A start-up cache suits one JDK, so it is not in the image. */
 public final class ImageCaches {
   /** Appended to an image's directory, it names the cache. */
   static final String CACHE_SUFFIX = ".cache";
+
+  /** By stamp. The 7 hosts of a development cell share their images, and would each try again. */
+  private static final Map<String, String> TRAINING_FAILURES = new HashMap<>();
 
   private ImageCaches() {}
 
@@ -72,6 +77,10 @@ public final class ImageCaches {
       if (Files.exists(stampFile) && Files.readString(stampFile).equals(stamp)) {
         return;
       }
+      if (TRAINING_FAILURES.containsKey(stamp)) {
+        onTrainingFailure.accept(TRAINING_FAILURES.get(stamp));
+        return;
+      }
       FileTrees.deleteTree(cache);
       try {
         StartupCache.prepare(
@@ -80,6 +89,7 @@ public final class ImageCaches {
             directory,
             createSampleUpdates());
       } catch (IOException e) {
+        TRAINING_FAILURES.put(stamp, e.getMessage());
         onTrainingFailure.accept(e.getMessage());
         return;
       } finally {
