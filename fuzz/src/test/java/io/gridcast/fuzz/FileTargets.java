@@ -9,12 +9,18 @@ import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.monitoring.audit.AuditFormat;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.process.ReplicaConfig;
+import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
@@ -63,6 +69,7 @@ final class FileTargets {
             "wormhole-keys", WormholeKeys.generateCell().get(0)::write, WormholeKeys::read),
         createWormholeConfigTarget(),
         createBundleTarget(),
+        createRosterTarget(),
         createTomlTarget(
             "inventory",
             List.of(Path.of("../packaging/inventory.toml")),
@@ -73,6 +80,18 @@ final class FileTargets {
                 .map(name -> Path.of("../workloads", name + ".toml"))
                 .toList(),
             file -> WorkloadReader.read(file, WorkloadReader.Overrides.NONE)));
+  }
+
+  private static FuzzTarget createRosterTarget() {
+    Identity signer = Identity.generate();
+    Credential credential =
+        Credential.issue(signer, 0, RosterEntry.AUTHORITY.client(), 0, signer.getKey());
+    byte[] seed =
+        RosterFile.encodeUpdates(
+            RosterUpdate.signEntries(List.of(RosterEntry.AUTHORITY), credential, signer));
+    return FuzzTarget.create("roster-file", List.of(seed), RosterFile::decodeUpdates)
+        .withException(MalformedDataException.class)
+        .withAllocationMib(1);
   }
 
   /** Replaces the file, because ext4 flushes a file that was truncated and rewritten. */

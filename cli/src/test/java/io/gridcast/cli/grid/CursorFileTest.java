@@ -1,0 +1,31 @@
+package io.gridcast.cli.grid;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.client.StreamCursor;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.upgrade.ReleaseFixture;
+import io.gridcast.wormhole.api.HistoryId;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CursorFileTest {
+  @TempDir Path directory;
+
+  @Test
+  void readsReleasedFileAsCursorOfUpgradedHistory() throws Exception {
+    ReleaseFixture.unpackInto(directory);
+    GroupAccess access =
+        ClientBundle.read(directory.resolve("grid/clients/console-0.bundle")).getGroup(0);
+    CursorFile file = new CursorFile(directory.resolve("alarms.cursor"), access, StreamId.ROLE);
+    assertThat(file.readCursor())
+        .contains(StreamCursor.create(access, HistoryId.UPGRADED, StreamId.ROLE, 13));
+
+    StreamCursor cursor = StreamCursor.create(access, new HistoryId(-7), StreamId.ROLE, 2);
+    file.writeCursor(cursor);
+    assertThat(file.readCursor()).contains(cursor);
+  }
+}
