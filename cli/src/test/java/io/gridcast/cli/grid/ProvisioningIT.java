@@ -15,12 +15,14 @@ import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
 import io.gridcast.grid.client.GridClient;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,9 +34,15 @@ import org.junit.jupiter.api.io.TempDir;
 class ProvisioningIT {
   @TempDir Path directory;
   private Path fleet;
+  private final ClientRuntime runtime = ClientRuntime.start();
+
+  @AfterEach
+  void closeRuntime() {
+    runtime.close();
+  }
 
   @Test
-  void keepsRosterThroughNewFormat() throws Exception {
+  void keepsRosterAndRefusesCursorAfterNewFormat() throws Exception {
     fleet = directory.resolve("fleet");
     Deployment.create(
         fleet,
@@ -46,6 +54,7 @@ class ProvisioningIT {
     String watch =
         "watch --stream alarms --from oldest --count 1 --cursor " + directory.resolve("cursor");
 
+    GridClient runningClient = connectClient(fleet.resolve("clients/substation-3.bundle"), 1);
     try (LocalCell cell = startCell(hosts)) {
       cell.waitUntilReady(Duration.ofMinutes(2));
       runCommand("client revoke --substation 2", 0);
@@ -55,6 +64,7 @@ class ProvisioningIT {
       checkRoster(hosts.resolve("clients"));
       runCommand("publish --substation 4 --alarm trip 1", 0);
       runCommand(watch, 0);
+      runningClient.publishPoint(PointId.ofNumber(1), 1).join();
       assertThat(runCommand("watch --stream alarms --from 3", 2)).contains("past the end");
     }
 
@@ -68,6 +78,10 @@ class ProvisioningIT {
     try (LocalCell cell = startCell(hosts)) {
       cell.waitUntilReady(Duration.ofMinutes(2));
       checkRoster(hosts.resolve("clients"));
+      runCommand("publish --substation 4 --alarm trip 2", 0);
+      runCommand("publish --substation 4 --alarm trip 3", 0);
+      assertThat(runCommand(watch, 2)).contains("the cursor has history=", "--from oldest");
+      assertThat(runningClient.listPoints(3).join()).isEmpty();
     }
   }
 
@@ -84,15 +98,15 @@ class ProvisioningIT {
     assertThat(runCommand("command --substation 2 1 on", 2)).contains("is revoked");
     assertThat(runCommand("command --substation 102 1 on", 2))
         .contains("substation-102 is not provisioned");
-    try (ClientRuntime runtime = ClientRuntime.start()) {
-      GridClient otherGroup =
-          new GridClient(
-              runtime.connect(ClientBundle.read(firstBundles.resolve("console-0.bundle")), 1));
-      assertThat(otherGroup.listPoints(1).join()).isEmpty();
-      assertThatThrownBy(() -> otherGroup.listPoints(0).join())
-          .hasCauseInstanceOf(RejectedException.class)
-          .hasMessageContaining("substation-0 is not provisioned in this group");
-    }
+    GridClient otherGroup = connectClient(firstBundles.resolve("console-0.bundle"), 1);
+    assertThat(otherGroup.listPoints(1).join()).isEmpty();
+    assertThatThrownBy(() -> otherGroup.listPoints(0).join())
+        .hasCauseInstanceOf(RejectedException.class)
+        .hasMessageContaining("substation-0 is not provisioned in this group");
+  }
+
+  private GridClient connectClient(Path bundleFile, int group) throws IOException {
+    return new GridClient(runtime.connect(ClientBundle.read(bundleFile), group));
   }
 
   /** Returns the standard error of a command that runs on the administrator's directory. */
