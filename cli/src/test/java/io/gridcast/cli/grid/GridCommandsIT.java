@@ -173,6 +173,7 @@ class GridCommandsIT {
 
   @Test
   void reportsGrantThatArrivesAfterExpiryAsExpired() throws Exception {
+    runCommand("command --substation 7 1 on"); // Provisions the substation and the console.
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     try (ClientRuntime runtime = ClientRuntime.start();
         ClientRuntime delayedRuntime = ClientRuntime.start(1, callbacks::add)) {
