@@ -84,7 +84,8 @@ final class Segment {
     byte[] header = new byte[HEADER_BYTES];
     long position = 0;
     long readBytes = 0;
-    while (readBytes < maxBytes && reader.readBytes(position, header) == HEADER_BYTES) {
+    while (readBytes + reader.getRepeatedBytes() < maxBytes
+        && reader.readBytes(position, header) == HEADER_BYTES) {
       Decoder decoder = new Decoder(header);
       int length = decoder.getInt() == MAGIC ? decoder.getInt() : -1;
       boolean hasHeader = length >= 0 && length <= Limits.MAX_BATCH_BYTES;
@@ -103,7 +104,7 @@ final class Segment {
       writePosition = position + countPaddingBytes(position);
       usedBytes = position;
     }
-    return readBytes;
+    return readBytes + reader.getRepeatedBytes();
   }
 
   byte @Nullable [] readBatch(Location location, Digest digest) {

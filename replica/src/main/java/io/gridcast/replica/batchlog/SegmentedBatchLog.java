@@ -57,7 +57,7 @@ public final class SegmentedBatchLog implements BatchLog {
         fullSegments.stream()
             .filter(segment -> segment.getUsedBytes() < segmentBytes)
             .findFirst()
-            .orElseGet(() -> createSegment(disk));
+            .orElseGet(this::createSegment);
     fullSegments.remove(activeSegment);
     activeSegment.preallocate(preallocationBytes);
     unsyncedSegments.add(activeSegment);
@@ -103,7 +103,7 @@ public final class SegmentedBatchLog implements BatchLog {
       writeBatches();
       fullSegments.add(activeSegment);
       isDirectorySynced &= !spareSegments.isEmpty();
-      activeSegment = spareSegments.isEmpty() ? createSegment(disk) : spareSegments.remove();
+      activeSegment = spareSegments.isEmpty() ? createSegment() : spareSegments.remove();
     }
     Segment.Location location = activeSegment.appendBatch(digest, batch);
     index.put(digest, location);
@@ -185,12 +185,15 @@ public final class SegmentedBatchLog implements BatchLog {
     return segments;
   }
 
-  private static Segment createSegment(Disk target) {
-    Set<String> names = new HashSet<>(target.listFiles());
+  /** There must be no active or spare segment. */
+  private Segment createSegment() {
+    // Not the directory's listing, which lacks a deleted file until it has been restored.
+    Set<String> names = new HashSet<>();
+    fullSegments.forEach(segment -> names.add(segment.name));
     int number = 0;
     while (names.contains(PREFIX + number)) {
       number++;
     }
-    return new Segment(target, PREFIX + number);
+    return new Segment(disk, PREFIX + number);
   }
 }

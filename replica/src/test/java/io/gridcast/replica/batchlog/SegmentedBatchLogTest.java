@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.FileSystemDisk;
+import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -84,6 +85,20 @@ class SegmentedBatchLogTest {
     assertThat(FileSystemDisk.openReadOnly(directory).listFiles())
         .as("8 spare, 1 active")
         .hasSize(9);
+  }
+
+  @Test
+  void keepsEveryBatchWhenASegmentIsCreatedBeforeADeletedOneIsRestored() throws IOException {
+    DataFileWatcher watcher = new DataFileWatcher(line -> {});
+    BatchLog log =
+        new SegmentedBatchLog(FileSystemDisk.openWritable(directory, watcher), null, SEGMENT_BYTES);
+    List<byte[]> batches = appendBatches(log, 1);
+    Files.delete(directory.resolve("batches-0"));
+    batches.addAll(appendBatches(log, 30));
+
+    watcher.checkFiles();
+
+    assertThat(batches).map(Digest::compute).allMatch(openLog()::contains);
   }
 
   @Test

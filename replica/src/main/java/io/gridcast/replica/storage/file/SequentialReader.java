@@ -14,6 +14,7 @@ public final class SequentialReader {
   private final long fileBytes;
   private final byte[] chunk;
   private long chunkPosition = -1;
+  private long repeatedBytes;
 
   public SequentialReader(DiskFile file) {
     this.file = file;
@@ -34,10 +35,16 @@ public final class SequentialReader {
     return length;
   }
 
+  /** Returns the cost of the reads that went back to an earlier chunk. */
+  public long getRepeatedBytes() {
+    return repeatedBytes;
+  }
+
   private void loadChunk(long position) {
     if (position != chunkPosition) {
       int length = (int) Math.min(CHUNK_BYTES, fileBytes - position);
       file.readForRecovery(position, ByteBuffer.wrap(chunk, 0, length));
+      repeatedBytes += position < chunkPosition ? chunkPosition + CHUNK_BYTES - position : 0;
       chunkPosition = position;
     }
   }
