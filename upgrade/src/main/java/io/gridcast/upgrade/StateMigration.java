@@ -102,19 +102,9 @@ public final class StateMigration {
     Event.Kind kind = decoder.getEnum(Event.Kind.values());
     ClientId sender = decoder.getBoolean() ? ClientIds.read(decoder) : null;
     byte[] payload = decoder.getBytes(Transaction.MAX_EVENT_BYTES);
-    String topic = kind == Event.Kind.APPLICATION ? inferTopic(payload) : Transaction.DEFAULT_TOPIC;
+    String topic = kind == Event.Kind.APPLICATION && GridEvent.decodeIfGrid(Transaction.DEFAULT_TOPIC, payload) != null ? GridEvent.TOPIC : Transaction.DEFAULT_TOPIC;
     return new Event(
         sequence, logIndex, timestampMicros, expiryMicros, kind, topic, sender, payload);
-  }
-
-  /** Version 2 has no topics: its consumers took every payload that decodes as the grid's. */
-  private static String inferTopic(byte[] payload) {
-    try {
-      GridEvent.decode(payload);
-      return GridEvent.TOPIC;
-    } catch (MalformedDataException e) {
-      return Transaction.DEFAULT_TOPIC;
-    }
   }
 
   private static ClientId readClient(byte[] key) {

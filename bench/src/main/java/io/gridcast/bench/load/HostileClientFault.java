@@ -1,5 +1,8 @@
 package io.gridcast.bench.load;
 
+import io.gridcast.bench.workload.FaultKind;
+import io.gridcast.hostile.ExpensiveClients;
+import io.gridcast.hostile.ClientAttack;
 import io.gridcast.api.ClientId;
 import io.gridcast.bench.IdleTimer;
 import io.gridcast.bench.RunClock;
@@ -17,7 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Runs the additional substations of one {@code hostile_client} fault. */
+/** Runs the additional substations of one {@code hostile_client} or {@code expensive_client} fault. */
 record HostileClientFault(Workload workload, Fault fault, Deployment deployment) {
   /** Returns one strike for each of the fault's groups that is among {@code ownGroups}. */
   List<HostRecord.Strike> runFault(Set<Integer> ownGroups, RunClock clock)
@@ -30,12 +33,12 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
     }
     clock.sleepUntil(RunClock.toMicros(fault.startSeconds()));
     long startMicros = clock.getMicros();
-    Map<Integer, HostileClients> running = new TreeMap<>();
+    Map<Integer, ClientAttack> running = new TreeMap<>();
     Map<Integer, IdleTimer> idleTimers = new TreeMap<>();
     try {
       bundles.forEach(
           (group, own) ->
-              running.put(group, HostileClients.start(own, group, workload.seed() + group)));
+              running.put(group, startAttack(own, group)));
       long endMicros = RunClock.toMicros(fault.endSeconds());
       do {
         clock.sleepUntil(Math.min(endMicros, clock.getMicros() + RunClock.MICROS_PER_SECOND));
@@ -46,7 +49,7 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
                     .recordSample(clients.getActionCount(), clock.getMicros()));
       } while (clock.getMicros() < endMicros);
     } finally {
-      running.values().forEach(HostileClients::close);
+      running.values().forEach(ClientAttack::close);
     }
     List<HostRecord.Strike> strikes = new ArrayList<>();
     running.forEach(
@@ -64,11 +67,14 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
                     fault.clientCount()
                         + " clients sent "
                         + clients.getActionCount()
-                        + " frames")));
+                        + " frames or messages")));
     return strikes;
   }
 
-  private List<ClientBundle> readBundles(int group) throws IOException {
+  private ClientAttack startAttack(List<ClientBundle> bundles, int group) {
+return fault.kind() == FaultKind.EXPENSIVE_CLIENT ? new ExpensiveClients(bundles, group) : HostileClients.start(bundles, group, workload.seed() + group); }
+
+private List<ClientBundle> readBundles(int group) throws IOException {
     int firstOrdinal = workload.countHostileClientsBefore(fault.index());
     List<ClientBundle> bundles = new ArrayList<>();
     for (int offset = 0; offset < fault.clientCount(); offset++) {

@@ -153,7 +153,7 @@ public final class LoadGenerator implements AutoCloseable {
     for (Fault fault : workload.faults()) {
       if (fault.kind() == FaultKind.REBUILD) {
         tasks.add(Tasks.startThread("bench-orders", () -> watchOrderedRebuilds(fault, clock)));
-      } else if (fault.kind() == FaultKind.HOSTILE_CLIENT) {
+      } else if (fault.kind().addsClients()) {
         HostileClientFault injector = new HostileClientFault(workload, fault, deployment);
         tasks.add(
             Tasks.startThread(

@@ -132,7 +132,7 @@ final class FaultAnalysis {
   }
 
   private long countTargets(Fault fault) {
-    if (fault.kind() == FaultKind.HOSTILE_CLIENT) {
+    if (fault.kind().addsClients()) {
       return fault.groups().size();
     }
     return (long) fault.getTargetCount()

@@ -147,7 +147,7 @@ public final class WorkloadReader {
     FaultKind kind = section.getParsed("kind", WorkloadReader::parseKind);
     double startSeconds = readStart(section);
     double lengthSeconds = section.getDouble("for_s", MIN_SECONDS, MAX_SECONDS, MAX_SECONDS);
-    boolean isClientFault = kind == FaultKind.HOSTILE_CLIENT;
+    boolean isClientFault = kind.addsClients();
     boolean selectsWorst = !isClientFault && section.isString("replicas");
     return new Fault(
         index,

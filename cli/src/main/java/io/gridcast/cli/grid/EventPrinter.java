@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
 final class EventPrinter implements EventListener {
-  private final JsonOutput output;
+  private final JsonOutput output; private final @Nullable String topic;
 
   // Guarded by this.
   private long remainingCount;
@@ -25,8 +25,9 @@ final class EventPrinter implements EventListener {
   private long nextSequence;
   private boolean stopped;
 
-  EventPrinter(JsonOutput output, long maxLineCount) {
-    this.output = output;
+  /** Prints only the events of {@code topic}, or all if it is null. */
+EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount) {
+    this.output = output; this.topic = topic;
     this.remainingCount = maxLineCount;
   }
 
@@ -39,13 +40,13 @@ final class EventPrinter implements EventListener {
 
   @Override
   public void onEvent(Event event) {
-    printLine(putPayload(describeHeader(event), event), event.sequence() + 1);
+    printEvent(putPayload(describeHeader(event), event), event);
   }
 
   /** The content is left out, so that a consumer cannot act on it by mistake. */
   @Override
   public void onExpired(Event event) {
-    printLine(describeHeader(event).put("type", "expired"), event.sequence() + 1);
+    printEvent(describeHeader(event).put("type", "expired"), event);
   }
 
   @Override
@@ -90,7 +91,10 @@ final class EventPrinter implements EventListener {
     return nextSequence;
   }
 
-  private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
+  private synchronized void printEvent(ObjectNode json, Event event) {
+if (topic == null || topic.equals(event.topic())) { printLine(json, event.sequence() + 1); } else if (!stopped) { nextSequence = event.sequence() + 1; notifyAll(); } }
+
+private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
     if (stopped) {
       return;
     }
@@ -121,9 +125,7 @@ final class EventPrinter implements EventListener {
       return switch (event.kind()) {
         case UPDATE -> GridJson.putUpdate(json, GridUpdate.decode(event.payload()));
         case APPLICATION ->
-            event.topic().equals(GridEvent.TOPIC)
-                ? GridJson.putGridEvent(json, GridEvent.decode(event.payload()))
-                : GridJson.putMessage(json.put("type", "application_event"), event.payload());
+            { GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload()); yield content != null ? GridJson.putGridEvent(json, content) : GridJson.putMessage(json.put("type", "application_event"), event.payload()); }
         case MULTICAST, VIEW -> GridJson.putMessage(json.put("type", "message"), event.payload());
       };
     } catch (MalformedDataException e) { // The group runs another application.

@@ -64,7 +64,10 @@ public final class WatchCommand extends GridSubcommand {
       description = "Save the position in FILE, and resume from it if it exists.")
   private @Nullable Path cursorPath;
 
-  @Option(names = "--count", paramLabel = "N", description = "Exit after N lines.")
+  @Option(names = "--topic", paramLabel = "TOPIC", description = "Skip the events of other topics. The grid application's is grid.")
+private @Nullable String topic;
+
+@Option(names = "--count", paramLabel = "N", description = "Exit after N lines.")
   private @Nullable Long maxLineCount;
 
   @Option(names = "--acknowledge", description = "Remove each printed event from the outbox.")
@@ -86,7 +89,7 @@ public final class WatchCommand extends GridSubcommand {
 
       EventPrinter printer =
           new EventPrinter(
-              new JsonOutput(getOutput()), maxLineCount == null ? Long.MAX_VALUE : maxLineCount);
+              new JsonOutput(getOutput()), topic, maxLineCount == null ? Long.MAX_VALUE : maxLineCount);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());
@@ -169,7 +172,8 @@ public final class WatchCommand extends GridSubcommand {
     if (acknowledge && stream != Stream.OUTBOX) {
       throw new IllegalArgumentException("--acknowledge needs --stream outbox");
     }
-    return stream.id;
+    if (topic != null && stream == Stream.GROUP) { throw new IllegalArgumentException("--topic needs --stream alarms or outbox"); }
+return stream.id;
   }
 
   private StreamStart parseStart(StreamId stream) {

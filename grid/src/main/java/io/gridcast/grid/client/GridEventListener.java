@@ -17,8 +17,7 @@ public interface GridEventListener extends EventListener {
 
   @Override
   default void onEvent(Event event) {
-    if (event.topic().equals(GridEvent.TOPIC)) {
-      onGridEvent(event, GridEvent.decode(event.payload()));
+    GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload()); if (content != null) { onGridEvent(event, content);
     } else {
       onOtherTopic(event);
     }

@@ -53,9 +53,7 @@ public final class ClientGroupPort implements GroupPort {
         new EventListener() {
           @Override
           public void onEvent(Event event) {
-            if (event.topic().equals(GridEvent.TOPIC)) {
-              gateway.enqueueEvent(event.sequence(), GridEvent.decode(event.payload()));
-            }
+            gateway.enqueueEvent(event.sequence(), GridEvent.decodeIfGrid(event.topic(), event.payload()));
           }
 
           /** The claim decides on expiry, and tells whether an earlier run sent the command. */

@@ -1,5 +1,6 @@
 package io.gridcast.grid.gateway;
 
+import org.jspecify.annotations.Nullable;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
@@ -24,12 +25,12 @@ import java.util.function.Consumer;
  */
 public final class Gateway implements AutoCloseable {
   private static final long MIN_RECONNECT_DELAY_MILLIS = 250;
-  private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000;
+  private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000; private static final long ACKNOWLEDGE_RETRY_MILLIS = 500;
 
   /** The limit of each of the three steps of {@link #close}. */
   private static final long STOP_STEP_TIMEOUT_MILLIS = 1_500;
 
-  private record QueuedEvent(long outboxSequence, GridEvent event, long arrivalNanos) {}
+  private record QueuedEvent(long outboxSequence, @Nullable GridEvent event, long arrivalNanos) {}
 
   private interface Task {
     void runTask() throws InterruptedException;
@@ -70,8 +71,10 @@ public final class Gateway implements AutoCloseable {
   /**
    * Queues an event of the substation's outbox on which 3 members agree, without blocking. Expired
    * commands are queued too, so that they get a result.
+   *
+   * @param event null for another topic; it is only acknowledged, or it would fill the outbox
    */
-  public void enqueueEvent(long outboxSequence, GridEvent event) {
+  public void enqueueEvent(long outboxSequence, @Nullable GridEvent event) {
     GridEvent queued = event;
     if (event instanceof GridEvent.CommandIssued issued) {
       Command command = issued.command().withAttachment(new byte[0]); // IEC 104 has no use for it.
@@ -130,16 +133,21 @@ public final class Gateway implements AutoCloseable {
 
   private void processEvents() throws InterruptedException {
     CommandExecutor executor = new CommandExecutor(settings, group, role, log);
-    for (QueuedEvent next = events.take(); !stopping; next = events.take()) {
-      boolean reported =
-          next.event() instanceof GridEvent.CommandIssued issued
-              && executor.executeCommand(issued, next.arrivalNanos());
-      // A standby's acknowledgement could remove a probe before the active gateway has seen it.
-      if (reported || role.getConnection() != null) {
-        group.acknowledgeOutbox(next.outboxSequence());
-      }
-    }
-  }
+long unacknowledgedSequence = 0;
+while (true) {
+// A full outbox yields no further event, so a postponed acknowledgement cannot wait for one.
+QueuedEvent next = events.poll(ACKNOWLEDGE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+if (stopping) { return; }
+boolean reported = false;
+if (next != null) {
+reported = next.event() instanceof GridEvent.CommandIssued issued && executor.executeCommand(issued, next.arrivalNanos());
+unacknowledgedSequence = next.outboxSequence();
+}
+// A standby's acknowledgement could remove a probe before the active gateway has seen it.
+if (reported || (unacknowledgedSequence > 0 && role.getConnection() != null)) {
+group.acknowledgeOutbox(unacknowledgedSequence);
+unacknowledgedSequence = 0;
+}}}
 
   private void maintainConnection() throws InterruptedException {
     long delayMillis = MIN_RECONNECT_DELAY_MILLIS;

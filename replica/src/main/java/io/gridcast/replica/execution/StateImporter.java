@@ -51,7 +51,7 @@ public final class StateImporter {
 
   public void finishImport(long appliedMicros, Digest historyDigest) {
     streams.flushChanges();
-    store.put(StateKeys.TOTAL_USAGE, new StateQuota.Usage(applicationBytes, 0).encode());
+    store.put(StateKeys.TOTAL_USAGE, new StateQuota.Usage(applicationBytes, 0, 0).encode());
     store.put(
         StateKeys.METADATA,
         Executor.encodeMetadata(

@@ -24,7 +24,10 @@ final class StateQuota {
 
   private static final int SMALL_POOL_SENDERS = 32;
 
-  /** What one sender's essential calls may add beyond its quota. */
+  /** Up to its peak, a sender may use this many times the free room, so that it can reuse what it has deleted after others have grown. */
+private static final int REUSE_FACTOR = 4;
+
+/** What one sender's essential calls may add beyond its quota. */
   private static final long MIN_RESERVE_BYTES = 16 << 20;
 
   private static final int RESERVE_DIVISOR = 64;
@@ -33,23 +36,24 @@ final class StateQuota {
    * The usage of one sender, or of all.
    *
    * @param reserveBytes the part of {@code usedBytes} that was admitted beyond the quota
+   * @param peakBytes the highest {@code usedBytes} so far
    */
-  record Usage(long usedBytes, long reserveBytes) implements Encodable {
+  record Usage(long usedBytes, long reserveBytes, long peakBytes) implements Encodable {
     Usage addBytes(long deltaBytes, boolean changesReserve) {
       return new Usage(
           Math.max(0, usedBytes + deltaBytes),
-          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes);
+          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes, Math.max(peakBytes, usedBytes + deltaBytes));
     }
 
     /** A sender whose rows others delete would otherwise accumulate usage without bound. */
     Usage limitTo(Usage total) {
       return new Usage(
-          Math.min(usedBytes, total.usedBytes), Math.min(reserveBytes, total.reserveBytes));
+          Math.min(usedBytes, total.usedBytes), Math.min(reserveBytes, total.reserveBytes), peakBytes);
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putLong(usedBytes).putLong(reserveBytes);
+      encoder.putLong(usedBytes).putLong(reserveBytes).putLong(peakBytes);
     }
   }
 
@@ -78,7 +82,7 @@ final class StateQuota {
     long capacityBytes = limits.get().getApplicationBytes();
     boolean exceedsQuota =
         deltaBytes > 0
-            && !fitsQuota(own.usedBytes + deltaBytes, total.usedBytes + deltaBytes, capacityBytes);
+            && !fitsQuota(own.usedBytes + deltaBytes, own.peakBytes, total.usedBytes + deltaBytes, capacityBytes);
     long maxReserveBytes = Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR);
     if (exceedsQuota && !(isEssential && own.reserveBytes + deltaBytes <= maxReserveBytes)) {
       throw new RejectedMessageException(
@@ -100,17 +104,17 @@ final class StateQuota {
     store.put(StateKeys.TOTAL_USAGE, total.addBytes(deltaBytes, changesReserve).encode());
   }
 
-  private static boolean fitsQuota(long ownBytes, long totalBytes, long capacityBytes) {
+  private static boolean fitsQuota(long ownBytes, long peakBytes, long totalBytes, long capacityBytes) {
     long freeBytes = capacityBytes - totalBytes;
     long smallPoolBytes = capacityBytes / SMALL_POOL_DIVISOR;
-    return ownBytes <= freeBytes - smallPoolBytes
+    return ownBytes <= (ownBytes <= peakBytes ? REUSE_FACTOR : 1) * (freeBytes - smallPoolBytes)
         || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
   }
 
   private Usage readUsage(byte[] key) {
     byte[] stored = store.get(key);
     return stored == null
-        ? new Usage(0, 0)
-        : Decoder.decode(stored, in -> new Usage(in.getLong(), in.getLong()));
+        ? new Usage(0, 0, 0)
+        : Decoder.decode(stored, in -> new Usage(in.getLong(), in.getLong(), in.getLong()));
   }
 }
