@@ -1,12 +1,12 @@
 package io.gridcast.hostile;
 
-import io.gridcast.grid.message.Quality;
-import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import java.util.List;
@@ -33,7 +33,8 @@ public final class ExpensiveClients implements ClientAttack {
   private enum Pattern {
     WRITE_THEN_DELETE_EMPTY(256),
     LIST(16),
-    WRITE_LARGE(4), RAISE_LARGE_ALARM(4),
+    WRITE_LARGE(4),
+    RAISE_LARGE_ALARM(4),
     READ_LARGE(16),
     READ_ONE_LARGE(16);
 
@@ -103,8 +104,16 @@ public final class ExpensiveClients implements ClientAttack {
           client.submitUpdate(
               new RecordWrite(
                   number == 0 ? FIRST_LARGE_RECORD : largeRecord, new byte[LARGE_RECORD_BYTES]));
-      case RAISE_LARGE_ALARM -> client.submitUpdate(new PointUpdate(PointId.ofNumber(session), 1, Quality.GOOD, 0, true, new byte[LARGE_RECORD_BYTES]));
-case READ_LARGE -> client.submitQuery(new GridQuery.ReadRecord(substation, largeRecord));
+      case RAISE_LARGE_ALARM ->
+          client.submitUpdate(
+              new PointUpdate(
+                  PointId.ofNumber(session),
+                  1,
+                  Quality.GOOD,
+                  0,
+                  true,
+                  new byte[LARGE_RECORD_BYTES]));
+      case READ_LARGE -> client.submitQuery(new GridQuery.ReadRecord(substation, largeRecord));
       case READ_ONE_LARGE ->
           client.submitQuery(new GridQuery.ReadRecord(substation, FIRST_LARGE_RECORD));
     };

@@ -102,7 +102,11 @@ public final class StateMigration {
     Event.Kind kind = decoder.getEnum(Event.Kind.values());
     ClientId sender = decoder.getBoolean() ? ClientIds.read(decoder) : null;
     byte[] payload = decoder.getBytes(Transaction.MAX_EVENT_BYTES);
-    String topic = kind == Event.Kind.APPLICATION && GridEvent.decodeIfGrid(Transaction.DEFAULT_TOPIC, payload) != null ? GridEvent.TOPIC : Transaction.DEFAULT_TOPIC;
+    String topic =
+        kind == Event.Kind.APPLICATION
+                && GridEvent.decodeIfGrid(Transaction.DEFAULT_TOPIC, payload) != null
+            ? GridEvent.TOPIC
+            : Transaction.DEFAULT_TOPIC;
     return new Event(
         sequence, logIndex, timestampMicros, expiryMicros, kind, topic, sender, payload);
   }

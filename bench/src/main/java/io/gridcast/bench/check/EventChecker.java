@@ -29,7 +29,8 @@ final class EventChecker {
   static final long COMMAND_LIFETIME_MICROS = Command.DEFAULT_LIFETIME_MILLIS * 1000L;
 
   private final ViolationLog violations;
-  private final int substationCount; private final List<Integer> consoles;
+  private final int substationCount;
+  private final List<Integer> consoles;
   private final Map<Subscriber, Map<EventContent, Call>> expectedEvents = new LinkedHashMap<>();
   private final Map<List<Long>, ClientId> commandSenders = new HashMap<>();
   private final Set<Integer> unknownCallChecksums = new HashSet<>();
@@ -38,7 +39,8 @@ final class EventChecker {
 
   private record Subscriber(ClientId client, StreamId stream) {}
 
-  EventChecker(int substationCount, List<Integer> consoles, ViolationLog violations) { this.substationCount = substationCount;
+  EventChecker(int substationCount, List<Integer> consoles, ViolationLog violations) {
+    this.substationCount = substationCount;
     this.consoles = consoles;
     this.violations = violations;
   }
@@ -146,7 +148,10 @@ final class EventChecker {
     for (Delivery delivery : stream) {
       Call cause = expected.get(delivery.content());
       // The history lacks the calls of the additional substations that faults run.
-if (delivery.status() == Delivery.Status.GAP || delivery.content().substation() >= substationCount) { continue; }
+      if (delivery.status() == Delivery.Status.GAP
+          || delivery.content().substation() >= substationCount) {
+        continue;
+      }
       if (cause == null || delivery.receivedMicros() < cause.invocation().sentMicros()) {
         if (!unknownCallChecksums.contains(delivery.content().checksum())) {
           violations.add(Kind.FORGED_EVENT, () -> "no applied call caused " + delivery);

@@ -43,7 +43,10 @@ public final class HistoryChecker {
   public GroupSummary checkGroup(GroupHistory history) {
     GridModel model = new GridModel(violations);
     EventChecker events =
-        new EventChecker(workload.topology().substationCount(), workload.topology().listConsoles(history.group()), violations);
+        new EventChecker(
+            workload.topology().substationCount(),
+            workload.topology().listConsoles(history.group()),
+            violations);
     List<Call> appliedCalls = new ArrayList<>();
     List<Call> rejectedCalls = new ArrayList<>();
     for (Call call : history.calls()) {

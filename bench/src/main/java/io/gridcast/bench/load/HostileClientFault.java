@@ -1,16 +1,16 @@
 package io.gridcast.bench.load;
 
-import io.gridcast.bench.workload.FaultKind;
-import io.gridcast.hostile.ExpensiveClients;
-import io.gridcast.hostile.ClientAttack;
 import io.gridcast.api.ClientId;
 import io.gridcast.bench.IdleTimer;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.workload.Fault;
+import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.hostile.ClientAttack;
+import io.gridcast.hostile.ExpensiveClients;
 import io.gridcast.hostile.HostileClients;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,7 +20,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Runs the additional substations of one {@code hostile_client} or {@code expensive_client} fault. */
+/**
+ * Runs the additional substations of one {@code hostile_client} or {@code expensive_client} fault.
+ */
 record HostileClientFault(Workload workload, Fault fault, Deployment deployment) {
   /** Returns one strike for each of the fault's groups that is among {@code ownGroups}. */
   List<HostRecord.Strike> runFault(Set<Integer> ownGroups, RunClock clock)
@@ -36,9 +38,7 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
     Map<Integer, ClientAttack> running = new TreeMap<>();
     Map<Integer, IdleTimer> idleTimers = new TreeMap<>();
     try {
-      bundles.forEach(
-          (group, own) ->
-              running.put(group, startAttack(own, group)));
+      bundles.forEach((group, own) -> running.put(group, startAttack(own, group)));
       long endMicros = RunClock.toMicros(fault.endSeconds());
       do {
         clock.sleepUntil(Math.min(endMicros, clock.getMicros() + RunClock.MICROS_PER_SECOND));
@@ -72,9 +72,12 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
   }
 
   private ClientAttack startAttack(List<ClientBundle> bundles, int group) {
-return fault.kind() == FaultKind.EXPENSIVE_CLIENT ? new ExpensiveClients(bundles, group) : HostileClients.start(bundles, group, workload.seed() + group); }
+    return fault.kind() == FaultKind.EXPENSIVE_CLIENT
+        ? new ExpensiveClients(bundles, group)
+        : HostileClients.start(bundles, group, workload.seed() + group);
+  }
 
-private List<ClientBundle> readBundles(int group) throws IOException {
+  private List<ClientBundle> readBundles(int group) throws IOException {
     int firstOrdinal = workload.countHostileClientsBefore(fault.index());
     List<ClientBundle> bundles = new ArrayList<>();
     for (int offset = 0; offset < fault.clientCount(); offset++) {

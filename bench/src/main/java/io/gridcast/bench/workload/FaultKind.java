@@ -30,7 +30,8 @@ public enum FaultKind {
   STALE_DISK_HOST(Scope.HOST),
   KILL_WORMHOLE(Scope.HOST),
   PAUSE_WORMHOLE(Scope.HOST),
-  HOSTILE_CLIENT(Scope.CLIENT), EXPENSIVE_CLIENT(Scope.CLIENT);
+  HOSTILE_CLIENT(Scope.CLIENT),
+  EXPENSIVE_CLIENT(Scope.CLIENT);
 
   private enum Scope {
     ATTACK,
@@ -66,9 +67,11 @@ public enum FaultKind {
   }
 
   /** Returns whether it runs additional substations. */
-public boolean addsClients() { return scope == Scope.CLIENT; }
+  public boolean addsClients() {
+    return scope == Scope.CLIENT;
+  }
 
-/** Returns whether it acts once, so that {@code for_s} has no meaning. */
+  /** Returns whether it acts once, so that {@code for_s} has no meaning. */
   public boolean isInstantaneous() {
     return this == KILL || this == EMPTY_DISK || this == STALE_DISK || this == REBUILD;
   }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
 final class EventPrinter implements EventListener {
-  private final JsonOutput output; private final @Nullable String topic;
+  private final JsonOutput output;
+  private final @Nullable String topic;
 
   // Guarded by this.
   private long remainingCount;
@@ -26,8 +27,9 @@ final class EventPrinter implements EventListener {
   private boolean stopped;
 
   /** Prints only the events of {@code topic}, or all if it is null. */
-EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount) {
-    this.output = output; this.topic = topic;
+  EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount) {
+    this.output = output;
+    this.topic = topic;
     this.remainingCount = maxLineCount;
   }
 
@@ -92,9 +94,15 @@ EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount) {
   }
 
   private synchronized void printEvent(ObjectNode json, Event event) {
-if (topic == null || topic.equals(event.topic())) { printLine(json, event.sequence() + 1); } else if (!stopped) { nextSequence = event.sequence() + 1; notifyAll(); } }
+    if (topic == null || topic.equals(event.topic())) {
+      printLine(json, event.sequence() + 1);
+    } else if (!stopped) {
+      nextSequence = event.sequence() + 1;
+      notifyAll();
+    }
+  }
 
-private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
+  private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
     if (stopped) {
       return;
     }
@@ -124,8 +132,12 @@ private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
     try {
       return switch (event.kind()) {
         case UPDATE -> GridJson.putUpdate(json, GridUpdate.decode(event.payload()));
-        case APPLICATION ->
-            { GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload()); yield content != null ? GridJson.putGridEvent(json, content) : GridJson.putMessage(json.put("type", "application_event"), event.payload()); }
+        case APPLICATION -> {
+          GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload());
+          yield content != null
+              ? GridJson.putGridEvent(json, content)
+              : GridJson.putMessage(json.put("type", "application_event"), event.payload());
+        }
         case MULTICAST, VIEW -> GridJson.putMessage(json.put("type", "message"), event.payload());
       };
     } catch (MalformedDataException e) { // The group runs another application.

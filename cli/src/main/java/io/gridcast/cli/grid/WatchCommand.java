@@ -64,10 +64,13 @@ public final class WatchCommand extends GridSubcommand {
       description = "Save the position in FILE, and resume from it if it exists.")
   private @Nullable Path cursorPath;
 
-  @Option(names = "--topic", paramLabel = "TOPIC", description = "Skip the events of other topics. The grid application's is grid.")
-private @Nullable String topic;
+  @Option(
+      names = "--topic",
+      paramLabel = "TOPIC",
+      description = "Skip the events of other topics. The grid application's is grid.")
+  private @Nullable String topic;
 
-@Option(names = "--count", paramLabel = "N", description = "Exit after N lines.")
+  @Option(names = "--count", paramLabel = "N", description = "Exit after N lines.")
   private @Nullable Long maxLineCount;
 
   @Option(names = "--acknowledge", description = "Remove each printed event from the outbox.")
@@ -89,7 +92,9 @@ private @Nullable String topic;
 
       EventPrinter printer =
           new EventPrinter(
-              new JsonOutput(getOutput()), topic, maxLineCount == null ? Long.MAX_VALUE : maxLineCount);
+              new JsonOutput(getOutput()),
+              topic,
+              maxLineCount == null ? Long.MAX_VALUE : maxLineCount);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());
@@ -172,8 +177,10 @@ private @Nullable String topic;
     if (acknowledge && stream != Stream.OUTBOX) {
       throw new IllegalArgumentException("--acknowledge needs --stream outbox");
     }
-    if (topic != null && stream == Stream.GROUP) { throw new IllegalArgumentException("--topic needs --stream alarms or outbox"); }
-return stream.id;
+    if (topic != null && stream == Stream.GROUP) {
+      throw new IllegalArgumentException("--topic needs --stream alarms or outbox");
+    }
+    return stream.id;
   }
 
   private StreamStart parseStart(StreamId stream) {

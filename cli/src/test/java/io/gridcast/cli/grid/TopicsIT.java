@@ -1,12 +1,5 @@
 package io.gridcast.cli.grid;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.host.Isolation;
-import io.gridcast.deployment.host.LaunchOptions;
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.host.Ports;
-import io.gridcast.deployment.config.Inventory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -15,6 +8,13 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.deployment.host.Isolation;
+import io.gridcast.deployment.host.LaunchOptions;
+import io.gridcast.deployment.host.LocalCell;
+import io.gridcast.deployment.host.Ports;
 import io.gridcast.grid.application.GridStateMachine;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridEvent;
@@ -41,29 +41,50 @@ class TopicsIT {
   @Test
   void gridConsumersSkipOtherTopics() throws Exception {
     Path cellDirectory = directory.resolve("cell");
-    Inventory inventory = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    Inventory inventory =
+        Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
     Deployment deployment = Deployment.createDevelopment(cellDirectory, inventory, writeJar());
-    try (LocalCell cell = LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal());
+    try (LocalCell cell =
+            LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal());
         ClientRuntime runtime = ClientRuntime.start();
         ConfirmingOutstation outstation = new ConfirmingOutstation()) {
       cell.waitUntilReady(Duration.ofMinutes(2));
-      GroupClient substation = runtime.connect(Deployment.openClientBundle(cellDirectory, ClientId.ofSubstation(0)), 0);
-      GroupClient console = runtime.connect(Deployment.openClientBundle(cellDirectory, ClientId.ofConsole(0)), 0);
-      Stream.generate(() -> substation.update(new byte[0])).limit(OUTBOX_CAPACITY).toList().forEach(CompletableFuture::join);
+      GroupClient substation =
+          runtime.connect(Deployment.openClientBundle(cellDirectory, ClientId.ofSubstation(0)), 0);
+      GroupClient console =
+          runtime.connect(Deployment.openClientBundle(cellDirectory, ClientId.ofConsole(0)), 0);
+      Stream.generate(() -> substation.update(new byte[0]))
+          .limit(OUTBOX_CAPACITY)
+          .toList()
+          .forEach(CompletableFuture::join);
       startCommand("publish --substation 0 --alarm trip 1").expectExitCode(0);
 
       CompletableFuture<GridEvent> alarm = new CompletableFuture<>();
-      Subscription alarms = new GridClient(console).subscribeToAlarms(StreamStart.OLDEST, (event, content) -> alarm.complete(content));
-      assertThat(CompletableFuture.anyOf(alarm, alarms.getTermination()).get()).isInstanceOf(GridEvent.Alarm.class);
-      assertThat(startCommand("watch --stream alarms --from 256 --count 2").expectExitCode(0).getLines())
+      Subscription alarms =
+          new GridClient(console)
+              .subscribeToAlarms(StreamStart.OLDEST, (event, content) -> alarm.complete(content));
+      assertThat(CompletableFuture.anyOf(alarm, alarms.getTermination()).get())
+          .isInstanceOf(GridEvent.Alarm.class);
+      assertThat(
+              startCommand("watch --stream alarms --from 256 --count 2")
+                  .expectExitCode(0)
+                  .getLines())
           .satisfiesExactly(
               line -> assertThat(line).contains("\"topic\":\"notes\"", "application_event"),
               line -> assertThat(line).contains("\"topic\":\"grid\"", "\"type\":\"alarm\""));
-      assertThat(startCommand("watch --stream alarms --from oldest --topic grid --count 1").expectExitCode(0).getLines())
+      assertThat(
+              startCommand("watch --stream alarms --from oldest --topic grid --count 1")
+                  .expectExitCode(0)
+                  .getLines())
           .satisfiesExactly(line -> assertThat(line).contains("\"type\":\"alarm\""));
-      try (CommandRun gateway = startCommand("gateway --substation 0 --outstation 127.0.0.1:" + outstation.port)) {
+      try (CommandRun gateway =
+          startCommand("gateway --substation 0 --outstation 127.0.0.1:" + outstation.port)) {
         gateway.waitForNotice("interrogation complete");
-        while (startCommand("watch --substation 0 --from 1 --count 1").expectExitCode(0).getLines().get(0).contains("application_event")) {
+        while (startCommand("watch --substation 0 --from 1 --count 1")
+            .expectExitCode(0)
+            .getLines()
+            .get(0)
+            .contains("application_event")) {
           Thread.sleep(50); // Until the gateway has acknowledged it.
         }
         startCommand("command --substation 0 2001 on --wait --expiry 60").expectExitCode(0);
@@ -73,18 +94,23 @@ class TopicsIT {
   }
 
   private CommandRun startCommand(String commandLine) {
-    return new CommandRun(commandLine, "--timeout", "60", "--dir", directory.resolve("cell").toString());
+    return new CommandRun(
+        commandLine, "--timeout", "60", "--dir", directory.resolve("cell").toString());
   }
 
   private Path writeJar() throws IOException {
-    Path jar = Files.copy(ImageStore.locateClass(GridStateMachine.class.getName()), directory.resolve("extended.jar"));
+    Path jar =
+        Files.copy(
+            ImageStore.locateClass(GridStateMachine.class.getName()),
+            directory.resolve("extended.jar"));
     String className = ExtendedGridApplication.class.getName();
     String classFile = "/" + className.replace('.', '/') + ".class";
     try (FileSystem archive = FileSystems.newFileSystem(jar);
         InputStream input = ExtendedGridApplication.class.getResourceAsStream(classFile)) {
       Files.createDirectories(archive.getPath(classFile).getParent());
       Files.copy(input, archive.getPath(classFile));
-      Files.writeString(archive.getPath("META-INF/services", StateMachine.class.getName()), className);
+      Files.writeString(
+          archive.getPath("META-INF/services", StateMachine.class.getName()), className);
     }
     return jar;
   }

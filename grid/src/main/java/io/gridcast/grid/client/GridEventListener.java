@@ -17,7 +17,9 @@ public interface GridEventListener extends EventListener {
 
   @Override
   default void onEvent(Event event) {
-    GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload()); if (content != null) { onGridEvent(event, content);
+    GridEvent content = GridEvent.decodeIfGrid(event.topic(), event.payload());
+    if (content != null) {
+      onGridEvent(event, content);
     } else {
       onOtherTopic(event);
     }

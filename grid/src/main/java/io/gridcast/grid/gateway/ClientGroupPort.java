@@ -53,7 +53,8 @@ public final class ClientGroupPort implements GroupPort {
         new EventListener() {
           @Override
           public void onEvent(Event event) {
-            gateway.enqueueEvent(event.sequence(), GridEvent.decodeIfGrid(event.topic(), event.payload()));
+            gateway.enqueueEvent(
+                event.sequence(), GridEvent.decodeIfGrid(event.topic(), event.payload()));
           }
 
           /** The claim decides on expiry, and tells whether an earlier run sent the command. */

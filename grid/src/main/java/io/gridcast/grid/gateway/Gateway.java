@@ -1,6 +1,5 @@
 package io.gridcast.grid.gateway;
 
-import org.jspecify.annotations.Nullable;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Connects one IEC 60870-5-104 outstation to its substation's group. It keeps nothing on disk: the
@@ -25,7 +25,8 @@ import java.util.function.Consumer;
  */
 public final class Gateway implements AutoCloseable {
   private static final long MIN_RECONNECT_DELAY_MILLIS = 250;
-  private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000; private static final long ACKNOWLEDGE_RETRY_MILLIS = 500;
+  private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000;
+  private static final long ACKNOWLEDGE_RETRY_MILLIS = 500;
 
   /** The limit of each of the three steps of {@link #close}. */
   private static final long STOP_STEP_TIMEOUT_MILLIS = 1_500;
@@ -133,21 +134,27 @@ public final class Gateway implements AutoCloseable {
 
   private void processEvents() throws InterruptedException {
     CommandExecutor executor = new CommandExecutor(settings, group, role, log);
-long unacknowledgedSequence = 0;
-while (true) {
-// A full outbox yields no further event, so a postponed acknowledgement cannot wait for one.
-QueuedEvent next = events.poll(ACKNOWLEDGE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
-if (stopping) { return; }
-boolean reported = false;
-if (next != null) {
-reported = next.event() instanceof GridEvent.CommandIssued issued && executor.executeCommand(issued, next.arrivalNanos());
-unacknowledgedSequence = next.outboxSequence();
-}
-// A standby's acknowledgement could remove a probe before the active gateway has seen it.
-if (reported || (unacknowledgedSequence > 0 && role.getConnection() != null)) {
-group.acknowledgeOutbox(unacknowledgedSequence);
-unacknowledgedSequence = 0;
-}}}
+    long unacknowledgedSequence = 0;
+    while (true) {
+      // A full outbox yields no further event, so a postponed acknowledgement cannot wait for one.
+      QueuedEvent next = events.poll(ACKNOWLEDGE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      if (stopping) {
+        return;
+      }
+      boolean reported = false;
+      if (next != null) {
+        reported =
+            next.event() instanceof GridEvent.CommandIssued issued
+                && executor.executeCommand(issued, next.arrivalNanos());
+        unacknowledgedSequence = next.outboxSequence();
+      }
+      // A standby's acknowledgement could remove a probe before the active gateway has seen it.
+      if (reported || (unacknowledgedSequence > 0 && role.getConnection() != null)) {
+        group.acknowledgeOutbox(unacknowledgedSequence);
+        unacknowledgedSequence = 0;
+      }
+    }
+  }
 
   private void maintainConnection() throws InterruptedException {
     long delayMillis = MIN_RECONNECT_DELAY_MILLIS;

@@ -1,10 +1,10 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.MalformedDataException;
-import org.jspecify.annotations.Nullable;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /** The payload of an event that the grid application emits. */
 public sealed interface GridEvent extends Encodable {
@@ -78,13 +78,22 @@ public sealed interface GridEvent extends Encodable {
     return GridFormat.decode(bytes, GridEvent::readFrom);
   }
 
-  /** Returns null for another application's event. Jars that were built with release 0.1.0 emit the grid's events without a topic, so such an event counts if it decodes. */
-static @Nullable GridEvent decodeIfGrid(String topic, byte[] bytes) {
-if (!topic.isEmpty()) { return topic.equals(TOPIC) ? decode(bytes) : null; }
-try { return decode(bytes); } catch (MalformedDataException e) { return null; }
-}
+  /**
+   * Returns null for another application's event. Jars that were built with release 0.1.0 emit the
+   * grid's events without a topic, so such an event counts if it decodes.
+   */
+  static @Nullable GridEvent decodeIfGrid(String topic, byte[] bytes) {
+    if (!topic.isEmpty()) {
+      return topic.equals(TOPIC) ? decode(bytes) : null;
+    }
+    try {
+      return decode(bytes);
+    } catch (MalformedDataException e) {
+      return null;
+    }
+  }
 
-static GridEvent readFrom(Decoder decoder) {
+  static GridEvent readFrom(Decoder decoder) {
     return switch (GridFormat.checkVersion(decoder).getEnum(Type.values())) {
       case ALARM ->
           new Alarm(

@@ -34,7 +34,8 @@ public final class InMemoryGroup implements Transaction {
   long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
-  int putCount; int essentialCount;
+  int putCount;
+  int essentialCount;
 
   public synchronized <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
     try {
@@ -128,9 +129,13 @@ public final class InMemoryGroup implements Transaction {
     recordUndo(key, state.remove(key));
   }
 
-  @Override public void markEssential() { essentialCount++; }
+  @Override
+  public void markEssential() {
+    essentialCount++;
+  }
 
-@Override public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
+  @Override
+  public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     return appendEvent(
         outboxes.computeIfAbsent(recipient, unused -> new ArrayList<>()),
         topic,

@@ -1,15 +1,15 @@
 package io.gridcast.grid.application;
 
-import io.gridcast.grid.message.CommandResult;
-import io.gridcast.grid.message.Command;
-import io.gridcast.grid.message.Quality;
-import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.grid.message.PointId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
@@ -22,20 +22,24 @@ class RecordsTest {
   private final InMemoryGroup group = new InMemoryGroup();
 
   @Test
-void marksAllButRecordsAndNewPointsAsEssential() {
-PointId point = PointId.ofNumber(1);
-group.applyUpdate(SUBSTATION, new RecordWrite(9, new byte[0]));
-group.applyUpdate(SUBSTATION, new PointUpdate(point, 1));
-assertThat(group.essentialCount).isZero();
+  void marksAllButRecordsAndNewPointsAsEssential() {
+    PointId point = PointId.ofNumber(1);
+    group.applyUpdate(SUBSTATION, new RecordWrite(9, new byte[0]));
+    group.applyUpdate(SUBSTATION, new PointUpdate(point, 1));
+    assertThat(group.essentialCount).isZero();
 
-group.applyUpdate(SUBSTATION, new PointUpdate(point, 2));
-group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1, Quality.GOOD, 0, true, new byte[0]));
-group.applyUpdate(ClientId.ofConsole(0), new Command(3, point, Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
-group.applyUpdate(SUBSTATION, new CommandResult(1, CommandResult.Status.SUCCEEDED, ""));
-assertThat(group.essentialCount).isEqualTo(4);
-}
+    group.applyUpdate(SUBSTATION, new PointUpdate(point, 2));
+    group.applyUpdate(
+        SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1, Quality.GOOD, 0, true, new byte[0]));
+    group.applyUpdate(
+        ClientId.ofConsole(0),
+        new Command(3, point, Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
+    group.applyUpdate(SUBSTATION, new CommandResult(1, CommandResult.Status.SUCCEEDED, ""));
+    assertThat(group.essentialCount).isEqualTo(4);
+  }
 
-@Test void storesReplacesListsAndDeletesRecords() {
+  @Test
+  void storesReplacesListsAndDeletesRecords() {
     byte[] data = new byte[RecordWrite.MAX_DATA_BYTES];
     new Random(1).nextBytes(data);
     RecordInfo other = group.applyUpdate(SUBSTATION, new RecordWrite(9, new byte[0]));

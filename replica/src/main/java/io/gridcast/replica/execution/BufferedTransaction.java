@@ -146,6 +146,7 @@ final class BufferedTransaction implements Transaction {
   @Override
   public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
+    meter.chargeBroadcast(payload.length);
     emitEvent(
         StreamKey.resolve(StreamId.ROLE, new ClientId(Objects.requireNonNull(role), 0)),
         topic,

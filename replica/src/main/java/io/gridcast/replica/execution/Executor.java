@@ -31,7 +31,8 @@ public final class Executor {
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
 
-  // Work that differs between replicas, with their caches. It only delays the sender.
+  // These costs only delay the sender. They decide no result, so they may differ between replicas.
+  private static final int SENT_BYTE_NANOS = 25;
   private static final int DEVICE_READ_NANOS = 100_000;
   private static final int SKIPPED_KEY_NANOS = 500;
 
@@ -270,7 +271,8 @@ public final class Executor {
   }
 
   private long getLocalWorkNanos() {
-    return DEVICE_READ_NANOS * store.getDeviceReadCount()
+    return SENT_BYTE_NANOS * meter.getSentBytes()
+        + DEVICE_READ_NANOS * store.getDeviceReadCount()
         + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }
 }

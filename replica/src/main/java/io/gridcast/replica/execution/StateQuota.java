@@ -24,10 +24,13 @@ final class StateQuota {
 
   private static final int SMALL_POOL_SENDERS = 32;
 
-  /** Up to its peak, a sender may use this many times the free room, so that it can reuse what it has deleted after others have grown. */
-private static final int REUSE_FACTOR = 4;
+  /**
+   * Up to its peak, a sender may use this many times the free room, so that it can reuse what it
+   * has deleted after others have grown.
+   */
+  private static final int REUSE_FACTOR = 4;
 
-/** What one sender's essential calls may add beyond its quota. */
+  /** What one sender's essential calls may add beyond its quota. */
   private static final long MIN_RESERVE_BYTES = 16 << 20;
 
   private static final int RESERVE_DIVISOR = 64;
@@ -42,13 +45,16 @@ private static final int REUSE_FACTOR = 4;
     Usage addBytes(long deltaBytes, boolean changesReserve) {
       return new Usage(
           Math.max(0, usedBytes + deltaBytes),
-          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes, Math.max(peakBytes, usedBytes + deltaBytes));
+          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes,
+          Math.max(peakBytes, usedBytes + deltaBytes));
     }
 
     /** A sender whose rows others delete would otherwise accumulate usage without bound. */
     Usage limitTo(Usage total) {
       return new Usage(
-          Math.min(usedBytes, total.usedBytes), Math.min(reserveBytes, total.reserveBytes), peakBytes);
+          Math.min(usedBytes, total.usedBytes),
+          Math.min(reserveBytes, total.reserveBytes),
+          peakBytes);
     }
 
     @Override
@@ -82,7 +88,11 @@ private static final int REUSE_FACTOR = 4;
     long capacityBytes = limits.get().getApplicationBytes();
     boolean exceedsQuota =
         deltaBytes > 0
-            && !fitsQuota(own.usedBytes + deltaBytes, own.peakBytes, total.usedBytes + deltaBytes, capacityBytes);
+            && !fitsQuota(
+                own.usedBytes + deltaBytes,
+                own.peakBytes,
+                total.usedBytes + deltaBytes,
+                capacityBytes);
     long maxReserveBytes = Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR);
     if (exceedsQuota && !(isEssential && own.reserveBytes + deltaBytes <= maxReserveBytes)) {
       throw new RejectedMessageException(
@@ -104,7 +114,8 @@ private static final int REUSE_FACTOR = 4;
     store.put(StateKeys.TOTAL_USAGE, total.addBytes(deltaBytes, changesReserve).encode());
   }
 
-  private static boolean fitsQuota(long ownBytes, long peakBytes, long totalBytes, long capacityBytes) {
+  private static boolean fitsQuota(
+      long ownBytes, long peakBytes, long totalBytes, long capacityBytes) {
     long freeBytes = capacityBytes - totalBytes;
     long smallPoolBytes = capacityBytes / SMALL_POOL_DIVISOR;
     return ownBytes <= (ownBytes <= peakBytes ? REUSE_FACTOR : 1) * (freeBytes - smallPoolBytes)

@@ -22,6 +22,12 @@ final class WorkMeter {
   /** A reply is encoded, encrypted, sent, and stored for a retry. */
   private static final int REPLY_BYTE_NANOS = 5;
 
+  /** The limits on operations cover a reply or an event of up to this size. */
+  private static final int INCLUDED_SENT_BYTES = 1024;
+
+  private static final int ASSUMED_SUBSCRIBER_COUNT = 8;
+
+  private long sentBytes;
   private long usedNanos;
   private long limitNanos = MAX_CALL_NANOS;
 
@@ -48,6 +54,16 @@ final class WorkMeter {
 
   void chargeReply(long byteCount) {
     usedNanos += REPLY_BYTE_NANOS * byteCount;
+    sentBytes += Math.max(0, byteCount - INCLUDED_SENT_BYTES);
+  }
+
+  void chargeBroadcast(long byteCount) {
+    sentBytes += ASSUMED_SUBSCRIBER_COUNT * Math.max(0, byteCount - INCLUDED_SENT_BYTES);
+  }
+
+  /** Returns the network traffic of all large replies and broadcasts so far. */
+  long getSentBytes() {
+    return sentBytes;
   }
 
   /** Rejects the current call if it has exceeded its limit. */

@@ -38,7 +38,8 @@ class StateQuotaTest {
   void admitsEssentialCallsAndDeletionsInAFullGroup() {
     fixture.declareLimits(LIMITS, 0, 1, 2, 3);
     fillQuota(WRITER, LARGE_BYTES);
-    fillQuota(WRITER, 100); fillQuota(ClientId.ofSubstation(1), LARGE_BYTES);
+    fillQuota(WRITER, 100);
+    fillQuota(ClientId.ofSubstation(1), LARGE_BYTES);
 
     assertThat(writeRow(WRITER, 100, false).succeeded()).isFalse();
     assertThat(writeRow(WRITER, 100, true).succeeded()).isTrue();

@@ -36,19 +36,20 @@ class ClientBudgetsTest {
   }
 
   @Test
-void delaysAClientByTheWorkOfApplyingItsRequests() {
-budgets.recordAnswered(createRequest(ClientId.ofSubstation(2), 1, 10), 0);
+  void delaysAClientByTheWorkOfApplyingItsRequests() {
+    budgets.recordAnswered(createRequest(ClientId.ofSubstation(2), 1, 10), 0);
 
-budgets.chargeWork(HEAVY_CLIENT, 50 * MILLI, 0);
+    budgets.chargeWork(HEAVY_CLIENT, 50 * MILLI, 0);
 
-// Under contention 50 ms of work cost 1 s, and the burst is 400 ms.
-assertThat(budgets.getReadyNanos(HEAVY_CLIENT)).isBetween(599 * MILLI, 601 * MILLI);
-SignedRequest next = createRequest(HEAVY_CLIENT, 1, 10);
-assertThat(budgets.estimateShareNanos(next, 601 * MILLI)).isGreaterThan(20 * MILLI);
-assertThat(budgets.estimateShareNanos(next, 1100 * MILLI)).isLessThan(3 * MILLI);
-}
+    // Under contention 50 ms of work cost 1 s, and the burst is 400 ms.
+    assertThat(budgets.getReadyNanos(HEAVY_CLIENT)).isBetween(599 * MILLI, 601 * MILLI);
+    SignedRequest next = createRequest(HEAVY_CLIENT, 1, 10);
+    assertThat(budgets.estimateShareNanos(next, 601 * MILLI)).isGreaterThan(20 * MILLI);
+    assertThat(budgets.estimateShareNanos(next, 1100 * MILLI)).isLessThan(3 * MILLI);
+  }
 
-@Test void chargesRepeatedRequestsToTheLaneAndNotToTheClient() {
+  @Test
+  void chargesRepeatedRequestsToTheLaneAndNotToTheClient() {
     for (int count = 0; count < 1000; count++) {
       budgets.chargeRequest(createRequest(HEAVY_CLIENT, 1, 10), 3, false, 0);
     }
