@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -82,7 +83,10 @@ public final class HostileClient implements LinkListener {
   private final long[] dialNanos = new long[Thresholds.SLOT_COUNT];
   private final long[] sequences = new long[Thresholds.SLOT_COUNT];
   private final AtomicLong actionCount = new AtomicLong();
-  private HistoryId historyId = HistoryId.UPGRADED;
+
+  /** Null until a replica announces it. A request signed before then would be invalid. */
+  private @Nullable HistoryId historyId;
+
   private int tacticIndex = -1;
   private long firstSession = FIRST_SESSION;
   private long nextTacticNanos = Long.MIN_VALUE;
@@ -132,7 +136,10 @@ public final class HostileClient implements LinkListener {
         link.send(new ClientFrame.Hello(credential).encode());
         links[slot] = link;
         dialNanos[slot] = nowNanos + REDIAL_NANOS;
-      } else if (link != null && link.getQueuedBytes() == 0 && isTarget(slot)) {
+      } else if (link != null
+          && historyId != null
+          && link.getQueuedBytes() == 0
+          && isTarget(slot)) {
         link.send(createFrame(tactics.get(tacticIndex), slot));
         actionCount.incrementAndGet();
       }
@@ -257,7 +264,9 @@ public final class HostileClient implements LinkListener {
             ProposerOrder.startAt(firstSlot),
             operations);
     lastSubmission =
-        new ClientFrame.Submit(SignedRequest.sign(request, historyId, signer)).encode();
+        new ClientFrame.Submit(
+                SignedRequest.sign(request, Objects.requireNonNull(historyId), signer))
+            .encode();
     return lastSubmission;
   }
 
