@@ -1,5 +1,7 @@
 package io.gridcast.deployment.bundle;
 
+import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
@@ -104,6 +106,22 @@ public record HostBundle(
 
   public Path getKeyFile() {
     return directory.resolve(KEY_FILE);
+  }
+
+  /** With another key the host would run, but clients would reject its view certificates. */
+  public void checkKeyFile() throws IOException {
+    WormholeKeys keys = WormholeKeys.read(getKeyFile());
+    int keySlot = wormholeKeys.indexOf(keys.getKey());
+    if (keySlot != getSlot()) {
+      String owner = keySlot < 0 ? "another cell" : "host=" + inventory.getCellHosts(host.cell()).get(keySlot).name();
+      throw new ConfigurationException(
+          "file=%s with public_key=%s belongs to %s, not to host=%s of cellId=%s"
+              .formatted(getKeyFile(), keys.getKey(), owner, host.name(), getCellId()));
+    }
+    byte[] message = {};
+    if (!new Ed25519Verifier().verify(keys.getKey(), message, keys.sign(message))) {
+      throw new ConfigurationException("file=" + getKeyFile() + ": signing_secret does not match public_key");
+    }
   }
 
   /** Returns the parent of all that the host writes. It may be a mount point or a link. */

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.RecoveryPlan;
@@ -104,13 +105,13 @@ public final class Host implements AutoCloseable {
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
+syncBundle(bundle);
     }
   }
 
-  /** The directory may be the root of a new file system, which has an entry of its own. */
-  public static boolean hasCellLog(HostBundle bundle) throws IOException {
-    return FileTrees.listDirectory(bundle.getWormholeDataDirectory()).stream()
-        .anyMatch(entry -> !entry.endsWith("lost+found"));
+  /** Other files may be those of a new file system, or of a format that a crash interrupted. */
+  public static boolean hasCellLog(HostBundle bundle) {
+    return CellLog.FILE_NAMES.stream().anyMatch(name -> bundle.getWormholeDataDirectory().resolve(name).toFile().length() > 0);
   }
 
   /** Starts the wormhole unless it is running, and returns at once. */
@@ -214,6 +215,7 @@ public final class Host implements AutoCloseable {
   }
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
+bundle.checkKeyFile();
     FileTrees.createPrivateDirectory(bundle.directory());
     return DirectoryLock.acquire(FileTrees.createPrivateDirectory(bundle.getStateDirectory()));
   }

@@ -41,10 +41,10 @@ public record DeploymentStatus(
 
   /**
    * Returns whether each replica on this machine is a running member, apart from one timely rebuild
-   * in a group.
-   */
+   * in a group, and from halted hosts beside one that runs.
+ */
   public boolean isReady() {
-    return hosts.stream().allMatch(HostReport::hasCoordinator)
+    return hosts.stream().anyMatch(HostReport::hasCoordinator) && hosts.stream().allMatch(host -> host.hasCoordinator() || host.isHalted())
         && groups.stream().allMatch(this::isGroupReady);
   }
 
@@ -79,7 +79,7 @@ public record DeploymentStatus(
   private boolean isGroupReady(GroupReport group) {
     List<ReplicaReport> absent =
         group.replicas().stream()
-            .filter(replica -> replica.dataDirectory() != null)
+            .filter(replica -> hosts.stream().anyMatch(host -> !host.isHalted() && host.bundle().getReplicaDirectory(group.getGroup()).equals(replica.dataDirectory())))
             .filter(replica -> !replica.isMember() || !replica.isRunning())
             .toList();
     return absent.isEmpty()

@@ -21,12 +21,17 @@ public record HostReport(
     return status != null && status.isCoordinator();
   }
 
+  /** Returns whether the wormhole stays out of the cell until an operator changes its disk. */
+  public boolean isHalted() {
+    return status != null && status.cell().log().halted();
+  }
+
   /** Returns one word for the wormhole's condition. */
   public String describeState() {
     if (status == null) {
       return pid == null ? "down" : "unresponsive";
     }
-    if (status.cell().log().halted()) {
+    if (isHalted()) {
       return "halted";
     }
     if (!hasCoordinator()) {

@@ -51,8 +51,8 @@ public final class LogTargets {
             .put(Digest.ZERO)
             .put(Samples.createSample(LogRecord.class))
             .toBytes();
-    byte[] items = Step.encodeScript(List.of(new Step(0, new byte[26]), new Step(0, recordItem)));
-    return List.of(
+    byte[] items = new Encoder(256).putFixedBytes(new byte[26]).putFixedBytes(recordItem).toBytes();
+return List.of(
         FuzzTarget.create(
                 "control-frame",
                 frames,
@@ -67,7 +67,7 @@ public final class LogTargets {
                 List.of(items),
                 input -> {
                   recoverSegment(input);
-                  recoverSegment(addChecksums(input));
+                  recoverSegment(encodeBlock(input));
                 })
             .withException(MalformedDataException.class)
             .withException(RefusedException.class),
@@ -93,15 +93,11 @@ public final class LogTargets {
     store.files.startSync();
   }
 
-  /** Makes each step a block, so that the fuzzer gets past the checksums. */
-  private static byte[] addChecksums(byte[] input) {
-    Encoder segment = new Encoder(input.length);
-    for (Step step : Step.parseScript(input)) {
-      byte[] block = new byte[SegmentBlock.BYTES];
-      int length = Math.min(step.data().length, SegmentBlock.MAX_ITEM_BYTES);
-      new SegmentBlock(OWNER, 1, 0, 0, Arrays.copyOf(step.data(), length)).writeAt(block, 0);
-      segment.putFixedBytes(block);
-    }
-    return segment.toBytes();
+  /** Makes the input the items of a block, so that the fuzzer gets past the checksum. */
+  private static byte[] encodeBlock(byte[] input) {
+    byte[] block = new byte[SegmentBlock.BYTES];
+    int length = Math.min(input.length, SegmentBlock.MAX_ITEM_BYTES);
+    new SegmentBlock(OWNER, 1, 0, 0, Arrays.copyOf(input, length)).writeAt(block, 0);
+    return block;
   }
 }

@@ -64,6 +64,11 @@ public final class WormholeCore {
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
 
+  /** See {@link CellLog#refuseDisk}. */
+  public void refuseDisk(String reason) {
+    log.refuseDisk(reason);
+  }
+
   /** Takes an authenticated frame from another wormhole of the cell. */
   public void onControlFrame(int senderHost, byte[] frame) {
     log.onFrame(senderHost, frame);

@@ -31,6 +31,9 @@ public final class CellLog {
   /** The most that one {@link #sendReports} carries. */
   public static final int MAX_REPORT_BYTES = ControlMessage.MAX_BODY_BYTES;
 
+  /** The files that hold records or state. */
+  public static final List<String> FILE_NAMES = List.of(Snapshot.FILE_NAME, SegmentFiles.NAMES.get(0), SegmentFiles.NAMES.get(1));
+
   private final LogNode node;
   private final Election election;
   private @Nullable Coordinator coordinator;
@@ -99,6 +102,11 @@ public final class CellLog {
   /** Returns the time that a record appended now would carry. */
   public long getCellMicros() {
     return node.getCellMicros();
+  }
+
+  /** Keeps this boot out of the cell. Call it before the first poll. */
+  public void refuseDisk(String reason) {
+    node.forkEvidence = reason;
   }
 
   /** Returns why this wormhole halted, or an empty string. */

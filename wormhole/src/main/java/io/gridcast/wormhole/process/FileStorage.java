@@ -38,8 +38,8 @@ final class FileStorage implements Storage, AutoCloseable {
     this.logWriter = logWriter;
     this.snapshotWriter = snapshotWriter;
     PrivateFiles.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
-    lockChannel =
-        FileChannel.open(
+    DataFile.syncDirectory(directory.resolveSibling("."));
+lockChannel = FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockChannel.tryLock() == null) {
       throw new IOException("data_directory=" + directory + " is in use by another wormhole");

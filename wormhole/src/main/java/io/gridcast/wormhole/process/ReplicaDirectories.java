@@ -33,6 +33,19 @@ final class ReplicaDirectories {
     }
   }
 
+  /** Marks the directory, which may be a disk of its own. Returns why it is not this cell's. */
+  static Optional<String> claimForCell(WormholeConfig config) throws IOException {
+    Path marker = config.replicasDirectory().resolve("cell-" + config.cellId());
+    List<Path> markers = listDirectory(config.replicasDirectory(), "cell-*");
+    if (markers.isEmpty()) {
+      Files.createFile(marker); // Each replica's start syncs the directory.
+    }
+    return markers.stream()
+        .filter(found -> !found.equals(marker))
+        .findFirst()
+        .map(found -> "file=" + found + " marks another cell's replicas, not those of cellId=" + config.cellId());
+  }
+
   /** Creates the data directory, after a wipe if one is due. Returns the previous directory. */
   Optional<Path> prepareDirectory(ReplicaLaunch launch) throws IOException {
     PrivateFiles.createDirectory(retiredDirectory);

@@ -70,6 +70,9 @@ public final class Wormhole {
                     }));
     core = new WormholeCore(config.core(), config.cellId(), ports, storage);
     ports.setCore(core);
+    if (!core.getStatus().log().halted()) {
+      ReplicaDirectories.claimForCell(config).ifPresent(core::refuseDisk);
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -228,7 +229,7 @@ class HistoryTest {
     for (SimulatedHost host : cell.hosts.subList(fromIndex, toIndex)) {
       assertThat(getForkMessage(host.index)).isNotEmpty();
       assertThat(host.launches).isEmpty();
-      for (String name : List.of("segment-0", "segment-1", "snapshot")) {
+      for (String name : CellLog.FILE_NAMES) {
         assertThat(host.storage.read(name)).isEqualTo(disks.get(host.index).read(name));
       }
     }

@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import java.util.HexFormat;
+import io.gridcast.wormhole.log.CellLog;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
@@ -13,7 +16,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Torn writes lose nothing that was synced, and other damage makes a disk count as lost. */
 class LogDamageTest {
-  private static final List<String> FILE_NAMES = List.of("segment-0", "segment-1", "snapshot");
   private static final int BLOCK_BYTES = 4096;
 
   @Test
@@ -36,10 +38,26 @@ class LogDamageTest {
   }
 
   @Test
+  void storesRecordsAgainThatFailedSyncLeftInPageCache() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.hosts.forEach(host -> host.syncNanos = 2_000_000);
+    cell.voteForNextBatch(0, 0);
+    cell.runFor(1);
+    cell.hosts.forEach(host -> host.storage.failActiveSync());
+    cell.restartOnly(0, 7);
+    cell.startAllHosts().runTraffic(0, 100);
+    long committedIndex = cell.getGroup(0).lastIndex();
+
+    cell.hosts.forEach(host -> host.storage.dropPageCache());
+    cell.restartOnly(0, 7);
+    cell.startAllHosts();
+    assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+  }
+
+  @Test
   void waitsForTheOnlyIntactCopyOfCommittedEntries() {
     SimulatedCell cell =
-        new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
-            .startAllHosts();
+        startCellWithLargeSegments();
     cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
     cell.runTraffic(0, 1000);
     long committedIndex = cell.getGroup(0).lastIndex();
@@ -69,7 +87,7 @@ class LogDamageTest {
     long lastIndex = host.getLogStatus().lastIndex();
     MemoryStorage intact = host.storage;
     int undetectedBlockCount = 0;
-    for (String name : FILE_NAMES) {
+    for (String name : CellLog.FILE_NAMES) {
       byte[] content = intact.read(name);
       for (int offset = 0; offset < content.length; offset += 37) {
         byte[] flipped = content.clone();
@@ -90,6 +108,17 @@ class LogDamageTest {
           .isFalse();
     }
     assertThat(undetectedBlockCount).as("only the last write can look torn").isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void refusesSegmentOfReleasedVersion() {
+    SimulatedHost host = startCellWithLargeSegments().hosts.get(0);
+    host.storage.setContent("segment-0", HexFormat.of().parseHex("00000009020000000000000000"));
+    assertThatThrownBy(host::start).hasMessageContaining("gridcast upgrade");
+  }
+
+  private static SimulatedCell startCellWithLargeSegments() {
+    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO)).startAllHosts();
   }
 
   private static boolean isLossUndetected(
