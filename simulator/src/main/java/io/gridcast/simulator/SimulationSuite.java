@@ -22,7 +22,7 @@ public final class SimulationSuite {
           "RESTART_ADMITTED",
           "COLD_START_ALL_HOSTS",
           "COLD_START_WITH_EMPTY_DISKS",
-          "COLD_START_SIX_HOSTS",
+          "COLD_START_SIX_HOSTS", "COLD_START_FORCED", "HOST_HALTED",
           "SNAPSHOT_INSTALLED",
           "LOG_TRUNCATED",
           "CHECKPOINT_COMMITTED",

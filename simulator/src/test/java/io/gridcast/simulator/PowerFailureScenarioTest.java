@@ -50,12 +50,7 @@ class PowerFailureScenarioTest {
     scenario.cell.runFor(10 * Nanos.SECOND);
     assertThat(scenario.group.getLog().getEntries()).hasSize(entryCount);
 
-    scenario
-        .cell
-        .getHost(0)
-        .getWormhole()
-        .orElseThrow()
-        .submitCommand(WormholeCore::forceColdStart);
+    scenario.faults.forceColdStart(0);
     scenario.sendMessages(50);
     outages.subList(5, 7).forEach(Fault::end);
     scenario.waitForConvergence();

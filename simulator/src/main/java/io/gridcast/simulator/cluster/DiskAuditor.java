@@ -38,13 +38,11 @@ final class DiskAuditor {
 
   DiskAuditor(SimulatedReplica replica) {
     this.replica = replica;
-    Machine machine = new Machine(0, "auditor", new SeededRandom(0));
-    machine.setRunningProcess(new SimulatedProcess(new Scheduler(), machine, "auditor"));
     disk =
         replica
             .getDirectories()
             .getCurrent()
-            .copySyncedContent(new DiskDevice(machine, 0, new SeededRandom(0)));
+            .copySyncedContent(DiskDevice.createFaultless());
   }
 
   /** Returns whether {@code call} claims that something is synced. */

@@ -1,5 +1,13 @@
 package io.gridcast.simulator.cluster;
 
+import java.util.Objects;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.Scheduler;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Machine;
@@ -14,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One host: its disk, its wormhole, and one slot of each group. */
 public final class SimulatedHost {
+private static final int MAX_LOST_WORMHOLE_DISKS = 2;
+
   private final Environment environment;
   private final Cell cell;
   private final Machine machine;
@@ -26,6 +36,11 @@ public final class SimulatedHost {
   private @Nullable SimulatedWormhole wormhole;
   private boolean isWormholeDiskLost;
   private int outageCount;
+  private long extraLogSyncNanos;
+  private boolean mayHoldReplacedHistory;
+
+  /** The wormhole's own disk, while a foreign one is attached. */
+  private @Nullable SimulatedDirectory detachedDirectory;
 
   SimulatedHost(Environment environment, Cell cell, int index) {
     this.environment = environment;
@@ -38,14 +53,8 @@ public final class SimulatedHost {
     for (int group = 0; group < environment.getSettings().groupCount(); group++) {
       replicaDirectories.add(new ReplicaDirectories(device));
     }
-    wormholeDirectory = new SimulatedDirectory(device, false);
+    wormholeDirectory = formatDirectory(Cell.ID, index, null);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
-    machine.setRunningProcess(process);
-    CellLog.initializeStorage(
-        new WormholeStorage(wormholeDirectory, (task, syncCount) -> task.run()),
-        Cell.ID,
-        index,
-        null);
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
 
@@ -103,13 +112,13 @@ public final class SimulatedHost {
   }
 
   public void saveWormholeBackup() {
-    wormholeBackup = wormholeDirectory.copySyncedContent();
+wormholeBackup = Objects.requireNonNullElse(detachedDirectory, wormholeDirectory).copySyncedContent();
   }
 
   /** Empties the stopped wormhole's disk, or rolls it back to the last backup. */
   public void loseWormholeDisk(boolean isRolledBack) {
     wormholeDirectory =
-        isRolledBack ? wormholeBackup.copySyncedContent() : new SimulatedDirectory(device, false);
+        isRolledBack ? wormholeBackup.copySyncedContent() : new SimulatedDirectory(device);
     isWormholeDiskLost = true;
   }
 
@@ -119,12 +128,71 @@ public final class SimulatedHost {
     isWormholeDiskLost = true;
   }
 
+  /** Overwrites blocks inside the stopped wormhole's files. */
+  public void damageLogBlocks() {
+    wormholeDirectory.damageBlocks(environment.getRandom());
+    isWormholeDiskLost = true;
+  }
+
+  /** Returns whether a cold start would still need no operator after that loss. */
+  public boolean canLoseWormholeDisk() {
+    return !hasForeignDisk()
+        && cell.getHosts().stream().filter(host -> equals(host) || host.isWormholeDiskLost).count() <= MAX_LOST_WORMHOLE_DISKS;
+  }
+
+  /** Gives the stopped wormhole the disk of another host, of another cell or of another history. */
+  public void attachForeignDisk(SeededRandom random) {
+    detachedDirectory = wormholeDirectory;
+    isWormholeDiskLost = true;
+    // Zeros encode a cell without groups.
+    Genesis genesis = new Genesis(new HistoryId(random.nextLong()), 0, new byte[1024]);
+    wormholeDirectory =
+        switch (random.nextInt(3)) {
+          case 0 -> formatDirectory(Cell.ID, (getIndex() + 1) % Thresholds.SLOT_COUNT, null);
+          case 1 -> formatDirectory(new CellId(random.nextLong()), getIndex(), genesis);
+          default -> formatDirectory(Cell.ID, getIndex(), genesis);
+        };
+  }
+
+  /** Restarts the wormhole on its own disk. */
+  public void detachForeignDisk() {
+    stopWormhole();
+    wormholeDirectory = Objects.requireNonNull(detachedDirectory);
+    detachedDirectory = null;
+    endOutage();
+  }
+
+  /** After a forced start this host may halt, for records that it cannot know to be uncommitted. */
+  public void expectForcedStart() {
+    mayHoldReplacedHistory = true;
+  }
+
+  public void delayLogSyncs(long extraNanos) {
+    extraLogSyncNanos = extraNanos;
+  }
+
+  long drawLogSyncNanos() {
+    return device.drawSyncNanos() + extraLogSyncNanos;
+  }
+
+  boolean hasForeignDisk() {
+    return detachedDirectory != null;
+  }
+
+  boolean mayHalt() {
+    return hasForeignDisk() || mayHoldReplacedHistory;
+  }
+
   void startWormhole() {
     machine.powerOn();
     process = new SimulatedProcess(environment.getScheduler(), machine, "wormhole" + getIndex());
     process.setFailureHandler(
         failure -> {
-          throw Invariant.NO_CRASH.createViolation(failure, process);
+          if (!(failure instanceof DiskDevice.InjectedIoException)) {
+            throw Invariant.NO_CRASH.createViolation(failure, process);
+          }
+          stopWormhole();
+          environment.getScheduler().scheduleAfter(Nanos.SECOND, this::endOutage);
         });
     // Recovery is a step of the process, so a fault can strike in the middle of it.
     process.submitEvent(
@@ -137,10 +205,14 @@ public final class SimulatedHost {
     return wormhole != null && wormhole.sampleStatus().log().voter();
   }
 
-  /** Checks the wormhole's status, and notes when a lost disk has been made up for. */
+  /** Notes when a lost disk has been made up for, and empties a halted one as an operator would. */
   void checkWormhole() {
     if (isVoter()) {
       isWormholeDiskLost = false;
+    } else if (wormhole != null && wormhole.sampleStatus().log().halted() && canLoseWormholeDisk()) {
+      stopWormhole();
+      loseWormholeDisk(false);
+      endOutage();
     }
   }
 
@@ -150,6 +222,14 @@ public final class SimulatedHost {
 
   long getWormholeDiskBytes() {
     return wormholeDirectory.getTotalBytes();
+  }
+
+  /** Formats on another machine, which no fault strikes. */
+  private SimulatedDirectory formatDirectory(CellId cellId, int host, @Nullable Genesis genesis) {
+    SimulatedDirectory directory = new SimulatedDirectory(DiskDevice.createFaultless());
+    CellLog.initializeStorage(
+        new WormholeStorage(directory, (task, syncCount) -> task.run()), cellId, host, genesis);
+    return directory.copySyncedContent(device);
   }
 
   @Override

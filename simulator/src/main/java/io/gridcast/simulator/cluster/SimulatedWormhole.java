@@ -54,7 +54,7 @@ public final class SimulatedWormhole implements WormholePorts {
                 directory,
                 (task, syncCount) ->
                     process.sendEvent(
-                        process, syncCount * host.getDevice().drawSyncNanos(), task)));
+                        process, syncCount * host.drawLogSyncNanos(), task)));
     process.setPoller(nowNanos -> core.poll());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
@@ -85,7 +85,9 @@ public final class SimulatedWormhole implements WormholePorts {
   /** Returns the status, after checking it for a fork and adding its counts to the coverage. */
   public CellStatus sampleStatus() {
     CellStatus status = core.getStatus();
-    if (status.log().halted()) {
+    if (status.log().halted() && host.mayHalt()) {
+environment.addCoverage("HOST_HALTED", 1);
+} else if (status.log().halted()) {
       throw Invariant.AGREEMENT.createViolation(
           "%s halted on a fork: %s", process, status.alarms());
     }
@@ -152,6 +154,9 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public void startReplica(ReplicaLaunch launch) {
+    if (host.hasForeignDisk()) {
+      throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
+    }
     SimulatedGroup group = cell.getGroup(launch.group());
     host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipeId());
     SimulatedReplica replica =

@@ -1,5 +1,7 @@
 package io.gridcast.simulator.fault;
 
+import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
@@ -18,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 
 /** Injects faults with random parameters, within the fault bounds, and ends them again. */
 public final class FaultInjector {
-  private static final int MAX_LOST_WORMHOLE_DISKS = 2;
-  private static final List<FaultKind> LAST_COPY_FAULTS =
+  private static final List<FaultKind> HOST_DISK_FAULTS = List.of(FaultKind.EMPTY_HOST_DISK, FaultKind.STALE_HOST_DISK, FaultKind.DAMAGE_LOG_BLOCKS, FaultKind.FOREIGN_DISK);
+private static final List<FaultKind> LAST_COPY_FAULTS =
       List.of(
           FaultKind.EMPTY_REPLICA_DISK,
           FaultKind.STALE_HOST_DISK,
@@ -36,7 +38,9 @@ public final class FaultInjector {
   private final SeededRandom random;
   private final Set<Runnable> pendingEnds = new LinkedHashSet<>();
   private boolean isClockSkewed;
-  private boolean hasEnded;
+  private boolean hasConstantlySlowDisk;
+private boolean isForcingStart;
+private boolean hasEnded;
 
   public FaultInjector(Cell cell, Workload workload, SeededRandom random) {
     this.cell = cell;
@@ -74,7 +78,7 @@ public final class FaultInjector {
           PARTITION_CONTROL_CHANNEL,
           PARTITION_ONE_WAY,
           DEGRADE_CONTROL_CHANNEL,
-          POWER_OFF_CELL,
+          POWER_OFF_CELL, FORCE_COLD_START,
           STEP_CELL_CLOCK,
           SUSPEND_ALL_MACHINES,
           ENDANGER_LAST_COPY -> {
@@ -105,17 +109,16 @@ public final class FaultInjector {
     return switch (kind) {
       case EMPTY_REPLICA_DISK, STALE_REPLICA_DISK, DAMAGE_REPLICA_DISK ->
           cell.getGroup(group).getMembership().canLoseDisk(host);
-      case EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK -> canLoseHostDisk(host);
+      case EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK, DAMAGE_LOG_BLOCKS, FOREIGN_DISK -> canLoseHostDisk(host);
+      case CONSTANTLY_SLOW_DISK -> !hasConstantlySlowDisk;
+      case FORCE_COLD_START -> !isForcingStart && cell.getHosts().stream().noneMatch(SimulatedHost::isWormholeDiskLost);
       case SKEW_CLOCK -> !isClockSkewed;
       default -> true;
     };
   }
 
   private boolean canLoseHostDisk(int host) {
-    return cell.getHosts().stream()
-                .filter(other -> other.getIndex() == host || other.isWormholeDiskLost())
-                .count()
-            <= MAX_LOST_WORMHOLE_DISKS
+return !isForcingStart && cell.getHost(host).canLoseWormholeDisk()
         && cell.getGroups().stream().allMatch(group -> group.getMembership().canLoseDisk(host));
   }
 
@@ -135,8 +138,12 @@ public final class FaultInjector {
       case KILL_WORMHOLE -> faults.killWormhole(host);
       case PAUSE_WORMHOLE -> faults.pauseWormhole(host);
       case PAUSE_HOST -> faults.pauseHost(host);
-      case POWER_OFF_HOST, EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK ->
-          cutPower(kind, host);
+      case POWER_OFF_HOST, EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK, DAMAGE_LOG_BLOCKS, FOREIGN_DISK -> cutPower(kind, host);
+      case CONSTANTLY_SLOW_DISK -> {
+        hasConstantlySlowDisk = true;
+        cell.getHost(host).delayLogSyncs(random.nextUniform(Nanos.SECOND / 4, Nanos.SECOND));
+        yield Fault.INSTANT;
+      }
       case SLOW_DISK ->
           faults.slowDisk(host, random.nextLogUniform(Nanos.MILLISECOND, 300 * Nanos.MILLISECOND));
       case SKEW_CLOCK -> skewClock(host);
@@ -191,7 +198,8 @@ public final class FaultInjector {
                   faults.suspendAllMachines(
                       random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND));
       case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getGroup(group), host, durationNanos);
-      case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
+      case FORCE_COLD_START -> forceColdStart(host, durationNanos);
+case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
       default -> throw new IllegalArgumentException("kind=" + kind + " is no fault of the cell");
     };
   }
@@ -246,7 +254,7 @@ public final class FaultInjector {
     for (int host : drawSide(Faults.ALL_HOSTS, lastHost, hostCount, Thresholds.SLOT_COUNT)) {
       FaultKind kind = FaultKind.POWER_OFF_HOST;
       if (random.nextBoolean(0.2) && canLoseHostDisk(host)) {
-        kind = random.nextBoolean(0.5) ? FaultKind.EMPTY_HOST_DISK : FaultKind.STALE_HOST_DISK;
+        kind = random.chooseElement(HOST_DISK_FAULTS);
       }
       long outageNanos =
           random.nextUniform(0, Math.min(durationNanos, Nanos.SECOND))
@@ -257,10 +265,32 @@ public final class FaultInjector {
     return Fault.INSTANT;
   }
 
+  /** With every disk intact any 4 hosts hold all commits, so the checkers stay in force. */
+  private Fault forceColdStart(int viaHost, long durationNanos) {
+    isForcingStart = true;
+    cell.getHosts().forEach(SimulatedHost::expectForcedStart);
+    List<Integer> present = drawSide(Faults.ALL_HOSTS, viaHost, Thresholds.QUORUM, Thresholds.QUORUM + 1);
+    long absenceNanos = 2 * Nanos.SECOND + durationNanos;
+    for (int host : Faults.ALL_HOSTS) {
+      scheduleEnd("the outage of host=" + host, cutPower(FaultKind.POWER_OFF_HOST, host), present.contains(host) ? 0 : absenceNanos);
+    }
+    environment.getScheduler().scheduleAfter(Nanos.SECOND / 4, () -> faults.forceColdStart(viaHost));
+    // A restart withdraws the order, and the others then forget it within 3 election timeouts.
+    scheduleEnd("the order", () -> faults.killWormhole(viaHost).end(), absenceNanos);
+    scheduleEnd("the forced start", () -> isForcingStart = false, absenceNanos + Nanos.SECOND);
+    return Fault.INSTANT;
+  }
+
   private Fault cutPower(FaultKind kind, int host) {
     Fault outage = faults.cutPower(host, random.nextInt(3) / 2.0);
     if (kind == FaultKind.DAMAGE_WORMHOLE_DISK) {
       cell.getHost(host).damageWormholeDisk(drawBitCount());
+    } else if (kind == FaultKind.DAMAGE_LOG_BLOCKS) {
+      cell.getHost(host).damageLogBlocks();
+    } else if (kind == FaultKind.FOREIGN_DISK) {
+      cell.getHost(host).attachForeignDisk(random);
+      environment.getScheduler().scheduleAfter(0, outage::end);
+      return cell.getHost(host)::detachForeignDisk;
     } else if (kind != FaultKind.POWER_OFF_HOST) {
       faults.loseHostDisk(host, kind == FaultKind.STALE_HOST_DISK);
     }

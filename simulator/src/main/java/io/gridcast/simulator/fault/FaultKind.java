@@ -19,7 +19,13 @@ public enum FaultKind {
   EMPTY_HOST_DISK,
   STALE_HOST_DISK,
   DAMAGE_WORMHOLE_DISK,
+  /** Whole blocks inside the cell log are overwritten. */
+  DAMAGE_LOG_BLOCKS,
+  /** A wormhole runs for a while on the disk of another host, cell or history. */
+  FOREIGN_DISK,
   SLOW_DISK,
+  /** One wormhole's syncs take up to a second for the rest of the run, convergence included. */
+  CONSTANTLY_SLOW_DISK,
   /** Syncs fail, and what they should have written stays readable in the page cache. */
   FAIL_SYNCS,
   FULL_DISK,
@@ -31,6 +37,8 @@ public enum FaultKind {
   SUSPEND_ALL_MACHINES,
   /** Four to seven hosts lose power at once, and some return late or with a lost disk. */
   POWER_OFF_CELL,
+/** All hosts lose power, and an operator forces the four or five that return first to start. */
+FORCE_COLD_START,
   PARTITION_HOST,
   PARTITION_LINKS,
   PARTITION_CONTROL_CHANNEL,

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.fault;
 
+import io.gridcast.wormhole.core.WormholeCore;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaDirectories;
@@ -200,6 +201,10 @@ public final class Faults {
         .getWormhole()
         .ifPresent(
             wormhole -> wormhole.submitCommand(core -> core.orderRebuild(group, slot, true)));
+  }
+
+  public void forceColdStart(int viaHost) {
+    cell.getHost(viaHost).getWormhole().ifPresent(wormhole -> wormhole.submitCommand(WormholeCore::forceColdStart));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */

@@ -36,6 +36,13 @@ public final class DiskDevice {
     extraSyncNanos += deltaNanos;
   }
 
+  /** Returns a disk outside the simulation, which can be used in any step. */
+  public static DiskDevice createFaultless() {
+    Machine machine = new Machine(0, "offline", new SeededRandom(0));
+    machine.setRunningProcess(new SimulatedProcess(new Scheduler(), machine, "offline"));
+    return new DiskDevice(machine, 0, new SeededRandom(0));
+  }
+
   /** While the count is positive, every sync that has something to write fails. */
   public void changeSyncFaultCount(int delta) {
     syncFaultCount += delta;

@@ -14,17 +14,10 @@ import java.util.TreeSet;
 /** A data directory. Unsynced changes survive the death of a process, but not a power failure. */
 public final class SimulatedDirectory implements Disk {
   private final DiskDevice device;
-  private final boolean hasBlockFaults;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
 
   public SimulatedDirectory(DiskDevice device) {
-    this(device, true);
-  }
-
-  /** Without {@code hasBlockFaults}, no call fails and a torn write damages only its own bytes. */
-  public SimulatedDirectory(DiskDevice device, boolean hasBlockFaults) {
-    this.hasBlockFaults = hasBlockFaults;
     this.device = device;
   }
 
@@ -68,10 +61,8 @@ public final class SimulatedDirectory implements Disk {
   /** Replaces a file atomically and durably, without blocking the caller. */
   public void replaceFile(String name, byte[] content) {
     device.beginOperation();
-    if (hasBlockFaults) {
-      device.checkFreeSpace();
-      device.checkWriteBack();
-    }
+    device.checkFreeSpace();
+device.checkWriteBack();
     files.put(name, new SimulatedFile(device, getBlockBytes(name), content));
     syncEntry(name);
   }
@@ -87,7 +78,7 @@ public final class SimulatedDirectory implements Disk {
 
   /** Like {@link #copySyncedContent()}, onto another device. */
   public SimulatedDirectory copySyncedContent(DiskDevice targetDevice) {
-    SimulatedDirectory copy = new SimulatedDirectory(targetDevice, hasBlockFaults);
+    SimulatedDirectory copy = new SimulatedDirectory(targetDevice);
     durableFiles.forEach(
         (name, file) -> copy.files.put(name, file.copySyncedContent(targetDevice)));
     copy.durableFiles.putAll(copy.files);
@@ -117,11 +108,13 @@ public final class SimulatedDirectory implements Disk {
     }
   }
 
+  /** Overwrites one random block of each file. */
+  public void damageBlocks(SeededRandom random) {
+    files.values().forEach(file -> file.damageBlock(random));
+  }
+
   /** The simulated state store is scaled down, and its file's blocks with it. */
   private int getBlockBytes(String name) {
-    if (!hasBlockFaults) {
-      return 1;
-    }
     return name.equals(NodeFile.FILE_NAME) ? StoreOptions.TINY.blockBytes() : DiskFile.BLOCK_BYTES;
   }
 }

@@ -90,7 +90,7 @@ final class SimulatedFile implements DiskFile {
   public void write(long position, byte[] source, int offset, int length) {
     device.beginOperation();
     int start = Math.toIntExact(position);
-    if (start + length > cached.size && blockBytes > 1) {
+    if (start + length > cached.size) {
       device.checkFreeSpace();
     }
     cached.applyChange(new Change(start, Arrays.copyOfRange(source, offset, offset + length)));
@@ -120,7 +120,7 @@ final class SimulatedFile implements DiskFile {
   void persistChanges() {
     List<Change> changes = List.copyOf(unsyncedChanges);
     unsyncedChanges.clear();
-    if (!changes.isEmpty() && blockBytes > 1) {
+    if (!changes.isEmpty()) {
       device.checkWriteBack();
     }
     changes.forEach(durable::applyChange);
@@ -159,6 +159,17 @@ final class SimulatedFile implements DiskFile {
       byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
       cached.bytes[position] ^= mask;
       durable.bytes[position] ^= mask;
+    }
+  }
+
+  /** Fills one block with zeros or garbage, in the cache and on the disk. */
+  void damageBlock(SeededRandom random) {
+    int blockCount = Math.min(cached.size, durable.size) / blockBytes;
+    if (blockCount > 0) {
+      byte[] data = random.nextBoolean(0.5) ? new byte[blockBytes] : random.nextBytes(blockBytes);
+      Change change = new Change(random.nextInt(blockCount) * blockBytes, data);
+      cached.applyChange(change);
+      durable.applyChange(change);
     }
   }
 
