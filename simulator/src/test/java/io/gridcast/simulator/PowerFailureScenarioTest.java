@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.core.WormholeCore;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

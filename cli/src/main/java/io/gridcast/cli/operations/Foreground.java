@@ -1,10 +1,10 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.deployment.status.StatusTable;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +35,10 @@ final class Foreground {
 
   static void waitUntilReady(List<HostBundle> hosts, Consumer<String> log)
       throws InterruptedException {
-    waitForStatus(hosts, DeploymentStatus::isReady, log).getAlarms().stream().filter(alarm -> alarm.alarm().type() == AlarmType.FORK).map(StatusTable::formatAlarm).forEach(log);
+    waitForStatus(hosts, DeploymentStatus::isReady, log).getAlarms().stream()
+        .filter(alarm -> alarm.alarm().type() == AlarmType.FORK)
+        .map(StatusTable::formatAlarm)
+        .forEach(log);
   }
 
   /** Waits without a timeout, and reports what is outstanding every few seconds. */

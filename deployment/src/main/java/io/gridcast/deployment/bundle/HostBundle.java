@@ -1,7 +1,5 @@
 package io.gridcast.deployment.bundle;
 
-import io.gridcast.protocol.crypto.Ed25519Verifier;
-import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
@@ -10,11 +8,13 @@ import io.gridcast.deployment.config.TomlSection;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,14 +113,18 @@ public record HostBundle(
     WormholeKeys keys = WormholeKeys.read(getKeyFile());
     int keySlot = wormholeKeys.indexOf(keys.getKey());
     if (keySlot != getSlot()) {
-      String owner = keySlot < 0 ? "another cell" : "host=" + inventory.getCellHosts(host.cell()).get(keySlot).name();
+      String owner =
+          keySlot < 0
+              ? "another cell"
+              : "host=" + inventory.getCellHosts(host.cell()).get(keySlot).name();
       throw new ConfigurationException(
           "file=%s with public_key=%s belongs to %s, not to host=%s of cellId=%s"
               .formatted(getKeyFile(), keys.getKey(), owner, host.name(), getCellId()));
     }
     byte[] message = {};
     if (!new Ed25519Verifier().verify(keys.getKey(), message, keys.sign(message))) {
-      throw new ConfigurationException("file=" + getKeyFile() + ": signing_secret does not match public_key");
+      throw new ConfigurationException(
+          "file=" + getKeyFile() + ": signing_secret does not match public_key");
     }
   }
 

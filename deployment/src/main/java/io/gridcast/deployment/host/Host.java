@@ -1,6 +1,5 @@
 package io.gridcast.deployment.host;
 
-import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.RecoveryPlan;
@@ -8,6 +7,7 @@ import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.process.Wormhole;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -105,13 +105,14 @@ public final class Host implements AutoCloseable {
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
-syncBundle(bundle);
+      syncBundle(bundle);
     }
   }
 
   /** Other files may be those of a new file system, or of a format that a crash interrupted. */
   public static boolean hasCellLog(HostBundle bundle) {
-    return CellLog.FILE_NAMES.stream().anyMatch(name -> bundle.getWormholeDataDirectory().resolve(name).toFile().length() > 0);
+    return CellLog.FILE_NAMES.stream()
+        .anyMatch(name -> bundle.getWormholeDataDirectory().resolve(name).toFile().length() > 0);
   }
 
   /** Starts the wormhole unless it is running, and returns at once. */
@@ -215,7 +216,7 @@ syncBundle(bundle);
   }
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
-bundle.checkKeyFile();
+    bundle.checkKeyFile();
     FileTrees.createPrivateDirectory(bundle.directory());
     return DirectoryLock.acquire(FileTrees.createPrivateDirectory(bundle.getStateDirectory()));
   }

@@ -42,9 +42,10 @@ public record DeploymentStatus(
   /**
    * Returns whether each replica on this machine is a running member, apart from one timely rebuild
    * in a group, and from halted hosts beside one that runs.
- */
+   */
   public boolean isReady() {
-    return hosts.stream().anyMatch(HostReport::hasCoordinator) && hosts.stream().allMatch(host -> host.hasCoordinator() || host.isHalted())
+    return hosts.stream().anyMatch(HostReport::hasCoordinator)
+        && hosts.stream().allMatch(host -> host.hasCoordinator() || host.isHalted())
         && groups.stream().allMatch(this::isGroupReady);
   }
 
@@ -79,7 +80,15 @@ public record DeploymentStatus(
   private boolean isGroupReady(GroupReport group) {
     List<ReplicaReport> absent =
         group.replicas().stream()
-            .filter(replica -> hosts.stream().anyMatch(host -> !host.isHalted() && host.bundle().getReplicaDirectory(group.getGroup()).equals(replica.dataDirectory())))
+            .filter(
+                replica ->
+                    hosts.stream()
+                        .anyMatch(
+                            host ->
+                                !host.isHalted()
+                                    && host.bundle()
+                                        .getReplicaDirectory(group.getGroup())
+                                        .equals(replica.dataDirectory())))
             .filter(replica -> !replica.isMember() || !replica.isRunning())
             .toList();
     return absent.isEmpty()

@@ -1,22 +1,22 @@
 package io.gridcast.deployment.host;
 
-import io.gridcast.deployment.config.ConfigurationException;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.BeforeEach;
-import jdk.jfr.consumer.RecordingFile;
-import jdk.jfr.Recording;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostTest {
   @TempDir Path directory;
@@ -43,7 +43,8 @@ class HostTest {
 
     assertThat(RecordingFile.readAllEvents(events))
         .extracting(event -> Path.of(event.getString("path")).normalize())
-        .contains(bundle.getWormholeDataDirectory(), bundle.getStateDirectory(), bundle.directory());
+        .contains(
+            bundle.getWormholeDataDirectory(), bundle.getStateDirectory(), bundle.directory());
   }
 
   @Test
@@ -67,7 +68,8 @@ class HostTest {
         bundle.getKeyFile(),
         keepsPublicKey ? text.replace(otherKey, bundle.wormholeKeys().get(0).toString()) : text);
 
-    assertThatThrownBy(() -> Host.open(bundle, LaunchOptions.DEFAULT, Isolation.createDisabled()).close())
+    assertThatThrownBy(
+            () -> Host.open(bundle, LaunchOptions.DEFAULT, Isolation.createDisabled()).close())
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining(keepsPublicKey ? "does not match" : "belongs to host=host-3");
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
-import io.gridcast.fuzz.Step;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
@@ -52,7 +51,7 @@ public final class LogTargets {
             .put(Samples.createSample(LogRecord.class))
             .toBytes();
     byte[] items = new Encoder(256).putFixedBytes(new byte[26]).putFixedBytes(recordItem).toBytes();
-return List.of(
+    return List.of(
         FuzzTarget.create(
                 "control-frame",
                 frames,

@@ -12,11 +12,7 @@ import io.gridcast.replica.transfer.StateService;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.runtime.DiskDevice;
-import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.simulator.runtime.Scheduler;
-import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
@@ -38,11 +34,7 @@ final class DiskAuditor {
 
   DiskAuditor(SimulatedReplica replica) {
     this.replica = replica;
-    disk =
-        replica
-            .getDirectories()
-            .getCurrent()
-            .copySyncedContent(DiskDevice.createFaultless());
+    disk = replica.getDirectories().getCurrent().copySyncedContent(DiskDevice.createFaultless());
   }
 
   /** Returns whether {@code call} claims that something is synced. */

@@ -1,28 +1,26 @@
 package io.gridcast.simulator.cluster;
 
-import java.util.Objects;
-import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.simulator.runtime.Scheduler;
-import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.log.Genesis;
-import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.CellId;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Machine;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
+import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One host: its disk, its wormhole, and one slot of each group. */
 public final class SimulatedHost {
-private static final int MAX_LOST_WORMHOLE_DISKS = 2;
+  private static final int MAX_LOST_WORMHOLE_DISKS = 2;
 
   private final Environment environment;
   private final Cell cell;
@@ -53,7 +51,7 @@ private static final int MAX_LOST_WORMHOLE_DISKS = 2;
     for (int group = 0; group < environment.getSettings().groupCount(); group++) {
       replicaDirectories.add(new ReplicaDirectories(device));
     }
-    wormholeDirectory = formatDirectory(Cell.ID, index, null);
+    wormholeDirectory = formatDirectory(Cell.ID, index);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
     wormholeBackup = wormholeDirectory.copySyncedContent();
   }
@@ -112,7 +110,8 @@ private static final int MAX_LOST_WORMHOLE_DISKS = 2;
   }
 
   public void saveWormholeBackup() {
-wormholeBackup = Objects.requireNonNullElse(detachedDirectory, wormholeDirectory).copySyncedContent();
+    wormholeBackup =
+        Objects.requireNonNullElse(detachedDirectory, wormholeDirectory).copySyncedContent();
   }
 
   /** Empties the stopped wormhole's disk, or rolls it back to the last backup. */
@@ -137,20 +136,19 @@ wormholeBackup = Objects.requireNonNullElse(detachedDirectory, wormholeDirectory
   /** Returns whether a cold start would still need no operator after that loss. */
   public boolean canLoseWormholeDisk() {
     return !hasForeignDisk()
-        && cell.getHosts().stream().filter(host -> equals(host) || host.isWormholeDiskLost).count() <= MAX_LOST_WORMHOLE_DISKS;
+        && cell.getHosts().stream().filter(host -> equals(host) || host.isWormholeDiskLost).count()
+            <= MAX_LOST_WORMHOLE_DISKS;
   }
 
   /** Gives the stopped wormhole the disk of another host, of another cell or of another history. */
   public void attachForeignDisk(SeededRandom random) {
     detachedDirectory = wormholeDirectory;
     isWormholeDiskLost = true;
-    // Zeros encode a cell without groups.
-    Genesis genesis = new Genesis(new HistoryId(random.nextLong()), 0, new byte[1024]);
     wormholeDirectory =
         switch (random.nextInt(3)) {
-          case 0 -> formatDirectory(Cell.ID, (getIndex() + 1) % Thresholds.SLOT_COUNT, null);
-          case 1 -> formatDirectory(new CellId(random.nextLong()), getIndex(), genesis);
-          default -> formatDirectory(Cell.ID, getIndex(), genesis);
+          case 0 -> formatDirectory(Cell.ID, (getIndex() + 1) % Thresholds.SLOT_COUNT);
+          case 1 -> formatDirectory(new CellId(random.nextLong()), getIndex());
+          default -> createOtherHistory(random);
         };
   }
 
@@ -209,7 +207,9 @@ wormholeBackup = Objects.requireNonNullElse(detachedDirectory, wormholeDirectory
   void checkWormhole() {
     if (isVoter()) {
       isWormholeDiskLost = false;
-    } else if (wormhole != null && wormhole.sampleStatus().log().halted() && canLoseWormholeDisk()) {
+    } else if (wormhole != null
+        && wormhole.sampleStatus().log().halted()
+        && canLoseWormholeDisk()) {
       stopWormhole();
       loseWormholeDisk(false);
       endOutage();
@@ -224,11 +224,21 @@ wormholeBackup = Objects.requireNonNullElse(detachedDirectory, wormholeDirectory
     return wormholeDirectory.getTotalBytes();
   }
 
+  /** Returns this host's disk from a separate run of the same cell. */
+  private SimulatedDirectory createOtherHistory(SeededRandom random) {
+    Cell other =
+        new Cell(
+            new Environment(
+                environment.getSettings(), random.split(), Trace.Level.NONE, line -> {}));
+    other.runFor(3 * Nanos.SECOND);
+    return other.getHost(getIndex()).wormholeDirectory.copySyncedContent(device);
+  }
+
   /** Formats on another machine, which no fault strikes. */
-  private SimulatedDirectory formatDirectory(CellId cellId, int host, @Nullable Genesis genesis) {
+  private SimulatedDirectory formatDirectory(CellId cellId, int host) {
     SimulatedDirectory directory = new SimulatedDirectory(DiskDevice.createFaultless());
     CellLog.initializeStorage(
-        new WormholeStorage(directory, (task, syncCount) -> task.run()), cellId, host, genesis);
+        new WormholeStorage(directory, (task, syncCount) -> task.run()), cellId, host, null);
     return directory.copySyncedContent(device);
   }
 

@@ -53,8 +53,7 @@ public final class SimulatedWormhole implements WormholePorts {
             new WormholeStorage(
                 directory,
                 (task, syncCount) ->
-                    process.sendEvent(
-                        process, syncCount * host.drawLogSyncNanos(), task)));
+                    process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
     process.setPoller(nowNanos -> core.poll());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
@@ -86,8 +85,8 @@ public final class SimulatedWormhole implements WormholePorts {
   public CellStatus sampleStatus() {
     CellStatus status = core.getStatus();
     if (status.log().halted() && host.mayHalt()) {
-environment.addCoverage("HOST_HALTED", 1);
-} else if (status.log().halted()) {
+      environment.addCoverage("HOST_HALTED", 1);
+    } else if (status.log().halted()) {
       throw Invariant.AGREEMENT.createViolation(
           "%s halted on a fork: %s", process, status.alarms());
     }

@@ -1,11 +1,10 @@
 package io.gridcast.simulator.fault;
 
-import io.gridcast.wormhole.core.WormholeCore;
-import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.runtime.Nanos;
@@ -20,8 +19,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Injects faults with random parameters, within the fault bounds, and ends them again. */
 public final class FaultInjector {
-  private static final List<FaultKind> HOST_DISK_FAULTS = List.of(FaultKind.EMPTY_HOST_DISK, FaultKind.STALE_HOST_DISK, FaultKind.DAMAGE_LOG_BLOCKS, FaultKind.FOREIGN_DISK);
-private static final List<FaultKind> LAST_COPY_FAULTS =
+  private static final List<FaultKind> HOST_DISK_FAULTS =
+      List.of(
+          FaultKind.EMPTY_HOST_DISK,
+          FaultKind.STALE_HOST_DISK,
+          FaultKind.DAMAGE_LOG_BLOCKS,
+          FaultKind.FOREIGN_DISK);
+  private static final List<FaultKind> LAST_COPY_FAULTS =
       List.of(
           FaultKind.EMPTY_REPLICA_DISK,
           FaultKind.STALE_HOST_DISK,
@@ -39,8 +43,8 @@ private static final List<FaultKind> LAST_COPY_FAULTS =
   private final Set<Runnable> pendingEnds = new LinkedHashSet<>();
   private boolean isClockSkewed;
   private boolean hasConstantlySlowDisk;
-private boolean isForcingStart;
-private boolean hasEnded;
+  private boolean isForcingStart;
+  private boolean hasEnded;
 
   public FaultInjector(Cell cell, Workload workload, SeededRandom random) {
     this.cell = cell;
@@ -78,7 +82,8 @@ private boolean hasEnded;
           PARTITION_CONTROL_CHANNEL,
           PARTITION_ONE_WAY,
           DEGRADE_CONTROL_CHANNEL,
-          POWER_OFF_CELL, FORCE_COLD_START,
+          POWER_OFF_CELL,
+          FORCE_COLD_START,
           STEP_CELL_CLOCK,
           SUSPEND_ALL_MACHINES,
           ENDANGER_LAST_COPY -> {
@@ -109,16 +114,23 @@ private boolean hasEnded;
     return switch (kind) {
       case EMPTY_REPLICA_DISK, STALE_REPLICA_DISK, DAMAGE_REPLICA_DISK ->
           cell.getGroup(group).getMembership().canLoseDisk(host);
-      case EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK, DAMAGE_LOG_BLOCKS, FOREIGN_DISK -> canLoseHostDisk(host);
+      case EMPTY_HOST_DISK,
+          STALE_HOST_DISK,
+          DAMAGE_WORMHOLE_DISK,
+          DAMAGE_LOG_BLOCKS,
+          FOREIGN_DISK ->
+          canLoseHostDisk(host);
       case CONSTANTLY_SLOW_DISK -> !hasConstantlySlowDisk;
-      case FORCE_COLD_START -> !isForcingStart && cell.getHosts().stream().noneMatch(SimulatedHost::isWormholeDiskLost);
+      case FORCE_COLD_START ->
+          !isForcingStart && cell.getHosts().stream().noneMatch(SimulatedHost::isWormholeDiskLost);
       case SKEW_CLOCK -> !isClockSkewed;
       default -> true;
     };
   }
 
   private boolean canLoseHostDisk(int host) {
-return !isForcingStart && cell.getHost(host).canLoseWormholeDisk()
+    return !isForcingStart
+        && cell.getHost(host).canLoseWormholeDisk()
         && cell.getGroups().stream().allMatch(group -> group.getMembership().canLoseDisk(host));
   }
 
@@ -138,7 +150,13 @@ return !isForcingStart && cell.getHost(host).canLoseWormholeDisk()
       case KILL_WORMHOLE -> faults.killWormhole(host);
       case PAUSE_WORMHOLE -> faults.pauseWormhole(host);
       case PAUSE_HOST -> faults.pauseHost(host);
-      case POWER_OFF_HOST, EMPTY_HOST_DISK, STALE_HOST_DISK, DAMAGE_WORMHOLE_DISK, DAMAGE_LOG_BLOCKS, FOREIGN_DISK -> cutPower(kind, host);
+      case POWER_OFF_HOST,
+          EMPTY_HOST_DISK,
+          STALE_HOST_DISK,
+          DAMAGE_WORMHOLE_DISK,
+          DAMAGE_LOG_BLOCKS,
+          FOREIGN_DISK ->
+          cutPower(kind, host);
       case CONSTANTLY_SLOW_DISK -> {
         hasConstantlySlowDisk = true;
         cell.getHost(host).delayLogSyncs(random.nextUniform(Nanos.SECOND / 4, Nanos.SECOND));
@@ -199,7 +217,7 @@ return !isForcingStart && cell.getHost(host).canLoseWormholeDisk()
                       random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND));
       case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getGroup(group), host, durationNanos);
       case FORCE_COLD_START -> forceColdStart(host, durationNanos);
-case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
+      case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
       default -> throw new IllegalArgumentException("kind=" + kind + " is no fault of the cell");
     };
   }
@@ -269,12 +287,18 @@ case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
   private Fault forceColdStart(int viaHost, long durationNanos) {
     isForcingStart = true;
     cell.getHosts().forEach(SimulatedHost::expectForcedStart);
-    List<Integer> present = drawSide(Faults.ALL_HOSTS, viaHost, Thresholds.QUORUM, Thresholds.QUORUM + 1);
+    List<Integer> present =
+        drawSide(Faults.ALL_HOSTS, viaHost, Thresholds.QUORUM, Thresholds.QUORUM + 1);
     long absenceNanos = 2 * Nanos.SECOND + durationNanos;
     for (int host : Faults.ALL_HOSTS) {
-      scheduleEnd("the outage of host=" + host, cutPower(FaultKind.POWER_OFF_HOST, host), present.contains(host) ? 0 : absenceNanos);
+      scheduleEnd(
+          "the outage of host=" + host,
+          cutPower(FaultKind.POWER_OFF_HOST, host),
+          present.contains(host) ? 0 : absenceNanos);
     }
-    environment.getScheduler().scheduleAfter(Nanos.SECOND / 4, () -> faults.forceColdStart(viaHost));
+    environment
+        .getScheduler()
+        .scheduleAfter(Nanos.SECOND / 4, () -> faults.forceColdStart(viaHost));
     // A restart withdraws the order, and the others then forget it within 3 election timeouts.
     scheduleEnd("the order", () -> faults.killWormhole(viaHost).end(), absenceNanos);
     scheduleEnd("the forced start", () -> isForcingStart = false, absenceNanos + Nanos.SECOND);

@@ -37,8 +37,8 @@ public enum FaultKind {
   SUSPEND_ALL_MACHINES,
   /** Four to seven hosts lose power at once, and some return late or with a lost disk. */
   POWER_OFF_CELL,
-/** All hosts lose power, and an operator forces the four or five that return first to start. */
-FORCE_COLD_START,
+  /** All hosts lose power, and an operator forces the four or five that return first to start. */
+  FORCE_COLD_START,
   PARTITION_HOST,
   PARTITION_LINKS,
   PARTITION_CONTROL_CHANNEL,

@@ -1,6 +1,5 @@
 package io.gridcast.simulator.fault;
 
-import io.gridcast.wormhole.core.WormholeCore;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaDirectories;
@@ -12,6 +11,7 @@ import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.core.WormholeCore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -204,7 +204,9 @@ public final class Faults {
   }
 
   public void forceColdStart(int viaHost) {
-    cell.getHost(viaHost).getWormhole().ifPresent(wormhole -> wormhole.submitCommand(WormholeCore::forceColdStart));
+    cell.getHost(viaHost)
+        .getWormhole()
+        .ifPresent(wormhole -> wormhole.submitCommand(WormholeCore::forceColdStart));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */

@@ -62,7 +62,7 @@ public final class SimulatedDirectory implements Disk {
   public void replaceFile(String name, byte[] content) {
     device.beginOperation();
     device.checkFreeSpace();
-device.checkWriteBack();
+    device.checkWriteBack();
     files.put(name, new SimulatedFile(device, getBlockBytes(name), content));
     syncEntry(name);
   }

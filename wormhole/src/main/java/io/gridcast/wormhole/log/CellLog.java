@@ -32,7 +32,8 @@ public final class CellLog {
   public static final int MAX_REPORT_BYTES = ControlMessage.MAX_BODY_BYTES;
 
   /** The files that hold records or state. */
-  public static final List<String> FILE_NAMES = List.of(Snapshot.FILE_NAME, SegmentFiles.NAMES.get(0), SegmentFiles.NAMES.get(1));
+  public static final List<String> FILE_NAMES =
+      List.of(Snapshot.FILE_NAME, SegmentFiles.NAMES.get(0), SegmentFiles.NAMES.get(1));
 
   private final LogNode node;
   private final Election election;

@@ -153,7 +153,11 @@ final class Coordinator {
   /** The restart rule: a new boot votes only after the others have committed its id. */
   private void appendBootRecord() {
     for (FollowerProgress follower : followers) {
-      if (follower.answered && !follower.voter && follower.bootRecordIndex == 0) {
+      // A host is first named once it has synced a term, or its disk would count as lost.
+      if (follower.answered
+          && !follower.voter
+          && follower.bootRecordIndex == 0
+          && (follower.matchIndex > 0 || node.store.getLast().hasAdmitted(follower.host))) {
         appendRecord(Kind.ORDINARY, List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD);
         follower.bootRecordIndex = node.store.getLastIndex();
       }

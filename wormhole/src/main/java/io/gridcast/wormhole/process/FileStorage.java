@@ -39,7 +39,8 @@ final class FileStorage implements Storage, AutoCloseable {
     this.snapshotWriter = snapshotWriter;
     PrivateFiles.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
     DataFile.syncDirectory(directory.resolveSibling("."));
-lockChannel = FileChannel.open(
+    lockChannel =
+        FileChannel.open(
             directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockChannel.tryLock() == null) {
       throw new IOException("data_directory=" + directory + " is in use by another wormhole");

@@ -43,7 +43,12 @@ final class ReplicaDirectories {
     return markers.stream()
         .filter(found -> !found.equals(marker))
         .findFirst()
-        .map(found -> "file=" + found + " marks another cell's replicas, not those of cellId=" + config.cellId());
+        .map(
+            found ->
+                "file="
+                    + found
+                    + " marks another cell's replicas, not those of cellId="
+                    + config.cellId());
   }
 
   /** Creates the data directory, after a wipe if one is due. Returns the previous directory. */

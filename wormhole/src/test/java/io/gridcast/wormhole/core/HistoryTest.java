@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.log.CellLog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -9,6 +8,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.Genesis;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +99,18 @@ class HistoryTest {
     }
     assertThat(cell.getRunningHosts()).hasSize(7);
     assertThat(cell.getGroup(0).lastIndex()).isGreaterThanOrEqualTo(lastIndex + 3 * 7);
+  }
+
+  @Test
+  void hostThatNeverSyncedAfterItsFormatDoesNotCountAsLost() {
+    formatDisks(7);
+    cell.entries.clear();
+    cell.hosts.get(6).syncNanos = Long.MAX_VALUE / 2;
+    cell.restartOnly(0, 7);
+    cell.runFor(32_000);
+    cell.hosts.get(6).syncNanos = 100_000;
+    formatDisks(2);
+    restartAndAssertHalted(0, 0, List.of());
   }
 
   @Test

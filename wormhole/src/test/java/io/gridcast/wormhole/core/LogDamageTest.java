@@ -1,14 +1,14 @@
 package io.gridcast.wormhole.core;
 
-import java.util.HexFormat;
-import io.gridcast.wormhole.log.CellLog;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.log.CellLog;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,8 +56,7 @@ class LogDamageTest {
 
   @Test
   void waitsForTheOnlyIntactCopyOfCommittedEntries() {
-    SimulatedCell cell =
-        startCellWithLargeSegments();
+    SimulatedCell cell = startCellWithLargeSegments();
     cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
     cell.runTraffic(0, 1000);
     long committedIndex = cell.getGroup(0).lastIndex();
@@ -118,7 +117,8 @@ class LogDamageTest {
   }
 
   private static SimulatedCell startCellWithLargeSegments() {
-    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO)).startAllHosts();
+    return new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
+        .startAllHosts();
   }
 
   private static boolean isLossUndetected(

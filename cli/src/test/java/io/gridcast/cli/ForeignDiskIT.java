@@ -1,0 +1,75 @@
+package io.gridcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.Installation.Outcome;
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.wormhole.api.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Gives hosts of a real cell the disks of another deployment. */
+class ForeignDiskIT {
+  @TempDir Path scratch;
+
+  @Test
+  void keepsBothDeploymentsDataAndReportsTheHaltedHosts() throws Exception {
+    Installation gridcast = Installation.unpack(scratch);
+    Path own = scratch.resolve("own");
+    Path other = scratch.resolve("other");
+    for (Path directory : List.of(own, other)) {
+      try (Run dev = gridcast.startCommand("dev", "--dir", directory)) {
+        dev.waitUntilReady();
+        int value = directory.equals(own) ? 1 : 2;
+        gridcast.getOutput("publish", "--dir", directory, "--substation", 1, "point", value);
+      }
+    }
+    List<HostBundle> hosts = Deployment.openHostBundles(own);
+    List<HostBundle> otherHosts = Deployment.openHostBundles(other);
+    replaceTree(hosts.get(0).getStateDirectory(), otherHosts.get(0).getStateDirectory());
+    replaceTree(hosts.get(1).getReplicasDirectory(), otherHosts.get(1).getReplicasDirectory());
+    List<Path> foreignTrees =
+        List.of(
+            hosts.get(0).getWormholeDataDirectory(),
+            hosts.get(0).getReplicasDirectory(),
+            hosts.get(1).getReplicasDirectory());
+    Map<Path, Digest> foreignFiles = hashFiles(foreignTrees);
+
+    try (Run dev = gridcast.startCommand("dev", "--dir", own)) {
+      dev.waitUntilReady();
+      assertThat(gridcast.getOutput("read", "--dir", own, "--substation", 1, "point"))
+          .startsWith("1");
+      Outcome status = gridcast.runCommand("status", "--dir", own);
+      assertThat(status.exitCode()).isNotZero();
+      assertThat(status.output())
+          .contains("host=0 halted", "host=1 halted", "cellId=" + otherHosts.get(0).getCellId());
+    }
+    assertThat(hashFiles(foreignTrees)).isNotEmpty().isEqualTo(foreignFiles);
+  }
+
+  private static void replaceTree(Path target, Path source) throws IOException {
+    FileTrees.deleteTree(target);
+    Files.move(source, target);
+  }
+
+  private static Map<Path, Digest> hashFiles(List<Path> roots) throws IOException {
+    Map<Path, Digest> digests = new TreeMap<>();
+    for (Path root : roots) {
+      for (Path path : FileTrees.listTree(root)) {
+        if (Files.isRegularFile(path)) {
+          digests.put(path, Digest.compute(Files.readAllBytes(path)));
+        }
+      }
+    }
+    return digests;
+  }
+}
