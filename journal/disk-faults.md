@@ -18,6 +18,10 @@ so one flush can later serve several replicas; a write that comes before the flu
 
 Direct writes leave nothing in the page cache, so the last 128 KiB of batches stay on the heap for peers' fetches.
 
+The change has no cost that these runs resolve. With 4 groups at 333 messages a second for 15 s, alternately on a busy
+32-core machine, a message took 10.0, 11.1 and 10.4 ms of CPU before it, and 10.9, 9.9 and 11.7 ms after it. The p99 was
+11.3, 11.2 and 9.2 ms, and then 13.8, 7.3 and 12.5 ms. A replica has 50 MiB in both.
+
 A wrong step: a segment was first full at a file position. With the simulator's segments of two blocks, every
 second sync then created a file, and a burst on slow disks took 226 ms. A segment is now full by the size of its records.
 
