@@ -49,7 +49,7 @@ final class DevRollout {
     if (!host.getImageStore().listApplications(image).containsAll(requiredVersions)) {
       image = cell.getDeployment().buildImage(null, requiredVersions);
     }
-    ImageCaches.prepareImage(host.getImageStore(), image);
+    ImageCaches.prepareImage(host, image);
     ImagePins.pinImage(OperatorCommand.selectWormhole(status, 0), image, false);
     log.accept("restarting from the new image=" + image);
     Host.stopHosts(cell.getHosts());

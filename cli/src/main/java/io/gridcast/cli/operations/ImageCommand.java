@@ -4,6 +4,7 @@ import io.gridcast.cli.DeploymentOption;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.host.ImageCaches;
+import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.HostReport;
 import io.gridcast.deployment.status.StatusCollector;
@@ -70,8 +71,13 @@ public final class ImageCommand {
 
     final Digest prepareImage() throws IOException {
       Digest image = parseDigest("DIGEST", digestText);
+      // A development cell may run its replicas without the sandbox too.
+      if (HostBundle.isBundle(deployment.getDirectory())
+          || !deployment.openDeployment().isDevelopment()) {
+        Sandbox.checkUnprivileged();
+      }
       for (HostBundle host : deployment.openHostBundles()) {
-        ImageCaches.prepareImage(host.getImageStore(), image);
+        ImageCaches.prepareImage(host, image);
       }
       return image;
     }

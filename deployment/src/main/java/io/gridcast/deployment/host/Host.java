@@ -264,7 +264,7 @@ public final class Host implements AutoCloseable {
     return isInTime;
   }
 
-  private static void startDaemonThread(Runnable task) {
+  static void startDaemonThread(Runnable task) {
     Thread thread = new Thread(task, "gridcast-host");
     thread.setDaemon(true);
     thread.start();

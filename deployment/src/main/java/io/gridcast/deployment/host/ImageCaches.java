@@ -4,10 +4,6 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.grid.message.Command;
-import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.replica.process.StartupCache;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -16,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -32,13 +27,12 @@ public final class ImageCaches {
 
   /** Prepares every image of the bundle, since the cell log may pin any of them. */
   static void prepareImages(HostBundle bundle, Consumer<String> log) throws IOException {
-    ImageStore store = bundle.getImageStore();
     Consumer<String> warn = reason -> log.accept("warning: replicas will start slowly: " + reason);
-    prepareImage(store, bundle.image(), warn);
-    for (Digest image : store.listImages()) {
+    prepareImage(bundle, bundle.image(), warn);
+    for (Digest image : bundle.getImageStore().listImages()) {
       try {
         if (!image.equals(bundle.image())) {
-          prepareImage(store, image, warn);
+          prepareImage(bundle, image, warn);
         }
       } catch (ConfigurationException e) {
         log.accept("warning: " + e.getMessage());
@@ -49,9 +43,9 @@ public final class ImageCaches {
   /**
    * Verifies and syncs the image, and throws unless a trial group runs on it, as a pin requires.
    */
-  public static void prepareImage(ImageStore store, Digest image) throws IOException {
+  public static void prepareImage(HostBundle bundle, Digest image) throws IOException {
     prepareImage(
-        store,
+        bundle,
         image,
         reason -> {
           throw new ConfigurationException("image=" + image + " does not start: " + reason);
@@ -61,7 +55,8 @@ public final class ImageCaches {
   /** Builds the cache, unless it is current. The wormhole reads its stamp as proof of the trial. */
   @SuppressWarnings("try") // The lock is only held.
   private static synchronized void prepareImage(
-      ImageStore store, Digest image, Consumer<String> onTrainingFailure) throws IOException {
+      HostBundle bundle, Digest image, Consumer<String> onTrainingFailure) throws IOException {
+    ImageStore store = bundle.getImageStore();
     store.verifyImage(image);
     Path directory = store.getImageDirectory(image);
     FileTrees.makeReadable(directory); // A copy to this host may have lost the modes.
@@ -83,17 +78,11 @@ public final class ImageCaches {
       }
       FileTrees.deleteTree(cache);
       try {
-        StartupCache.prepare(
-            cache,
-            JavaCommands.getClassPath(directory.toString()),
-            directory,
-            createSampleUpdates());
+        CacheTraining.fillCache(cache, directory, bundle.inventory().isolation());
       } catch (IOException e) {
         TRAINING_FAILURES.put(stamp, e.getMessage());
         onTrainingFailure.accept(e.getMessage());
         return;
-      } finally {
-        FileTrees.makeReadable(Files.createDirectories(cache));
       }
       // After a power failure, a stamp must not vouch for a truncated library or archive.
       FileTrees.syncTree(cache);
@@ -109,12 +98,5 @@ public final class ImageCaches {
       stamp.append(file).append(' ').append(Files.getLastModifiedTime(file)).append('\n');
     }
     return stamp.toString();
-  }
-
-  private static List<byte[]> createSampleUpdates() {
-    PointId point = PointId.ofNumber(1);
-    return List.of(
-        new PointUpdate(point, 1).withAlarm(true).encode(),
-        new Command(0, point, Command.Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1).encode());
   }
 }

@@ -4,7 +4,6 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
-import io.gridcast.deployment.files.FileTrees;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +24,7 @@ public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
   private static final String REAL_TIME_PRIORITY = "10";
-  private static final List<String> NO_GROUP_FILES = List.of("/dev/null", "/dev/null");
+  static final List<String> NO_GROUP_FILES = List.of("/dev/null", "/dev/null");
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
   private static final Path OWN_NAMESPACE =
       Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");
@@ -168,7 +167,7 @@ public final class Isolation implements AutoCloseable {
     }
   }
 
-  private static List<String> createSandboxCommand(Path directory) throws IOException {
+  static List<String> createSandboxCommand(Path directory) throws IOException {
     Path script = directory.resolve("sandbox.sh");
     try (InputStream input = Isolation.class.getResourceAsStream("sandbox.sh")) {
       Files.write(script, Objects.requireNonNull(input).readAllBytes());
@@ -180,39 +179,9 @@ public final class Isolation implements AutoCloseable {
   }
 
   private void probeProcessGuards() throws IOException {
-    sandboxed = recordProbe("the replica sandbox", probeSandbox());
+    sandboxed = recordProbe("the replica sandbox", Sandbox.findFailure());
     List<String> command = List.of("chrt", "--rr", REAL_TIME_PRIORITY, "true");
     realTime = recordProbe("real-time priority", ChildProcesses.findFailure(command));
-  }
-
-  /** Starts a JVM in the real sandbox, since a container can forbid any one of its steps. */
-  private static Optional<String> probeSandbox() throws IOException {
-    Path directory = Files.createTempDirectory("gridcast-probe");
-    try {
-      if (!Files.getAttribute(directory, "unix:uid").equals(0)) {
-        return Optional.of("needs root");
-      }
-      List<String> command = createSandboxCommand(directory);
-      command.addAll(
-          List.of(
-              Integer.toString(IsolationSpec.DEFAULT.firstUserId()),
-              "1",
-              "unlimited",
-              "0",
-              Files.createDirectory(directory.resolve("data")).toString(),
-              Files.createFile(directory.resolve("socket")).toString()));
-      command.addAll(NO_GROUP_FILES);
-      command.addAll(
-          List.of(
-              JavaCommands.JAVA_HOME.toString(),
-              "--",
-              JavaCommands.JAVA_PROGRAM,
-              "-Xmx16m",
-              "-version"));
-      return ChildProcesses.findFailure(command);
-    } finally {
-      FileTrees.deleteTree(directory);
-    }
   }
 
   private void createControlNamespace() throws IOException {

@@ -9,6 +9,8 @@
 #
 # Writing an ID to FOREGROUND_PROCESSES moves a process to the replica's own CPU control group.
 # BACKGROUND_THREADS moves a thread to the group that joiners share.
+#
+# With DIRECTORY and SOCKET empty, COMMAND can write no file of the host, and gets a larger /tmp.
 set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
@@ -16,6 +18,8 @@ PATH=/usr/sbin:/usr/bin:/sbin:/bin
 root=$1 user_id=$(($2 + $5 / $3)) memory_bytes=$4 directory=$6 socket=$7
 foreground_processes=$8 background_threads=$9
 shift 9
+tmp_size=64m
+[ -n "$directory" ] || tmp_size=512m
 
 # Usage: bind_path OPTIONS PATH
 # Adds a line to the table, so that one process makes all the mounts.
@@ -34,7 +38,7 @@ bind_path() {
 } >>"$root/mounts"
 
 mount --no-mtab -t tmpfs -o mode=755,size=1m,nosuid,nodev sandbox "$root"
-mount --no-mtab -t tmpfs -o mode=1777,size=64m,nosuid,nodev,X-mount.mkdir sandbox "$root/tmp"
+mount --no-mtab -t tmpfs -o "mode=1777,size=$tmp_size,nosuid,nodev,X-mount.mkdir" sandbox "$root/tmp"
 # Read-only, or COMMAND could lower its oom_score_adj.
 mount --no-mtab -t proc -o ro,hidepid=2,nosuid,nodev,noexec,X-mount.mkdir proc "$root/proc"
 for path in /dev/null /dev/random /dev/urandom; do
@@ -61,10 +65,12 @@ for argument in "$@"; do
   option=$argument
 done
 
-# Recursive because an operator may have restored files. It follows no symbolic link.
-chown -RhP "$user_id:$user_id" "$directory" "$socket"
-bind_path nodev,noexec "$directory"
-bind_path nodev,noexec "$socket"
+if [ -n "$directory" ]; then
+  # Recursive because an operator may have restored files. It follows no symbolic link.
+  chown -RhP "$user_id:$user_id" "$directory" "$socket"
+  bind_path nodev,noexec "$directory"
+  bind_path nodev,noexec "$socket"
+fi
 mount --no-mtab --all --fstab "$root/mounts"
 
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
@@ -81,7 +87,7 @@ mkfifo -m 622 "$admission_pipe"
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
     --inh-caps=-all --bounding-set=-all \
     setsid "$@"
-} 3>"$admission_pipe" &
+} <&0 3>"$admission_pipe" &
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 

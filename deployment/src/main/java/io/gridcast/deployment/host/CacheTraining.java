@@ -1,0 +1,122 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.replica.process.StartupCache;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Fills a start-up cache. The training run executes the application, so it runs in the sandbox and
+ * returns the class archive on its standard output: it chooses no file's name, type or mode.
+ */
+final class CacheTraining {
+  static final int MAX_LOG_BYTES = 1 << 20;
+
+  private static final int MAX_ARCHIVE_BYTES = 256 << 20;
+  private static final long TIMEOUT_SECONDS = 60;
+
+  /** Arguments: the archive's path, then the command that writes it. */
+  private static final String SCRIPT = "\"$@\" >&2 && exec cat \"$0\"";
+
+  private CacheTraining() {}
+
+  /** Throws if the training run fails; replicas then still work, without an archive. */
+  static void fillCache(Path cache, Path image, IsolationSpec spec) throws IOException {
+    StartupCache.unpackProvider(Files.createDirectories(cache));
+    FileTrees.makeReadable(cache);
+    Path partialArchive = cache.resolve(StartupCache.ARCHIVE_NAME + ".partial");
+    try (Sandbox sandbox = Sandbox.open(spec)) {
+      Path scratch = sandbox.getScratchDirectory();
+      List<String> command = new ArrayList<>(List.of("sh", "-c", SCRIPT));
+      command.add(scratch.resolve(StartupCache.ARCHIVE_NAME).toString());
+      command.add(JavaCommands.JAVA_PROGRAM);
+      command.addAll(
+          StartupCache.getTrainingArguments(
+              cache, JavaCommands.getClassPath(image.toString()), image, scratch, createUpdates()));
+      collectOutput(
+          sandbox.startProcess(List.of(image, cache), command),
+          partialArchive,
+          cache.resolve("training.log"));
+      FileTrees.makeReadable(partialArchive);
+      Files.move(
+          partialArchive, cache.resolve(StartupCache.ARCHIVE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partialArchive);
+    }
+  }
+
+  private static void collectOutput(Process process, Path archive, Path logFile)
+      throws IOException {
+    CompletableFuture<Void> finished =
+        new CompletableFuture<Void>().completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    CompletableFuture<Void> killing =
+        finished.thenRunAsync(
+            () -> {
+              if (process.isAlive()) {
+                ChildProcesses.killTrees(List.of(process.toHandle()));
+              }
+            },
+            Host::startDaemonThread);
+    CompletableFuture<Void> logging =
+        CompletableFuture.runAsync(
+            () -> writeLog(process.getErrorStream(), logFile), Host::startDaemonThread);
+    try (InputStream output = process.getInputStream()) {
+      if (!copyBounded(output, archive, MAX_ARCHIVE_BYTES)) {
+        throw new IOException("the class archive exceeds maxBytes=" + MAX_ARCHIVE_BYTES);
+      }
+      int exitCode = process.onExit().join().exitValue();
+      if (exitCode != 0) {
+        throw new IOException("the training run exited with code=" + exitCode + "; see " + logFile);
+      }
+    } finally {
+      finished.complete(null);
+      killing.join();
+      logging.join();
+    }
+  }
+
+  private static void writeLog(InputStream errors, Path logFile) {
+    try (errors) {
+      copyBounded(errors, logFile, MAX_LOG_BYTES);
+      errors.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException ignored) {
+      // The exit code decides whether the training run succeeded.
+    }
+  }
+
+  /** Writes up to {@code maxBytes}, and returns whether that was all of {@code input}. */
+  private static boolean copyBounded(InputStream input, Path file, int maxBytes)
+      throws IOException {
+    byte[] buffer = new byte[1 << 16];
+    try (OutputStream output = Files.newOutputStream(file)) {
+      for (int remaining = maxBytes; remaining > 0; ) {
+        int count = input.read(buffer, 0, Math.min(buffer.length, remaining));
+        if (count < 0) {
+          return true;
+        }
+        output.write(buffer, 0, count);
+        remaining -= count;
+      }
+    }
+    return input.read() < 0;
+  }
+
+  private static List<byte[]> createUpdates() {
+    PointId point = PointId.ofNumber(1);
+    return List.of(
+        new PointUpdate(point, 1).withAlarm(true).encode(),
+        new Command(0, point, Command.Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1).encode());
+  }
+}
