@@ -55,7 +55,8 @@ class GridcastCommandTest {
 
   @Test
   void planExitsWithOneWhenTheDeadlineCannotBeMet() {
-    Installation.Outcome feasible = runCommand("plan --inventory ../packaging/inventory.toml");
+    Installation.Outcome feasible =
+        runCommand("plan --inventory ../packaging/inventory.toml --state-mib 4096");
     assertThat(feasible.exitCode()).isZero();
     assertThat(feasible.output()).contains("1330 s (22m10s)", "818 Mbit/s");
     Installation.Outcome refused =

@@ -1,0 +1,119 @@
+package io.gridcast.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.grid.application.GridStateMachine;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.execution.Streams;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.VerificationKey;
+import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+
+/** The rows are encoded here as version 2 stored them. */
+class StateMigrationTest {
+  private static final ClientId SUBSTATION = ClientId.ofSubstation(4);
+  private static final StreamKey ALARMS = StreamKey.resolve(StreamId.ROLE, ClientId.ofConsole(0));
+  private static final StreamKey OUTBOX = StreamKey.resolve(StreamId.OUTBOX, SUBSTATION);
+
+  private final TreeMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private final StateStore store =
+      (StateStore)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {StateStore.class},
+              (proxy, method, arguments) -> callStore(method.getName(), arguments));
+
+  @Test
+  void keepsEventsSequenceNumbersRevocationsAndRows() {
+    rows.put(new byte[] {0}, new Encoder(41).putByte(2).putLong(77).put(Digest.ZERO).toBytes());
+    Encoder client = new Encoder(64).putInt(0).putLong(0).putLong(2).putInt(1);
+    client.putLong(9).putLong(1).putLong(5).putLong(3); // One session.
+    rows.put(ClientIds.write(new Encoder(6).putByte(1), SUBSTATION).toBytes(), client.toBytes());
+    byte[] alarm = new GridEvent.Alarm(4, 1, new PointUpdate(PointId.ofNumber(1), 1)).encode();
+    writeStream(ALARMS, 11, 311, alarm);
+    writeStream(OUTBOX, 5, 7, new byte[] {42});
+    rows.put(new byte[] {5, 1}, alarm);
+    assertThatThrownBy(this::resumeExecutor).hasMessageContaining("gridcast upgrade");
+    AtomicInteger flushCount = new AtomicInteger();
+
+    StateMigration.migrateState(store, flushCount::incrementAndGet);
+
+    Executor executor = resumeExecutor();
+    Streams streams = executor.getStreams();
+    assertThat(executor.getAppliedMicros()).isEqualTo(77);
+    assertThat(streams.getExtent(ALARMS)).isEqualTo(new Streams.Extent(11, 311));
+    for (long sequence = 11; sequence < 311; sequence++) {
+      assertThat(streams.readEvents(ALARMS, sequence))
+          .extracting(Event::sequence, Event::topic, Event::sender, Event::payload)
+          .containsExactly(tuple(sequence, GridEvent.TOPIC, SUBSTATION, alarm));
+    }
+    assertThat(streams.readEvents(OUTBOX, 6))
+        .extracting(Event::sequence, Event::topic)
+        .containsExactly(tuple(6L, ""));
+    assertThat(executor.getSessions().isRevoked(createCredential(1))).isTrue();
+    assertThat(executor.getSessions().isRevoked(createCredential(2))).isFalse();
+    assertThat(rows.get(new byte[] {5, 1})).isSameAs(alarm);
+    assertThat(flushCount).hasValueGreaterThan(3);
+  }
+
+  private void writeStream(StreamKey key, long firstSequence, long nextSequence, byte[] payload) {
+    long payloadBytes = (nextSequence - firstSequence) * payload.length;
+    rows.put(
+        new Encoder(7).putByte(3).put(key).toBytes(),
+        new Encoder(24)
+            .putLong(firstSequence)
+            .putLong(nextSequence)
+            .putLong(payloadBytes)
+            .toBytes());
+    for (long sequence = firstSequence; sequence < nextSequence; sequence++) {
+      Encoder page = new Encoder(128).putInt(1).putLong(sequence).putLong(1).putLong(2);
+      page.putLong(Long.MAX_VALUE).putEnum(Event.Kind.APPLICATION).putBoolean(true);
+      rows.put(
+          new Encoder(15).putByte(4).put(key).putLong(sequence).toBytes(),
+          ClientIds.write(page, SUBSTATION).putBytes(payload).toBytes());
+    }
+  }
+
+  private Executor resumeExecutor() {
+    Executor executor = new Executor(store, new GridStateMachine(), 0, 10_000_000);
+    executor.resumeFrom(1);
+    return executor;
+  }
+
+  private static Credential createCredential(long generation) {
+    return new Credential(0, SUBSTATION, generation, VerificationKey.NONE, new byte[0]);
+  }
+
+  private Object callStore(String method, Object[] arguments) {
+    return switch (method) {
+      case "get" -> rows.get((byte[]) arguments[0]);
+      case "put" -> rows.put((byte[]) arguments[0], (byte[]) arguments[1]);
+      case "delete" -> rows.remove((byte[]) arguments[0]);
+      case "scan" ->
+          rows.subMap((byte[]) arguments[0], (byte[]) arguments[1]).entrySet().stream()
+              .limit((int) arguments[2])
+              .map(Map.Entry::copyOf)
+              .toList();
+      case "getMemtableBytes" -> Long.MAX_VALUE;
+      default -> throw new UnsupportedOperationException(method);
+    };
+  }
+}
