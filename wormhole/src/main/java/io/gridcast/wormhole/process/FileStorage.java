@@ -37,7 +37,7 @@ final class FileStorage implements Storage, AutoCloseable {
     this.directory = PrivateFiles.createDirectory(directory);
     this.logWriter = logWriter;
     this.snapshotWriter = snapshotWriter;
-    PrivateFiles.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
+    DataFile.syncDirectory(directory); // An earlier boot may have left an entry unsynced.
     DataFile.syncDirectory(directory.resolveSibling("."));
     lockChannel =
         FileChannel.open(

@@ -1,7 +1,6 @@
 package io.gridcast.wormhole.process;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,12 +13,5 @@ final class PrivateFiles {
   static Path createDirectory(Path directory) throws IOException {
     return Files.setPosixFilePermissions(
         Files.createDirectories(directory), PosixFilePermissions.fromString("rwx------"));
-  }
-
-  /** Makes the creations and renames in {@code directory} durable. */
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -65,9 +66,9 @@ final class ReplicaDirectories {
         Files.move(directory, previous, StandardCopyOption.ATOMIC_MOVE);
       }
       Files.createDirectory(directory);
-      PrivateFiles.syncDirectory(retiredDirectory);
+      DataFile.syncDirectory(retiredDirectory);
     }
-    PrivateFiles.syncDirectory(config.replicasDirectory());
+    DataFile.syncDirectory(config.replicasDirectory());
     return listPreviousDirectories(launch.group()).stream().findFirst();
   }
 
