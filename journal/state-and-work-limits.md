@@ -46,6 +46,10 @@ pages and spares the senders within their share. It rewrites a page at most once
 usually drops it unread. A gap frame now names its start, since a client can get it before the third copy of
 an earlier event.
 
+Retention costs state. After 75,000 messages of `cell.toml`'s sizes, which is 15 minutes of one group, a rebuild with
+8 MiB of records fetched 38 MB instead of 14 MB. CPU was 2.83 ms a message against 2.71 ms, in one run each, and
+the newer benchmark also follows the group stream.
+
 ## Work
 
 The cost of a scan over deleted keys depends on which checkpoints have finished, so it cannot decide a
@@ -55,7 +59,8 @@ per second was dropped on paper: 14 honest readers would have been refused inste
 
 The first version priced only the thread's time. `workloads/expensive-client.toml` then had no late message,
 but a median of 24 ms and 664 MB/s of traffic, from large alarms and reads. Charging for sent bytes
-brought that to 4.7 ms and 161 MB/s.
+brought that to 5 to 12 ms and about 165 MB/s. One of those runs had 14 late messages as the attack began, and
+a stall of 279 ms in a wormhole's sync on the shared disk.
 
 Stored replies could be bounded by evicting sessions, but that fails the requests in flight of an honest
 client with many readers. Keeping only the header of older replies affects only their retries.

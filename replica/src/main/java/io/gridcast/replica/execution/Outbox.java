@@ -88,6 +88,10 @@ final class Outbox extends EventStream {
         trackExpiry(event);
       }
     }
+    if (eventCount < nextSequence - firstSequence) {
+      // A consumer that starts at the oldest event must not start in a gap.
+      firstSequence = eventCount == 0 ? nextSequence : readPage(firstSequence).get(0).sequence();
+    }
   }
 
   private void trackExpiry(Event event) {

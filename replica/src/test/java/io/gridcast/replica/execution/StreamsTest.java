@@ -124,6 +124,7 @@ class StreamsTest {
     assertThat(fixture.readStream(outbox)).extracting(Event::sequence).containsExactly(1L, 257L);
     fixture.commitOperations(QUIET, Kind.ACKNOWLEDGE, 1, new Encoder(8).putLong(100).toBytes());
     assertThat(fixture.readStream(outbox)).extracting(Event::sequence).containsExactly(257L);
+    assertThat(fixture.executor.getStreams().getExtent(outbox).firstSequence()).isEqualTo(257);
   }
 
   private boolean sendEvent(long lifetimeMicros) {
