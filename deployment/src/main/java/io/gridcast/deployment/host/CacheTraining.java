@@ -22,8 +22,9 @@ import java.util.concurrent.TimeUnit;
  * returns the class archive on its standard output: it chooses no file's name, type or mode.
  */
 final class CacheTraining {
-  static final int MAX_LOG_BYTES = 1 << 20;
+  static final String LOG_NAME = "training.log";
 
+  private static final int MAX_LOG_BYTES = 1 << 20;
   private static final int MAX_ARCHIVE_BYTES = 256 << 20;
   private static final long TIMEOUT_SECONDS = 60;
 
@@ -34,8 +35,12 @@ final class CacheTraining {
 
   /** Throws if the training run fails; replicas then still work, without an archive. */
   static void fillCache(Path cache, Path image, IsolationSpec spec) throws IOException {
-    StartupCache.unpackProvider(Files.createDirectories(cache));
-    FileTrees.makeReadable(cache);
+    // A replica may start at any time, and must not find a library that it cannot read yet.
+    Path partialCache = Path.of(cache + ".partial");
+    FileTrees.deleteTree(partialCache);
+    StartupCache.unpackProvider(Files.createDirectory(partialCache));
+    FileTrees.makeReadable(partialCache);
+    Files.move(partialCache, cache, StandardCopyOption.ATOMIC_MOVE);
     Path partialArchive = cache.resolve(StartupCache.ARCHIVE_NAME + ".partial");
     try (Sandbox sandbox = Sandbox.open(spec)) {
       Path scratch = sandbox.getScratchDirectory();
@@ -48,7 +53,7 @@ final class CacheTraining {
       collectOutput(
           sandbox.startProcess(List.of(image, cache), command),
           partialArchive,
-          cache.resolve("training.log"));
+          cache.resolve(LOG_NAME));
       FileTrees.makeReadable(partialArchive);
       Files.move(
           partialArchive, cache.resolve(StartupCache.ARCHIVE_NAME), StandardCopyOption.ATOMIC_MOVE);

@@ -82,6 +82,7 @@ public final class Host implements AutoCloseable {
       Host host = new Host(bundle, options, isolation, lock);
       startDaemonThread(
           () -> DirectoryRepair.repairDirectories(host.adminClient, host::isClosed, options.log()));
+      startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
       return host;
     } catch (IOException | RuntimeException e) {
       lock.close();

@@ -7,9 +7,14 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.replica.process.StartupCache;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -27,7 +32,10 @@ class ImageCachesTest {
   @BeforeAll
   static void prepareImage() throws Exception {
     bundle =
-        Deployment.createDevelopment(directory, Inventory.createLocal(1, 9000), null)
+        Deployment.createDevelopment(
+                directory,
+                Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1))),
+                null)
             .getHostBundle("host-0");
     cache =
         Path.of(
@@ -55,6 +63,35 @@ class ImageCachesTest {
     assumeTrue(Sandbox.findFailure().isEmpty(), "this machine lacks the sandbox");
     assertThat(TRAINING_USER_IDS).isNotEmpty().doesNotContain(0);
     assertThat(cache.resolve(StartupCache.ARCHIVE_NAME)).isNotEmptyFile();
+  }
+
+  @Test
+  void rebuildsADamagedCacheAtAHostsStartAndUnderARunningHost() throws IOException {
+    Path library = cache.resolve("libamazonCorrettoCryptoProvider.so");
+    byte[] expectedLibrary = Files.readAllBytes(library);
+    zeroBlocks(library);
+
+    try (Host host = Host.open(bundle, LaunchOptions.DEFAULT, Isolation.createDisabled())) {
+      assertThat(Arrays.mismatch(Files.readAllBytes(library), expectedLibrary)).isEqualTo(-1);
+
+      Path archive = cache.resolve(StartupCache.ARCHIVE_NAME);
+      File stamp = cache.resolve("stamp").toFile();
+      long stampMillis = stamp.lastModified();
+      zeroBlocks(archive);
+      ChildProcesses.waitUntil(() -> stamp.lastModified() > stampMillis, Duration.ofMinutes(2));
+      assertThat(Arrays.copyOf(Files.readAllBytes(archive), 8)).isNotEqualTo(new byte[8]);
+
+      long rebuiltMillis = stamp.lastModified();
+      ImageCaches.prepareImage(host.getBundle(), bundle.image());
+      assertThat(stamp.lastModified()).as("an intact cache is kept").isEqualTo(rebuiltMillis);
+    }
+  }
+
+  /** Keeps the size and the modification time, as a failing disk does. */
+  private static void zeroBlocks(Path file) throws IOException {
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Files.write(file, new byte[8192], StandardOpenOption.WRITE);
+    Files.setLastModifiedTime(file, modificationTime);
   }
 
   private static void recordUser(ProcessHandle process) {
