@@ -12,6 +12,8 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,12 @@ class MonitoringIT {
         installation.startCommand(
             "dev", "--dir", cell, "--base-port", basePort, "--rebuild-interval", 0)) {
       dev.waitUntilReady();
+      checkServerIsUnprivileged(dev, basePort).destroyForcibly();
+      Installation.waitUntil(
+          "the server's restart",
+          () ->
+              Files.readString(dev.errorFile()).contains("restarting the HTTP server")
+                  && findListener(dev, basePort).isPresent());
       installation.getOutput("rebuild", "--dir", cell, "--group", 0, "--slot", 3);
 
       Installation.waitUntil(
@@ -57,6 +65,30 @@ class MonitoringIT {
                     == 1);
       }
     }
+  }
+
+  /** Returns the process that listens on {@code port}. */
+  static ProcessHandle checkServerIsUnprivileged(Installation.Run run, int port)
+      throws IOException {
+    ProcessHandle server = findListener(run, port).orElseThrow();
+    assertThat(server.pid()).as("the server's pid").isNotEqualTo(run.process().pid());
+    if (!Files.readString(run.errorFile()).contains("the replica sandbox")) {
+      assertThat(Path.of("/proc/" + server.pid(), "status"))
+          .content()
+          .contains("CapBnd:\t0000000000000000")
+          .doesNotContain("Uid:\t0\t");
+    }
+    assertThat(fetchText("http://127.0.0.1:" + port + "/metrics")).contains("gridcast_");
+    return server;
+  }
+
+  private static Optional<ProcessHandle> findListener(Installation.Run run, int port)
+      throws IOException {
+    Process query = new ProcessBuilder("ss", "-Hltnp", "sport = :" + port).start();
+    String sockets = new String(query.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    return Stream.concat(Stream.of(run.process().toHandle()), run.process().descendants())
+        .filter(process -> sockets.contains("pid=" + process.pid() + ","))
+        .findFirst();
   }
 
   private static String fetchText(String url) throws IOException {

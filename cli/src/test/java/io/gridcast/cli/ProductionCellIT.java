@@ -103,10 +103,24 @@ class ProductionCellIT {
     waitUntilReady();
     sendMessage(client -> client.update(new byte[] {42}));
 
+    checkRootProcess(0);
     replaceHost(6);
     rollOutImage();
     forceColdStart();
     assertThat(sendMessage(client -> client.query(new byte[] {0}))).containsExactly(42);
+  }
+
+  /** It serves no HTTP, and can load no class of the tools, which include hostile code. */
+  private void checkRootProcess(int host) throws IOException {
+    Run run = runs.get(host);
+    MonitoringIT.checkServerIsUnprivileged(
+        run, HostBundle.open(getMachine(host)).host().basePort());
+    List<String> arguments = List.of(run.process().info().arguments().orElseThrow());
+    Path library = scratch.resolve("lib/gridcast/current/lib").toRealPath();
+    assertThat(arguments.get(arguments.indexOf("-cp") + 1)).isEqualTo(library + "/*");
+    String tools = "glob:**/gridcast-{bench,hostile,simulator}*.jar";
+    assertThat(library.resolve("tools")).isDirectoryContaining(tools);
+    assertThat(library).isDirectoryNotContaining(tools);
   }
 
   private void replaceHost(int host) throws Exception {

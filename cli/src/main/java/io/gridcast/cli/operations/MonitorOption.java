@@ -2,11 +2,11 @@ package io.gridcast.cli.operations;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.monitoring.http.ListenAddress;
-import io.gridcast.monitoring.http.ReadOnlyServer;
+import io.gridcast.monitoring.http.SandboxedServer;
+import io.gridcast.monitoring.http.SandboxedServer.Endpoint;
 import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.monitoring.source.StatusCache;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,16 +29,31 @@ final class MonitorOption {
 
   /** Serves until the JVM exits. A port in use is only a warning: it must not keep a host down. */
   void startMonitors(List<HostBundle> hosts, Consumer<String> log) {
-    for (HostBundle host : hosts) {
-      InetSocketAddress listenAddress = ListenAddress.parseAddress(address, host.host().basePort());
-      List<String> hostNames = new ArrayList<>(allowedHosts);
-      hostNames.add(host.host().address());
-      try {
-        HostMonitor monitor = new HostMonitor(host, new StatusCache(List.of(host)));
-        ReadOnlyServer.start(listenAddress, hostNames, monitor.getResources());
-      } catch (IOException e) {
-        log.accept("warning: host=" + host.host().name() + " serves no metrics: " + e.getMessage());
+    try {
+      List<Endpoint> endpoints = new ArrayList<>();
+      for (HostBundle host : hosts) {
+        endpoints.add(createEndpoint(host, log));
       }
+      HostBundle firstHost = hosts.get(0);
+      Foreground.closeOnExit(
+          SandboxedServer.start(
+              firstHost.inventory().isolation(),
+              firstHost.getRunDirectory().resolve("monitor"),
+              endpoints,
+              log));
+    } catch (IOException e) {
+      log.accept("warning: serving no metrics: " + e.getMessage());
     }
+  }
+
+  private Endpoint createEndpoint(HostBundle host, Consumer<String> log) throws IOException {
+    List<String> hostNames = new ArrayList<>(allowedHosts);
+    hostNames.add(host.host().address());
+    return new Endpoint(
+        ListenAddress.parseAddress(address, host.host().basePort()),
+        hostNames,
+        new HostMonitor(host, new StatusCache(List.of(host))).getResources(),
+        cause ->
+            log.accept("warning: host=" + host.host().name() + " serves no metrics: " + cause));
   }
 }

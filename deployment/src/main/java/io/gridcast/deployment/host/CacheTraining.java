@@ -67,13 +67,7 @@ final class CacheTraining {
     CompletableFuture<Void> finished =
         new CompletableFuture<Void>().completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS);
     CompletableFuture<Void> killing =
-        finished.thenRunAsync(
-            () -> {
-              if (process.isAlive()) {
-                ChildProcesses.killTrees(List.of(process.toHandle()));
-              }
-            },
-            Host::startDaemonThread);
+        finished.thenRunAsync(() -> Sandbox.killProcess(process), Host::startDaemonThread);
     CompletableFuture<Void> logging =
         CompletableFuture.runAsync(
             () -> writeLog(process.getErrorStream(), logFile), Host::startDaemonThread);

@@ -19,6 +19,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * unavailable the command runs as the caller; see {@link #checkUnprivileged}.
  */
 public final class Sandbox implements AutoCloseable {
+  /** The launcher of the JDK that the sandbox shows. */
+  public static final String JAVA_PROGRAM = JavaCommands.JAVA_PROGRAM;
+
   private static final String LOOPBACK_SCRIPT =
       "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && exec \"$@\"";
 
@@ -63,7 +66,7 @@ public final class Sandbox implements AutoCloseable {
     }
     try (Sandbox sandbox =
         new Sandbox(Files.createTempDirectory("gridcast-probe"), IsolationSpec.DEFAULT, true)) {
-      List<String> command = List.of(JavaCommands.JAVA_PROGRAM, "-Xmx16m", "-version");
+      List<String> command = List.of(JAVA_PROGRAM, "-Xmx16m", "-version");
       Optional<String> failure =
           ChildProcesses.findFailure(sandbox.createCommand(List.of(), command));
       probeSucceeded = failure.isEmpty();
@@ -87,6 +90,19 @@ public final class Sandbox implements AutoCloseable {
     List<String> prefix = List.of("unshare", "--net", "sh", "-c", LOOPBACK_SCRIPT, "loopback");
     boolean hasOwnNetwork = enforced && ChildProcesses.findFailure(prefix).isEmpty();
     return startCommand(hasOwnNetwork ? prefix : List.of(), readOnlyPaths, command);
+  }
+
+  /** Like {@link #startProcess}, on the host's network. */
+  public Process startServerProcess(List<Path> readOnlyPaths, List<String> command)
+      throws IOException {
+    return startCommand(List.of(), readOnlyPaths, command);
+  }
+
+  /** Kills a started process and its descendants, and waits until they have exited. */
+  public static void killProcess(Process process) {
+    if (process.isAlive()) {
+      ChildProcesses.killTrees(List.of(process.toHandle()));
+    }
   }
 
   @Override
