@@ -88,7 +88,9 @@ groups:
           summary: No wormhole of cell {{ $labels.cell }} answers.
 
       - alert: GridcastSafetyAlarm
-        expr: max by (cell, type) (gridcast_alarms{type=~"fork|files_lost|exposure_exceeded|throttled"}) > 0
+        expr: >-
+          max by (cell, type)
+          (gridcast_alarms{type=~"fork|diverged|files_lost|exposure_exceeded|throttled"}) > 0
         labels: {severity: critical}
         annotations:
           summary: Cell {{ $labels.cell }} has the alarm {{ $labels.type }}; gridcast status gives details.
@@ -96,7 +98,7 @@ groups:
       - alert: GridcastAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"host_unreachable|clock_skew|rebuild_skipped|crash_loop|disk_low|files_restored|rollout_halted|image_refused"}) > 0
+          (gridcast_alarms{type=~"host_unreachable|clock_skew|rebuild_skipped|crash_loop|replica_diverged|application_failed|disk_low|files_restored|rollout_halted|image_refused"}) > 0
         for: 30s
         labels: {severity: warning}
         annotations:

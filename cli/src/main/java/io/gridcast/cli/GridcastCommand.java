@@ -15,6 +15,7 @@ import io.gridcast.cli.operations.ImageCommand;
 import io.gridcast.cli.operations.InitCommand;
 import io.gridcast.cli.operations.PlanCommand;
 import io.gridcast.cli.operations.RebuildCommand;
+import io.gridcast.cli.operations.ReplayCommand;
 import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.deployment.ToolCommand;
@@ -84,6 +85,7 @@ public final class GridcastCommand {
     subcommands.add(DashboardCommand.class);
     subcommands.add(AuditCommand.class);
     subcommands.add(RebuildCommand.class);
+    subcommands.add(ReplayCommand.class);
     subcommands.add(PlanCommand.class);
     subcommands.add(InitCommand.class);
     subcommands.add(FormatCommand.class);

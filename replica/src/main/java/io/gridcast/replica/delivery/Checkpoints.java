@@ -26,6 +26,7 @@ public final class Checkpoints {
 
   private Checkpoint latestCommitted;
   private long olderCommittedIndex;
+  private long verifiedIndex;
   private long votedIndex;
   private int unsyncedCount;
 
@@ -37,6 +38,7 @@ public final class Checkpoints {
     this.store = context.getPorts().stateStore();
     this.latestCommitted = restored;
     this.olderCommittedIndex = restored.index();
+    this.verifiedIndex = restored.index();
     syncedRoots.put(restored.index(), restored.root());
   }
 
@@ -86,15 +88,12 @@ public final class Checkpoints {
       Map.Entry<Long, Digest> expected = expectedRoots.pollFirstEntry();
       Digest root = syncedRoots.get(expected.getKey());
       if (!expected.getValue().equals(root)) {
-        throw new IllegalStateException(
-            "checkpoint index="
-                + expected.getKey()
-                + " has root="
-                + root
-                + " but the group committed root="
-                + expected.getValue()
-                + ": the application is not deterministic, or the log has forked");
+        String location = "indexes=%s..%s".formatted(verifiedIndex + 1, expected.getKey());
+        context.getPorts().wormhole().send(new WormholeCall.FailureReport(true, location));
+        throw new DivergedStateException(
+            context.getSettings().group(), location, root, expected.getValue());
       }
+      verifiedIndex = expected.getKey();
     }
     if (!expectedRoots.isEmpty()) {
       store.expediteCheckpoints(); // A joiner's admission, or a rebuild, may be waiting for them.

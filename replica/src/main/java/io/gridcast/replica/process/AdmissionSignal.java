@@ -18,20 +18,24 @@ final class AdmissionSignal {
 
   private final int slot;
   private final VerificationKey key;
-  private boolean isSent;
+  private boolean isAdmitted;
 
   AdmissionSignal(int slot, VerificationKey key) {
     this.slot = slot;
     this.key = key;
   }
 
+  boolean isAdmitted() {
+    return isAdmitted;
+  }
+
   void onNotice(WormholeNotice notice) {
     // The key is compared because a joiner replays views in which its predecessor is the member.
-    if (!isSent
+    if (!isAdmitted
         && notice instanceof LogEntry.ViewCommitted change
         && change.view().isMember(slot)
         && change.view().hasKey(slot, key)) {
-      isSent = true;
+      isAdmitted = true;
       if (Files.exists(PIPE)) {
         try {
           Files.writeString(PIPE, "\n", StandardOpenOption.WRITE);

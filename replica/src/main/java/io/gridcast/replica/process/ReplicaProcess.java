@@ -11,6 +11,7 @@ import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.FileSystemDisk;
@@ -27,6 +28,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +45,11 @@ public final class ReplicaProcess {
   private final SecureRandom random = new SecureRandom();
   private final EventLoop orderingLoop = new EventLoop();
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
-  private final DataFileWatcher fileWatcher =
-      new DataFileWatcher(line -> System.err.println("replica: " + line));
+  private final DataFileWatcher fileWatcher = new DataFileWatcher(ReplicaProcess::logLine);
   private final HeapGovernor heapGovernor;
   private final AdmissionSignal admissionSignal;
   private @Nullable ReplicaHandler handler;
+  private @Nullable CallMonitor callMonitor;
   private long nextReportNanos = Long.MAX_VALUE;
   private long reportedSentBytes;
   private DataFileWatcher.State reportedFileState = DataFileWatcher.State.INTACT;
@@ -96,6 +98,13 @@ public final class ReplicaProcess {
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
     WormholeSocket wormhole =
         new WormholeSocket(launch.socket(), orderingLoop, this::deliverNotice);
+    CallMonitor monitor =
+        new CallMonitor(
+            config.descriptor().group(),
+            CallMarker.open(launch.directory()),
+            wormhole::sendNow,
+            ReplicaProcess::logLine);
+    callMonitor = monitor;
     ReplicaPorts ports =
         new ReplicaPorts(
             identity.getKey(),
@@ -110,7 +119,10 @@ public final class ReplicaProcess {
             launch.readRoster(),
             new RosterExporter(launch.directory()));
     ReplicaHandler core =
-        assembly.createHandler(config.createSettings(launch.slot()), ports, applications);
+        assembly.createHandler(
+            config.createSettings(launch.slot()),
+            ports,
+            version -> monitor.wrapApplication(version, applications.getApplication(version)));
     handler = core;
     network.listen(addresses.get(launch.slot()), core);
     orderingHandle.start(
@@ -121,17 +133,37 @@ public final class ReplicaProcess {
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
     // The wormhole kills a replica whose socket closes, so the failure is printed first.
-    orderingLoop.run(ReplicaMain::halt);
+    orderingLoop.run(failure -> haltProcess(failure, wormhole));
+  }
+
+  private static void haltProcess(Throwable failure, WormholeSocket wormhole) {
+    try {
+      if (failure instanceof DivergedStateException) {
+        wormhole.flush();
+        LockSupport.parkNanos(
+            REPORT_INTERVAL_NANOS); // The wormhole drops unread calls at the exit.
+      }
+    } finally {
+      ReplicaMain.halt(failure);
+    }
+  }
+
+  private static void logLine(String line) {
+    System.err.println("replica: " + line);
   }
 
   private void deliverNotice(WormholeNotice notice) {
     long nowNanos = BootClock.getNanos();
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
+      Objects.requireNonNull(callMonitor).startMonitoring();
     } else if (notice instanceof LogEntry.ViewCommitted change) {
       heapGovernor.updateView(change.view(), launch.slot());
     }
     admissionSignal.onNotice(notice);
+    if (admissionSignal.isAdmitted()) {
+      Objects.requireNonNull(callMonitor).stopMarking();
+    }
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);
     orderingHandle.wake();
   }

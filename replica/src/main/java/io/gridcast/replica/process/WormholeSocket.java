@@ -45,7 +45,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   }
 
   @Override
-  public void send(WormholeCall call) {
+  public synchronized void send(WormholeCall call) {
     if (queuedCalls.size() == MAX_QUEUED_CALLS) {
       throw createFailure(new IOException("queuedCalls=" + MAX_QUEUED_CALLS + " are unread"));
     }
@@ -53,12 +53,18 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   }
 
   @Override
-  public int getQueuedCallCount() {
+  public synchronized int getQueuedCallCount() {
     return queuedCalls.size();
   }
 
+  /** Sends from any thread, also while the ordering thread is inside the application. */
+  void sendNow(WormholeCall call) {
+    send(call);
+    flush();
+  }
+
   /** Writes queued calls with at most one system call; the rest follow when the socket has room. */
-  void flush() {
+  synchronized void flush() {
     while (!queuedCalls.isEmpty() && output.remaining() >= WormholeCall.FRAME_BYTES) {
       output.put(queuedCalls.remove().encodeFrame());
     }

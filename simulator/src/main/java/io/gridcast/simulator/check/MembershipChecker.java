@@ -98,6 +98,9 @@ public final class MembershipChecker {
     if (!seenEvents.add(event)) {
       return false;
     }
+    if (event.slot() < 0) {
+      return true;
+    }
     SlotRecord record = slots.get(event.slot());
     switch (event.type()) {
       case VIEW -> recordView(event, record);
@@ -107,7 +110,7 @@ public final class MembershipChecker {
         record.wipedIncarnation = event.incarnation();
       }
       case REBUILD_FINISHED -> record.finishedRebuildCount++;
-      case REBUILD_SKIPPED, OVERDUE -> {}
+      case REBUILD_SKIPPED, OVERDUE, DIVERGED -> {}
     }
     return true;
   }

@@ -1,10 +1,12 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.api.StateMachine;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.transfer.StatePorts;
 import io.gridcast.replica.transfer.TransferHandler;
+import io.gridcast.wormhole.api.Digest;
 import java.util.function.Function;
 
 /** Stands between an incarnation's production code and everything outside it. */
@@ -18,6 +20,14 @@ public interface ReplicaWrapper {
       ReplicaPorts ports,
       Function<ReplicaPorts, ReplicaHandler> factory) {
     return factory.apply(ports);
+  }
+
+  /**
+   * Returns the application of {@code version}. Only {@code checked} reports to the history
+   * checker.
+   */
+  default StateMachine createApplication(Digest version, StateMachine checked) {
+    return checked;
   }
 
   /** Returns the transfer thread's handler. {@code factory} creates the production service. */

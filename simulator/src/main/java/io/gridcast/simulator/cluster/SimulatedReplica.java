@@ -255,7 +255,12 @@ public final class SimulatedReplica {
         wrapper.createCore(
             settings,
             replicaPorts,
-            ports -> core = new ReplicaCore(settings, ports, this::getApplication));
+            ports ->
+                core =
+                    new ReplicaCore(
+                        settings,
+                        ports,
+                        version -> wrapper.createApplication(version, getApplication(version))));
     environment
         .getLinks()
         .listenAt(

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.api;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -101,6 +102,26 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
+  /**
+   * Untrusted, for the operator's status: the replica's state contradicts a committed checkpoint if
+   * {@code diverged}, and otherwise an application call has not returned.
+   */
+  record FailureReport(boolean diverged, String location) implements WormholeCall {
+    private static final int MAX_LOCATION_BYTES = FRAME_BYTES - 2 - Integer.BYTES;
+
+    public FailureReport {
+      location = location.replaceAll("[^a-z0-9=. -]", "?");
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder
+          .putByte(9)
+          .putBoolean(diverged)
+          .putBytes(location.getBytes(StandardCharsets.US_ASCII));
+    }
+  }
+
   default byte[] encodeFrame() {
     return Arrays.copyOf(encode(), FRAME_BYTES);
   }
@@ -129,6 +150,11 @@ public sealed interface WormholeCall extends Encodable {
           new CounterReport(
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
       case 8 -> new Heartbeat(decoder.getBoolean());
+      case 9 ->
+          new FailureReport(
+              decoder.getBoolean(),
+              new String(
+                  decoder.getBytes(FailureReport.MAX_LOCATION_BYTES), StandardCharsets.US_ASCII));
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }

@@ -54,6 +54,16 @@ public record AdminClient(Path socket, Duration timeout) {
         Long.class);
   }
 
+  /**
+   * Restarts the group on the pinned image, whose application applies every entry after the last
+   * committed checkpoint again. Results that clients have accepted may change.
+   */
+  public void orderReplay(int group) throws IOException {
+    sendRequest(
+        new AdminRequest(AdminRequest.Operation.ORDER_REPLAY, group, 0, false, Digest.ZERO),
+        Long.class);
+  }
+
   /** Starts the cell from the reachable hosts' best log. Committed entries may be lost. */
   public void forceColdStart() throws IOException {
     sendRequest(

@@ -14,6 +14,7 @@ public record AdminRequest(Operation operation, int group, int slot, boolean for
     GET_STATUS,
     ORDER_REBUILD,
     PIN_IMAGE,
-    FORCE_COLD_START
+    FORCE_COLD_START,
+    ORDER_REPLAY
   }
 }

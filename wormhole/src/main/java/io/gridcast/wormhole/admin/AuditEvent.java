@@ -37,7 +37,9 @@ public record AuditEvent(
     /** An announced rebuild did not get a quorum of progress reports. */
     REBUILD_SKIPPED,
     /** A rebuild, or a restart if the kind is {@code NONE}, missed its deadline. */
-    OVERDUE
+    OVERDUE,
+    /** Correct members voted for different checkpoints. The slot is -1. */
+    DIVERGED
   }
 
   public String formatLine() {

@@ -146,6 +146,10 @@ final class CellState {
     } else if (command instanceof Command.SetProgress report
         && group.slots[report.slot()].isRunning(report.incarnation())) {
       group.slots[report.slot()].progress = report.progress();
+    } else if (command instanceof Command.MarkDiverged mark) {
+      markDiverged(group, mark);
+    } else if (command instanceof Command.Replay replay && rollout.canReplay(group, replay)) {
+      replayGroup(group, replay.version());
     } else if (command instanceof Skip skip) {
       findAnnouncement(group, skip.announceIndex())
           .ifPresent(rebuild -> skipRebuild(group, rebuild));
@@ -172,8 +176,39 @@ final class CellState {
       group.history.discardThrough(group.checkpoint.index());
       group.applications.headMap(group.applications.floorKey(group.checkpoint.index())).clear();
       group.checkpoint = commit.checkpoint();
+      group.divergence = "";
       group.history.appendEntry(
           new LogEntry.CheckpointCommitted(group.getNextIndex(), nowMicros, group.checkpoint));
+    }
+  }
+
+  private void markDiverged(GroupState group, Command.MarkDiverged mark) {
+    if (mark.checkpointIndex() == group.checkpoint.index() && group.divergence.isEmpty()) {
+      group.divergence = mark.evidence();
+      auditLog.accept(
+          new AuditEvent(
+              cellIndex,
+              nowMicros,
+              AuditEvent.Type.DIVERGED,
+              group.id,
+              -1,
+              0,
+              group.view.number(),
+              RebuildKind.NONE,
+              mark.evidence()));
+    }
+  }
+
+  /** Every incarnation ends here, so no state or vote of the replaced versions survives. */
+  private void replayGroup(GroupState group, Digest version) {
+    group.applications.tailMap(group.checkpoint.index()).clear();
+    group.applications.put(group.checkpoint.index(), version);
+    group.divergence = "";
+    for (int index = 0; index < group.slots.length; index++) {
+      stopIncarnation(group, index, StopCause.REPLAY);
+      SlotState slot = group.slots[index];
+      slot.crashCount = 0;
+      slot.suspicion = slot.suspicion.equals(CRASH_LOOP) ? "" : slot.suspicion;
     }
   }
 

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -89,7 +90,8 @@ sealed interface Command extends Encodable {
     JOIN_TIMEOUT,
     REBUILD,
     /** An exit that is no evidence against the replica. */
-    DISK_FULL
+    DISK_FULL,
+    REPLAY
   }
 
   record Stop(int group, int slot, long incarnation, StopCause cause) implements GroupCommand {
@@ -232,6 +234,24 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /** Correct members disagree on the checkpoint that follows {@code checkpointIndex}. */
+  record MarkDiverged(int group, long checkpointIndex, String evidence) implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Rollout.putText(encoder.putByte(24).putInt(group).putLong(checkpointIndex), evidence);
+    }
+  }
+
+  /**
+   * Restarts every slot, to apply all entries after {@code checkpointIndex} with {@code version}.
+   */
+  record Replay(int group, long checkpointIndex, Digest version) implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(25).putInt(group).putLong(checkpointIndex).put(version);
+    }
+  }
+
   /** Reads commands that follow each other without a count. */
   static List<Command> decodeAll(byte[] bytes) {
     Decoder decoder = new Decoder(bytes);
@@ -291,6 +311,8 @@ sealed interface Command extends Encodable {
       case 17 -> new Activate(in.getInt());
       case 18 ->
           new SetProgress(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()));
+      case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
+      case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 32 -> new BeginEpoch(in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };

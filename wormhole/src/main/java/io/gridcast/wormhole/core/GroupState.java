@@ -58,6 +58,9 @@ final class GroupState implements Encodable {
   EntryHistory history = new EntryHistory();
   @Nullable Rebuild rebuild;
 
+  /** How the votes for the next checkpoint differ, or empty. */
+  String divergence = "";
+
   long lastBatchMicros;
 
   /** Planned turns up to this time are used up. */
@@ -159,6 +162,7 @@ final class GroupState implements Encodable {
     for (int count = decoder.getInt(); count > 0; count--) {
       group.applications.put(decoder.getLong(), Digest.readFrom(decoder));
     }
+    group.divergence = Rollout.getText(decoder);
     group.view = View.readFrom(decoder);
     group.checkpoint = Checkpoint.readFrom(decoder);
     group.history = EntryHistory.readFrom(decoder);
@@ -186,6 +190,7 @@ final class GroupState implements Encodable {
     Arrays.stream(nextNumbers).forEach(encoder::putLong);
     encoder.putInt(applications.size());
     applications.forEach((index, version) -> encoder.putLong(index).put(version));
+    Rollout.putText(encoder, divergence);
     encoder
         .put(view)
         .put(checkpoint)

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ final class GroupTally {
   private long viewNumber;
   private long checkpointIndex;
   private long queuedCheckpointIndex;
+  private long divergenceCheckAtNanos = Long.MIN_VALUE;
+  private boolean isDiverged;
 
   GroupTally(GroupState group, CommandQueue queue) {
     this.queue = queue;
@@ -117,6 +121,43 @@ final class GroupTally {
         ? Optional.empty()
         : reasons.stream()
             .max(Comparator.comparingInt(reason -> Collections.frequency(reasons, reason)));
+  }
+
+  /**
+   * Describes the members' votes for the next checkpoint, if no quorum matches and the hostile
+   * members alone cannot explain that. It waits for late votes, so that it names them too.
+   */
+  Optional<String> findDivergence(GroupState group, long nowNanos) {
+    if (nowNanos < divergenceCheckAtNanos) {
+      return Optional.empty();
+    }
+    divergenceCheckAtNanos = nowNanos + REPORT_LIFETIME_NANOS;
+    Map<Checkpoint, List<Integer>> votersByCheckpoint = new LinkedHashMap<>();
+    int voterCount = 0;
+    int maxMatchCount = 0;
+    long lastIndex = 0;
+    for (int slot = 0; slot < SLOT_COUNT; slot++) {
+      MemberReport report = getMemberReport(group, slot);
+      for (Checkpoint vote : report == null ? List.<Checkpoint>of() : report.checkpoints()) {
+        if (vote.index() > group.checkpoint.index()) {
+          List<Integer> voters = votersByCheckpoint.computeIfAbsent(vote, key -> new ArrayList<>());
+          voters.add(slot);
+          voterCount++;
+          maxMatchCount = Math.max(maxMatchCount, voters.size());
+          lastIndex = Math.max(lastIndex, vote.index());
+          break;
+        }
+      }
+    }
+    boolean wasDiverged = isDiverged;
+    isDiverged =
+        maxMatchCount < Thresholds.QUORUM && voterCount - maxMatchCount > Thresholds.MAX_HOSTILE;
+    return wasDiverged && isDiverged
+        ? Optional.of(
+            "indexes=%s..%s,agreeing_slots=%s"
+                .formatted(group.checkpoint.index() + 1, lastIndex, votersByCheckpoint.values())
+                .replace(" ", ""))
+        : Optional.empty();
   }
 
   private void decideBatches(GroupState group, int lane) {

@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,9 @@ final class LocalReplica {
 
   /** An incarnation that ran this long is restarted without a delay. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A failure report outlasts its incarnation by this long, so that monitoring samples it. */
+  private static final long FAILURE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   final int groupId;
   @Nullable ReplicaSession session;
@@ -39,6 +43,8 @@ final class LocalReplica {
   private long backoffNanos;
   private long launchAtNanos = Long.MIN_VALUE;
   private long droppedCallCount;
+  private WormholeCall.@Nullable FailureReport failure;
+  private long failedAtNanos;
 
   LocalReplica(HostContext context, int groupId) {
     this.context = context;
@@ -49,7 +55,12 @@ final class LocalReplica {
   void onCall(long incarnation, WormholeCall call, long nowNanos) {
     if (session != null && session.incarnation == incarnation) {
       imageError = "";
-      droppedCallCount += session.onCall(context.state().getGroup(groupId), call, nowNanos) ? 0 : 1;
+      if (call instanceof WormholeCall.FailureReport report) {
+        failure = report;
+        failedAtNanos = nowNanos;
+      } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
+        droppedCallCount++;
+      }
     }
   }
 
@@ -61,6 +72,11 @@ final class LocalReplica {
       launchAtNanos = nowNanos + backoffNanos;
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
     }
+  }
+
+  Optional<WormholeCall.FailureReport> findRecentFailure() {
+    return Optional.ofNullable(failure)
+        .filter(report -> context.ports().getNanos() - failedAtNanos < FAILURE_LIFETIME_NANOS);
   }
 
   void killProcess() {
@@ -100,7 +116,9 @@ final class LocalReplica {
     // The first start of a boot is never delayed, so an operator can end the wait by a restart.
     long retryAtNanos =
         startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
-    if (nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
+    if (slot.stopCause == StopCause.REPLAY) {
+      failure = null;
+    } else if (nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
       return Math.max(launchAtNanos, retryAtNanos);
     }
     return lifecycleCommand.sendIfDue(

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -47,6 +48,17 @@ final class OperatorOrders {
     return pinCount + 1;
   }
 
+  void orderReplay(GroupState group) {
+    Rollout rollout = context.state().rollout;
+    Digest version = rollout.pinnedImage.manifest().getTargetApplication();
+    Command.Replay replay = new Command.Replay(group.id, group.checkpoint.index(), version);
+    if (!rollout.canReplay(group, replay)) {
+      throw new RefusedException(
+          "group=" + group.id + " already runs version=" + version + "; pin a corrected image");
+    }
+    addOrder(replay);
+  }
+
   boolean isRebuildPending(GroupState group, int slot) {
     return pending.contains(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
   }
@@ -87,6 +99,8 @@ final class OperatorOrders {
     Rollout rollout = context.state().rollout;
     if (command instanceof Command.ImageChecked check) {
       return rollout.pinCount != check.pinCount() || !rollout.awaitsHost(check.host());
+    } else if (command instanceof Command.Replay replay) {
+      return !rollout.canReplay(context.state().getGroup(replay.group()), replay);
     }
     return command instanceof Command.OrderRebuild order
         ? context.state().getGroup(order.group()).slots[order.slot()].orderCount

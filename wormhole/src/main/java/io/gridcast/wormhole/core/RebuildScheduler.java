@@ -119,6 +119,13 @@ final class RebuildScheduler {
         checkLiveness(group, slot);
         checkAccusations(group, slot);
       }
+      if (group.divergence.isEmpty()) {
+        getTally
+            .apply(group)
+            .findDivergence(group, nowNanos)
+            .map(evidence -> new Command.MarkDiverged(groupId, group.checkpoint.index(), evidence))
+            .ifPresent(this::proposeCommand);
+      }
       if (state.rollout.canActivate(group)) {
         proposeCommand(new Command.Activate(group.id));
       }

@@ -190,6 +190,10 @@ final class ReplicaSession {
       LogEntry entry = group.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
         votes.onCommitted(batch.digest());
+      } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
+        entry =
+            new LogEntry.ApplicationActivated(
+                nextIndex, entry.timestampMicros(), group.getApplicationAfter(nextIndex));
       }
       writable = context.ports().trySendNotice(group.id, entry);
       nextIndex += writable ? 1 : 0;

@@ -79,7 +79,9 @@ final class Rollout implements Encodable {
   Image selectImage(GroupState group, int slotIndex, boolean hostReturned) {
     SlotState slot = group.slots[slotIndex];
     boolean isRestart = !hostReturned && !slot.wipePending && slot.image.equals(slot.provenImage);
-    if (failure.isEmpty()) {
+    if (slot.stopCause == Command.StopCause.REPLAY) {
+      return pinnedImage;
+    } else if (failure.isEmpty()) {
       return isRestart && group.canRun(slot.image) ? slot.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
@@ -124,6 +126,16 @@ final class Rollout implements Encodable {
         && !version.equals(group.getApplicationAfter(Long.MAX_VALUE))
         && Arrays.stream(group.slots)
             .allMatch(slot -> slot.bootId == 0 || slot.image.hasApplication(version));
+  }
+
+  /** Returns whether {@code replay} is current, and changes the version of any entry. */
+  boolean canReplay(GroupState group, Command.Replay replay) {
+    Long activationIndex = group.applications.floorKey(replay.checkpointIndex());
+    return activationIndex != null
+        && replay.checkpointIndex() == group.checkpoint.index()
+        && pinnedImage.hasApplication(replay.version())
+        && !group.applications.tailMap(activationIndex).values().stream()
+            .allMatch(replay.version()::equals);
   }
 
   static Rollout readFrom(Decoder decoder) {

@@ -10,6 +10,7 @@ import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall.FailureReport;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -119,6 +120,7 @@ final class StatusBuilder {
     if (!replica.imageError.isEmpty()) {
       alarms.add(new Alarm(AlarmType.IMAGE_REFUSED, group.id, settings.host(), replica.imageError));
     }
+    addApplicationAlarms(group, replica);
     List<GroupStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       slots.add(buildSlot(group, slot));
@@ -135,6 +137,24 @@ final class StatusBuilder {
         group.getNextTurnMicros(settings),
         slots,
         replica.getStatus());
+  }
+
+  private void addApplicationAlarms(GroupState group, LocalReplica replica) {
+    if (!group.divergence.isEmpty()) {
+      String message = "the replicas of group=" + group.id + " diverged: " + group.divergence;
+      alarms.add(new Alarm(AlarmType.DIVERGED, group.id, -1, message));
+    }
+    FailureReport report = replica.findRecentFailure().orElse(null);
+    if (report != null) {
+      AlarmType type =
+          report.diverged() ? AlarmType.REPLICA_DIVERGED : AlarmType.APPLICATION_FAILED;
+      String cause =
+          report.diverged()
+              ? "the replica diverged from the committed checkpoint"
+              : "an application call does not return, or ends the replica";
+      String message = cause + ": group=" + group.id + " " + report.location();
+      alarms.add(new Alarm(type, group.id, settings.host(), message));
+    }
   }
 
   /**

@@ -138,6 +138,12 @@ public final class WormholeCore {
     return orders.orderRebuild(state.getGroup(getReplica(group).groupId), slot, queueIfUnsafe);
   }
 
+  /** See {@code AdminClient#orderReplay}. */
+  public void orderReplay(int group) {
+    requireCoordinator();
+    orders.orderReplay(state.getGroup(getReplica(group).groupId));
+  }
+
   /** See {@code AdminClient#pinImage}. */
   public long pinImage(Image image, boolean ignoresFailures) {
     requireCoordinator();

@@ -123,6 +123,7 @@ public final class Wormhole {
         Image image = images.readImage(request.image());
         yield callOnLoop(() -> core.pinImage(image, request.force()));
       }
+      case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.group()));
       case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
     };
   }

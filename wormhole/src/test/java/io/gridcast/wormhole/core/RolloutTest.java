@@ -1,12 +1,14 @@
 package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
+import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +136,31 @@ class RolloutTest {
         .isEqualTo(expectedImage.manifest().applications());
     assertThat(newCell.getGroup(0).slots())
         .allMatch(slot -> slot.image().equals(expectedImage.digest()));
+  }
+
+  @Test
+  void replayReplacesActivationAfterCheckpointAndRefusesRepetition() {
+    activateNewVersion();
+    cell.runFor(20);
+    long activationIndex =
+        cell.entries.get(0).values().stream()
+            .filter(LogEntry.ApplicationActivated.class::isInstance)
+            .findFirst()
+            .orElseThrow()
+            .index();
+    assertThat(cell.getGroup(0).checkpointIndex()).isLessThan(activationIndex);
+    Digest correctedVersion = new Digest(3, 0, 0, 0);
+    Image image = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
+    assertThat(pinImage(image)).isEmpty();
+    cell.getCoordinator().core.orderReplay(0);
+    cell.waitUntil(1000, () -> getVersions().contains(correctedVersion));
+    cell.entries.get(0).remove(activationIndex);
+    cell.waitUntil(5000, cell::isComplete);
+    assertThat(countSlots(image)).isEqualTo(7);
+    assertThat(cell.entries.get(0).get(activationIndex))
+        .hasFieldOrPropertyWithValue("version", correctedVersion);
+    assertThatThrownBy(() -> cell.getCoordinator().core.orderReplay(0))
+        .hasMessageContaining("pin a corrected image");
   }
 
   private static Image createImage(int stateVersion, Digest... versions) {

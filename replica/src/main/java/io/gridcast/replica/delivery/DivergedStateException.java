@@ -1,0 +1,14 @@
+package io.gridcast.replica.delivery;
+
+import io.gridcast.wormhole.api.Digest;
+import org.jspecify.annotations.Nullable;
+
+/** This replica's state contradicts a committed checkpoint, which its successor restores. */
+public final class DivergedStateException extends IllegalStateException {
+  DivergedStateException(int group, String location, @Nullable Digest root, Digest committedRoot) {
+    super(
+        "diverged from group=%s in %s: root=%s, but the group committed root=%s"
+                .formatted(group, location, root, committedRoot)
+            + ": the application is not deterministic, or the log has forked");
+  }
+}

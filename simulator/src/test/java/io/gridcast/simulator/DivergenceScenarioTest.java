@@ -1,0 +1,206 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.cluster.SimulatedImages;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.WormholeCall.CheckpointVote;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToIntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Group 0 runs an application whose version 0 is faulty. Group 1 must not notice. */
+class DivergenceScenarioTest {
+  private static final byte TRIGGER = 100;
+
+  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+  private final RawClient client = scenario.createRawClient();
+  private long sequence;
+
+  /** Appends each update's byte to one row. {@code fault} supplies the byte for the trigger. */
+  private record AppendingApplication(
+      SimulatedReplica replica, ToIntFunction<SimulatedReplica> fault) implements StateMachine {
+    @Override
+    public byte[] applyUpdate(Message message, Transaction transaction) {
+      byte[] row = answerQuery(message, transaction);
+      row = Arrays.copyOf(row, row.length + 1);
+      byte value = message.payload()[0];
+      row[row.length - 1] = value == TRIGGER ? (byte) fault.applyAsInt(replica) : value;
+      transaction.put(new byte[1], row);
+      return row;
+    }
+
+    @Override
+    public byte[] answerQuery(Message message, StateReader state) {
+      return Objects.requireNonNullElse(state.get(new byte[1]), new byte[0]);
+    }
+  }
+
+  @Test
+  void reportsDivergedGroupAndReplaysItWithCorrectedVersion() {
+    installFault(replica -> replica.getSlot() % 3);
+    long triggerIndex = sendUpdate(TRIGGER).get(0).logIndex();
+    sendUpdate(2);
+    String message = waitForAlarm(AlarmType.DIVERGED).message();
+    assertThat(message).contains("group=0").endsWith("agreeing_slots=[[0,3,6],[1,4],[2,5]]");
+    assertRangeContains(message, triggerIndex);
+    assertThat(scenario.getCoverage("DIVERGED")).as("audit events").isOne();
+    replayAndExpect(1, TRIGGER, 2);
+  }
+
+  @Test
+  void reportsSingleDivergedReplicaAfterItsSuccessorHasJoined() {
+    installFault(replica -> replica.getSlot() == 6 ? 0 : TRIGGER);
+    SimulatedReplica diverging = scenario.getReplica(6);
+    long triggerIndex = sendUpdate(TRIGGER).get(0).logIndex();
+    sendUpdate(2);
+    scenario.waitForSuccessor(diverging);
+    assertRangeContains(waitForAlarm(AlarmType.REPLICA_DIVERGED).message(), triggerIndex);
+    assertThat(scenario.getCoverage("DIVERGED")).isZero();
+  }
+
+  @Test
+  void replaysGroupWhoseApplicationKillsEveryReplica() {
+    installFault(
+        replica -> {
+          replica.setCallFilter(call -> null);
+          replica.kill();
+          return 0;
+        });
+    sendUpdate(TRIGGER);
+    waitForAlarm(AlarmType.CRASH_LOOP);
+    replayAndExpect(1, TRIGGER);
+  }
+
+  @Test
+  void replaysGroupWhoseApplicationDoesNotReturn() {
+    installFault(
+        replica -> {
+          replica.pause();
+          return 0;
+        });
+    sendUpdate(TRIGGER);
+    waitForAlarm(AlarmType.STALLED);
+    replayAndExpect(1, TRIGGER);
+  }
+
+  @Test
+  void ignoresTwoHostileVotesThatPreventCheckpointOfFiveMembers() {
+    scenario.faults.killWormhole(2);
+    scenario.faults.killWormhole(3);
+    for (int slot = 0; slot < 2; slot++) {
+      Digest root = new Digest(slot, 1, 1, 1);
+      scenario
+          .compromiseReplica(slot)
+          .setCallFilter(
+              call ->
+                  call instanceof CheckpointVote vote
+                      ? new CheckpointVote(new Checkpoint(vote.checkpoint().index(), root))
+                      : call);
+    }
+    scenario.runTraffic(10, 2 * Nanos.SECOND);
+    long checkpointIndex = getGroupStatus(0).checkpointIndex();
+    scenario.runTraffic(10, 5 * Nanos.SECOND);
+    assertThat(getGroupStatus(0).checkpointIndex()).isEqualTo(checkpointIndex);
+    assertThat(scenario.getCoverage("DIVERGED")).isZero();
+  }
+
+  /** Restarts group 0 outside the simulator's checks of agreement, and applies the update 1. */
+  private void installFault(ToIntFunction<SimulatedReplica> fault) {
+    scenario.workload.getClients(0).forEach(checked -> checked.getProcess().kill());
+    scenario.group.setWrapperFactory(
+        replica -> {
+          scenario.group.compromiseReplica(replica);
+          return new ReplicaWrapper() {
+            @Override
+            public StateMachine createApplication(Digest version, StateMachine checked) {
+              boolean isFaulty = version.equals(SimulatedImages.getVersion(0));
+              return new AppendingApplication(replica, isFaulty ? fault : unused -> TRIGGER);
+            }
+          };
+        });
+    List<SimulatedReplica> predecessors = scenario.group.getReplicas();
+    predecessors.forEach(SimulatedReplica::kill);
+    predecessors.forEach(scenario::waitForSuccessor);
+    assertThat(sendUpdate(1)).isNotEmpty();
+  }
+
+  private void replayAndExpect(int... expectedValues) {
+    View otherView = getGroupStatus(1).view();
+    GroupStatus stopped = getGroupStatus(0);
+    Image image = scenario.cell.getImages().buildImage(1, false);
+    scenario.faults.pinImage(0, image);
+    scenario.waitUntil(
+        "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
+    scenario.cell.getHost(6).getWormhole().orElseThrow().submitCommand(core -> core.orderReplay(0));
+    scenario.waitUntil(
+        "7 members on the corrected image",
+        () ->
+            scenario.group.getReplicas().stream()
+                    .filter(
+                        replica ->
+                            scenario.group.isMember(replica) && replica.getImage().equals(image))
+                    .count()
+                == 7);
+    sendUpdate(3);
+    assertThat(sendUpdate(4))
+        .hasSize(7)
+        .allSatisfy(
+            reply ->
+                assertThat(reply.outcomes().get(0).value())
+                    .hasSize(expectedValues.length + 2)
+                    .startsWith(expectedValues)
+                    .endsWith(3, 4));
+    assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
+    assertThat(scenario.getStatus().alarms()).isEmpty();
+    assertThat(getGroupStatus(1).view()).isEqualTo(otherView);
+    assertThat(getGroupStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));
+  }
+
+  /** Returns the replies that arrive within one checkpoint interval. */
+  private List<ReplicaFrame.Reply> sendUpdate(int value) {
+    int replyCount = client.getReplies().size();
+    Operation update = new Operation(Operation.Kind.UPDATE, new byte[] {(byte) value});
+    client.sendRequest(Faults.ALL_HOSTS, client.signRequest(1, ++sequence, 0, update));
+    scenario.cell.runFor(Nanos.SECOND);
+    return client.getReplies().stream().skip(replyCount).toList();
+  }
+
+  private Alarm waitForAlarm(AlarmType type) {
+    scenario.waitUntil("alarm=" + type, () -> !findAlarms(type).isEmpty());
+    return findAlarms(type).get(0);
+  }
+
+  private List<Alarm> findAlarms(AlarmType type) {
+    return scenario.getStatus().alarms().stream().filter(alarm -> alarm.type() == type).toList();
+  }
+
+  private GroupStatus getGroupStatus(int group) {
+    return scenario.getStatus().groups().get(group);
+  }
+
+  private static void assertRangeContains(String message, long index) {
+    String[] bounds = message.replaceAll(".*indexes=(\\d+)\\.\\.(\\d+).*", "$1 $2").split(" ", -1);
+    assertThat(index).isBetween(Long.parseLong(bounds[0]), Long.parseLong(bounds[1]));
+  }
+}
