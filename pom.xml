@@ -88,6 +88,11 @@
       </dependency>
       <dependency>
         <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-upgrade</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
         <artifactId>gridcast-hostile</artifactId>
         <version>${project.version}</version>
       </dependency>

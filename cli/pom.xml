@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-upgrade</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
       <artifactId>gridcast-bench</artifactId>
       <scope>runtime</scope>
     </dependency>

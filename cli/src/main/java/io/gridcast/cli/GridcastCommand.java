@@ -18,6 +18,7 @@ import io.gridcast.cli.operations.RebuildCommand;
 import io.gridcast.cli.operations.ReplayCommand;
 import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
+import io.gridcast.cli.operations.UpgradeCommand;
 import io.gridcast.deployment.ToolCommand;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -93,6 +94,7 @@ public final class GridcastCommand {
     subcommands.add(ClientCommand.class);
     subcommands.add(ImageCommand.class);
     subcommands.add(ColdStartCommand.class);
+    subcommands.add(UpgradeCommand.class);
 
     // Measurement.
     ServiceLoader.load(ToolCommand.class).stream().forEach(tool -> subcommands.add(tool.type()));

@@ -66,7 +66,7 @@ class ArchitectureTest {
         "replica",
         "grid",
         "deployment",
-        "monitoring");
+        "monitoring", "upgrade");
   }
 
   @Test

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.bundle.RosterStore;
+import io.gridcast.deployment.host.Isolation;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Digest;
@@ -47,5 +49,24 @@ class ReleasedBundlesTest {
             new RosterEntry(ClientId.ofSubstation(2), 0, true),
             new RosterEntry(ClientId.ofSubstation(4), 1, false))
         .endsWith(RosterEntry.AUTHORITY);
+  }
+
+  @Test
+  void upgradeGivesTheHostBundlesACurrentImageAndKeepsTheirKeys() throws Exception {
+    Path fleet = ReleaseFixture.unpackInto(directory).resolve("fleet");
+    HostBundle released = Deployment.open(fleet).getHostBundle("north-7");
+
+    assertThat(
+            Upgrade.upgradeDeployment(
+                Deployment.open(fleet), line -> {}))
+        .isTrue();
+
+    HostBundle upgraded = Deployment.open(fleet).getHostBundle("north-7");
+    assertThat(upgraded.getImageStore().listApplications(upgraded.image())).hasSize(1);
+    assertThat(upgraded.wormholeKeys()).isEqualTo(released.wormholeKeys());
+    assertThat(
+            Upgrade.upgradeDeployment(
+                Deployment.open(fleet), line -> {}))
+        .isFalse();
   }
 }

@@ -11,6 +11,7 @@ import io.gridcast.deployment.host.Isolation;
 import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
+import io.gridcast.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,8 +61,7 @@ public final class DevCommand extends OperatorCommand {
     RecoveryPlan.compute(inventory).checkFeasible();
     Deployment.createDirectory(directory);
     try (DirectoryLock lock = DirectoryLock.acquire(directory);
-        LocalCell cell =
-            startCell(Deployment.createDevelopment(directory, inventory, application.jar))) {
+        LocalCell cell = startCell(directory, inventory)) {
       Foreground.closeOnExit(cell);
       List<String> missingGuards = cell.getIsolation().getMissingGuards();
       if (!missingGuards.isEmpty()) {
@@ -75,9 +75,13 @@ public final class DevCommand extends OperatorCommand {
     }
   }
 
-  private LocalCell startCell(Deployment opened) throws IOException {
+  private LocalCell startCell(Path directory, Inventory inventory)
+      throws IOException, InterruptedException {
+    if (Deployment.isDeployment(directory) && Deployment.open(directory).isDevelopment()) {
+      Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
+    }
     return LocalCell.start(
-        opened,
+        Deployment.createDevelopment(directory, inventory, application.jar),
         LaunchOptions.DEFAULT.withLog(this::printNote),
         isolationDisabled ? Isolation.createDisabled() : Isolation.createLocal());
   }

@@ -163,6 +163,11 @@ public record HostBundle(
     return new AdminClient(runDirectory.resolve("admin").resolve("socket"), timeout);
   }
 
+  /** Names another image in the bundle's files. */
+  public void replaceImage(Digest newImage) throws IOException {
+    new HostBundle(directory, inventory, host, newImage, authorityKey, wormholeKeys).writeFiles();
+  }
+
   void writeFiles() throws IOException {
     StringBuilder text =
         new StringBuilder(

@@ -11,16 +11,19 @@ import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
 final class EntryHistory implements Encodable {
-  private long firstIndex = 1;
+  private long firstIndex;
   private int count;
   private byte[] bytes = new byte[1024];
 
   /** Entry {@code firstIndex + i} spans {@code offsets[i]} to {@code offsets[i + 1]}. */
   private int[] offsets = new int[16];
 
+  EntryHistory(long firstIndex) {
+    this.firstIndex = firstIndex;
+  }
+
   static EntryHistory readFrom(Decoder decoder) {
-    EntryHistory history = new EntryHistory();
-    history.firstIndex = decoder.getCounter();
+    EntryHistory history = new EntryHistory(decoder.getCounter());
     int[] offsets =
         new int[decoder.getBoundedInt("offsetBytes", decoder.getRemaining()) / Integer.BYTES];
     ByteBuffer.wrap(decoder.getFixedBytes(offsets.length * Integer.BYTES))

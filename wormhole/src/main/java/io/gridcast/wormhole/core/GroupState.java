@@ -55,7 +55,7 @@ final class GroupState implements Encodable {
 
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
-  EntryHistory history = new EntryHistory();
+  EntryHistory history = new EntryHistory(1);
   @Nullable Rebuild rebuild;
 
   /** How the votes for the next checkpoint differ, or empty. */

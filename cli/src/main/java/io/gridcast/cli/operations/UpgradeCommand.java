@@ -1,0 +1,56 @@
+package io.gridcast.cli.operations;
+
+import io.gridcast.cli.DeploymentOption;
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.deployment.files.DirectoryLock;
+import io.gridcast.deployment.host.Isolation;
+import io.gridcast.upgrade.Upgrade;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The offline conversion of an earlier release's data. */
+@Command(
+    name = "upgrade",
+    description = {
+      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0.",
+      "It can be repeated, and keeps the release's files in subdirectories named 0.1.0."
+    })
+public final class UpgradeCommand extends OperatorCommand {
+  @Mixin private DeploymentOption deployment = new DeploymentOption();
+
+  @Parameters(
+      paramLabel = "STATE",
+      description = "For a host: copies of the state directories of its cell's other hosts.")
+  private List<Path> stateDirectories = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = deployment.getDirectory();
+    printLine(
+        upgradeDirectory(directory) ? "upgraded " + directory : directory + " needs no upgrade");
+    return 0;
+  }
+
+  private boolean upgradeDirectory(Path directory) throws IOException, InterruptedException {
+    if (HostBundle.isBundle(directory)) {
+      return Upgrade.upgradeHost(
+          HostBundle.open(directory), stateDirectories, this::printNote);
+    }
+    Deployment opened = Deployment.open(directory);
+    if (!stateDirectories.isEmpty()) {
+      throw new ConfigurationException(
+          "directory=" + directory + " is not a host bundle, so it takes no STATE");
+    }
+    DirectoryLock lock = DirectoryLock.acquire(directory);
+    try (lock) {
+      return Upgrade.upgradeDeployment(opened, this::printNote);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package io.gridcast.upgrade;
+
+import java.nio.file.Path;
+import io.gridcast.deployment.config.IsolationSpec;
+import java.io.File;
+import io.gridcast.deployment.host.Sandbox;
+import io.gridcast.deployment.bundle.ImageStore;
+import java.io.EOFException;
+import java.util.concurrent.FutureTask;
+import io.gridcast.replica.storage.StateStore;
+import io.gridcast.wormhole.api.Digest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Gives a {@link ReplayMain} its entries, and carries out its reads and writes. */
+final class Replay {
+  private static final int MAX_CALL_FIELDS = 4;
+
+  private Replay() {}
+
+  static void applyEntries(IsolationSpec isolation, Path image, ReleasedLog.Group group, Map<Digest, byte[]> batches, StateStore store, Runnable afterEntry) throws IOException, InterruptedException {
+    Path upgradeJar = ImageStore.locateClass(ReplayMain.class.getName());
+    List<String> command = List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-Xlog:disable", "-Xmx768m", "-Xss512k",
+        "-cp", String.join(File.pathSeparator, image + "/*", image + "/application/*", upgradeJar.toString()),
+        ReplayMain.class.getName(), Integer.toString(group.id()), Long.toString(group.checkpoint().index()));
+    try (Sandbox sandbox = Sandbox.open(isolation)) {
+      Process process = sandbox.startProcess(List.of(image, upgradeJar), command);
+      new Thread(new FutureTask<>(() -> process.getErrorStream().transferTo(System.err)), "replay-errors").start();
+      try {
+        serveCalls(new ReplayChannel(process.getInputStream(), process.getOutputStream()), group.entries(), batches, store, afterEntry);
+      } catch (EOFException e) {
+        throw new IOException("the replay of group=" + group.id() + " ended with exitCode=" + process.waitFor(), e);
+      } finally {
+        process.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  private static void serveCalls(
+      ReplayChannel channel,
+      List<ReleasedLog.Entry> entries,
+      Map<Digest, byte[]> batches,
+      StateStore store,
+      Runnable afterEntry)
+      throws IOException {
+    Iterator<ReleasedLog.Entry> remainingEntries = entries.iterator();
+    while (true) {
+      List<byte[]> call = channel.readFields(MAX_CALL_FIELDS);
+      switch (ReplayChannel.Call.valueOf(new String(call.get(0), StandardCharsets.US_ASCII))) {
+        case NEXT_ENTRY -> {
+          afterEntry.run();
+          channel.writeFields(
+              remainingEntries.hasNext()
+                  ? listFields(remainingEntries.next(), batches)
+                  : List.of());
+        }
+        case GET -> channel.writeFields(Stream.ofNullable(store.get(call.get(1))).toList());
+        case SCAN ->
+            channel.writeFields(
+                store.scan(call.get(1), call.get(2), ByteBuffer.wrap(call.get(3)).getInt()).stream()
+                    .flatMap(row -> Stream.of(row.getKey(), row.getValue()))
+                    .toList());
+        case PUT -> store.put(call.get(1), call.get(2));
+        case DELETE -> store.delete(call.get(1));
+        case FINISH -> {
+          return;
+        }
+      }
+    }
+  }
+
+  private static List<byte[]> listFields(ReleasedLog.Entry entry, Map<Digest, byte[]> batches) {
+    return entry.batch() == null
+        ? List.of(entry.encoding())
+        : List.of(entry.encoding(), Objects.requireNonNull(batches.get(entry.batch())));
+  }
+}
