@@ -70,3 +70,25 @@ returns could then lose that result in a crash, with the command acknowledged.
 - A slow rank 0 keeps a busy client. Every rule that we considered also scatters clients under load.
 - `RequestPacer` doubles the latency of a small group on a slow disk. A cap of 50 ms on its interval took the
   simulated steady maximum from 125 to 100 ms, but the simulator does not charge for the added requests.
+
+## A slow proposer on a wide-area network
+
+`WideAreaAttackTest`'s burst passed on seed 1 by chance: the slowest message took over 200 ms on 5 of 16 seeds, and
+an unrelated change of timing made seed 1 one of them. The slow messages were not at the burst's onset, as first
+guessed. Their clients had kept a hostile proposer for seconds. Two rules took distance for load. A hedging
+member waited three times its own commit time, which is 40 ms of network there, and the client's pacer then
+added its interval to that wait.
+
+Slowest message in simulated ms, over seeds 1 to 12:
+
+| change | worst | median | seeds over 200 |
+| --- | --- | --- | --- |
+| none | 226 | 184 | 2 |
+| no pacing at all, for comparison | 206 | 172 | 1 |
+| an allowance of one commit time in place of two | 208 | 187 | 3 |
+| the pacer's slack is two round trips | 206 | 173 | 1 |
+| a hedge's wait leaves out one round trip | 218 | 186 | 3 |
+| a hedge's wait leaves out two round trips | 194 | 168 | 0 |
+| that and the slack (kept) | 183 | 167 | 0 |
+
+Neither changes anything at a round trip of 1 ms. The margin is still small.

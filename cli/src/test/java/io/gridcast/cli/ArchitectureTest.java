@@ -66,7 +66,8 @@ class ArchitectureTest {
         "replica",
         "grid",
         "deployment",
-        "monitoring", "upgrade");
+        "monitoring",
+        "upgrade");
   }
 
   @Test

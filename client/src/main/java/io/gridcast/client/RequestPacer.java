@@ -26,7 +26,7 @@ final class RequestPacer {
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
 
-  /** The baseline is that of direct votes. A lane's further hop is not queueing. */
+  /** The baseline is that of direct votes. A lane's further hop and a hedge are not queueing. */
   private final long slackNanos;
 
   private final LatencyEstimate latency = new LatencyEstimate();
@@ -43,7 +43,8 @@ final class RequestPacer {
   private boolean wasCoalesced;
 
   RequestPacer(long hedgeDelayNanos) {
-    slackNanos = hedgeDelayNanos - TimeUnit.MILLISECONDS.toNanos(1);
+    long roundTripNanos = hedgeDelayNanos - TimeUnit.MILLISECONDS.toNanos(2);
+    slackNanos = 2 * roundTripNanos;
   }
 
   void addSample(long latencyNanos, long nowNanos) {

@@ -1,10 +1,8 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.host.Isolation;
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.file.NodeFile;
@@ -14,8 +12,6 @@ import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.core.InitialGroup;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;
-import java.io.EOFException;
-import java.io.File;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -40,10 +36,7 @@ final class HostUpgrade {
   private final List<ReleasedHost> hosts;
   private final Consumer<String> progress;
 
-  HostUpgrade(
-      HostBundle bundle,
-      List<Path> stateDirectories,
-      Consumer<String> progress)
+  HostUpgrade(HostBundle bundle, List<Path> stateDirectories, Consumer<String> progress)
       throws IOException {
     this.bundle = bundle;
     this.progress = line -> progress.accept(bundle.host().name() + ": " + line);
@@ -128,7 +121,8 @@ final class HostUpgrade {
     }
     try (OfflineState state = new OfflineState(directory, stateFiles)) {
       StateStore store = state.restoreRoot(group.checkpoint().root());
-      Replay.applyEntries(bundle.inventory().isolation(), image, group, batches, store, state::flushIfLarge);
+      Replay.applyEntries(
+          bundle.inventory().isolation(), image, group, batches, store, state::flushIfLarge);
       StateMigration.migrateState(store, state::flushWrites);
       return new InitialGroup(
           group.id(),

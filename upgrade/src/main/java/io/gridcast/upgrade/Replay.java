@@ -1,21 +1,21 @@
 package io.gridcast.upgrade;
 
-import java.nio.file.Path;
-import io.gridcast.deployment.config.IsolationSpec;
-import java.io.File;
-import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.deployment.bundle.ImageStore;
-import java.io.EOFException;
-import java.util.concurrent.FutureTask;
+import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Digest;
+import java.io.EOFException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
 /** Gives a {@link ReplayMain} its entries, and carries out its reads and writes. */
@@ -24,20 +24,46 @@ final class Replay {
 
   private Replay() {}
 
-  static void applyEntries(IsolationSpec isolation, Path image, ReleasedLog.Group group, Map<Digest, byte[]> batches, StateStore store, Runnable afterEntry) throws IOException, InterruptedException {
+  static void applyEntries(
+      IsolationSpec isolation,
+      Path image,
+      ReleasedLog.Group group,
+      Map<Digest, byte[]> batches,
+      StateStore store,
+      Runnable afterEntry)
+      throws IOException, InterruptedException {
     Path upgradeJar = ImageStore.locateClass(ReplayMain.class.getName());
-    List<String> command = List.of(
-        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-        "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-XX:-UsePerfData", "-Xlog:disable", "-Xmx768m", "-Xss512k",
-        "-cp", String.join(File.pathSeparator, image + "/*", image + "/application/*", upgradeJar.toString()),
-        ReplayMain.class.getName(), Integer.toString(group.id()), Long.toString(group.checkpoint().index()));
+    List<String> command =
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UseSerialGC",
+            "-XX:-UsePerfData",
+            "-Xlog:disable",
+            "-Xmx768m",
+            "-Xss512k",
+            "-cp",
+            String.join(
+                File.pathSeparator, image + "/*", image + "/application/*", upgradeJar.toString()),
+            ReplayMain.class.getName(),
+            Integer.toString(group.id()),
+            Long.toString(group.checkpoint().index()));
     try (Sandbox sandbox = Sandbox.open(isolation)) {
       Process process = sandbox.startProcess(List.of(image, upgradeJar), command);
-      new Thread(new FutureTask<>(() -> process.getErrorStream().transferTo(System.err)), "replay-errors").start();
+      new Thread(
+              new FutureTask<>(() -> process.getErrorStream().transferTo(System.err)),
+              "replay-errors")
+          .start();
       try {
-        serveCalls(new ReplayChannel(process.getInputStream(), process.getOutputStream()), group.entries(), batches, store, afterEntry);
+        serveCalls(
+            new ReplayChannel(process.getInputStream(), process.getOutputStream()),
+            group.entries(),
+            batches,
+            store,
+            afterEntry);
       } catch (EOFException e) {
-        throw new IOException("the replay of group=" + group.id() + " ended with exitCode=" + process.waitFor(), e);
+        throw new IOException(
+            "the replay of group=" + group.id() + " ended with exitCode=" + process.waitFor(), e);
       } finally {
         process.destroyForcibly().waitFor();
       }

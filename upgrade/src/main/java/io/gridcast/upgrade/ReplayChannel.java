@@ -40,7 +40,9 @@ final class ReplayChannel {
     }
   }
 
-  void flushOutput() throws IOException { output.flush(); }
+  void flushOutput() throws IOException {
+    output.flush();
+  }
 
   List<byte[]> readFields(int maxFieldCount) throws IOException {
     flushOutput();

@@ -55,7 +55,7 @@ public final class ReplayMain {
     }
     executor.callMethod("sealCheckpoint");
     sendCall(Call.FINISH);
- channel.flushOutput();
+    channel.flushOutput();
   }
 
   private @Nullable Object callStore(String methodName, Object[] arguments) throws IOException {

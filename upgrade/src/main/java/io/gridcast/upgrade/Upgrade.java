@@ -4,7 +4,6 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.host.Isolation;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,9 +26,7 @@ public final class Upgrade {
    * @return false if there was nothing to convert
    */
   public static boolean upgradeHost(
-      HostBundle bundle,
-      List<Path> stateDirectories,
-      Consumer<String> progress)
+      HostBundle bundle, List<Path> stateDirectories, Consumer<String> progress)
       throws IOException, InterruptedException {
     return upgradeHosts(List.of(bundle), stateDirectories, progress);
   }
@@ -39,8 +36,7 @@ public final class Upgrade {
    *
    * @return false if there was nothing to convert
    */
-  public static boolean upgradeDeployment(
-      Deployment deployment, Consumer<String> progress)
+  public static boolean upgradeDeployment(Deployment deployment, Consumer<String> progress)
       throws IOException, InterruptedException {
     List<HostBundle> bundles = deployment.getHostBundles();
     if (deployment.isDevelopment()) {
@@ -73,9 +69,7 @@ public final class Upgrade {
   }
 
   private static boolean upgradeHosts(
-      List<HostBundle> bundles,
-      List<Path> stateDirectories,
-      Consumer<String> progress)
+      List<HostBundle> bundles, List<Path> stateDirectories, Consumer<String> progress)
       throws IOException, InterruptedException {
     boolean hasConverted = false;
     for (HostBundle bundle : bundles) {

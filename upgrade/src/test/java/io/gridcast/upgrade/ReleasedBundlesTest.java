@@ -7,7 +7,6 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.bundle.RosterStore;
-import io.gridcast.deployment.host.Isolation;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Digest;
@@ -56,17 +55,11 @@ class ReleasedBundlesTest {
     Path fleet = ReleaseFixture.unpackInto(directory).resolve("fleet");
     HostBundle released = Deployment.open(fleet).getHostBundle("north-7");
 
-    assertThat(
-            Upgrade.upgradeDeployment(
-                Deployment.open(fleet), line -> {}))
-        .isTrue();
+    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isTrue();
 
     HostBundle upgraded = Deployment.open(fleet).getHostBundle("north-7");
     assertThat(upgraded.getImageStore().listApplications(upgraded.image())).hasSize(1);
     assertThat(upgraded.wormholeKeys()).isEqualTo(released.wormholeKeys());
-    assertThat(
-            Upgrade.upgradeDeployment(
-                Deployment.open(fleet), line -> {}))
-        .isFalse();
+    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isFalse();
   }
 }

@@ -5,7 +5,6 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.DirectoryLock;
-import io.gridcast.deployment.host.Isolation;
 import io.gridcast.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,8 +39,7 @@ public final class UpgradeCommand extends OperatorCommand {
 
   private boolean upgradeDirectory(Path directory) throws IOException, InterruptedException {
     if (HostBundle.isBundle(directory)) {
-      return Upgrade.upgradeHost(
-          HostBundle.open(directory), stateDirectories, this::printNote);
+      return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, this::printNote);
     }
     Deployment opened = Deployment.open(directory);
     if (!stateDirectories.isEmpty()) {

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class HedgePolicy {
   private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long LAN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
   private static final long MAX_LOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** A commit takes two syncs and several hops, which slow down together. */
@@ -39,6 +40,8 @@ final class HedgePolicy {
 
   /** How long each rank is given. It grows under load, where a hedge only adds to the load. */
   private long turnNanos;
+
+  private long commitNanos;
 
   HedgePolicy(ReplicaContext context, Peers peers, Voter voter) {
     this.context = context;
@@ -70,8 +73,11 @@ final class HedgePolicy {
             MAX_LOAD_NANOS,
             Math.max(
                 ownCommitTime.getNanos(nowNanos), COMMIT_PER_SYNC * voter.getSyncNanos(nowNanos)));
-    turnNanos = Math.max(hedgeDelayNanos, loadNanos);
-    allowanceNanos = Math.max(hedgeDelayNanos, 2 * loadNanos);
+    commitNanos = Math.max(hedgeDelayNanos, loadNanos);
+    // Distance is not load: counting it would only let a slow proposer hold requests for longer.
+    long localNanos = loadNanos - 2 * Math.max(0, hedgeDelayNanos - LAN_HEDGE_DELAY_NANOS);
+    turnNanos = Math.max(hedgeDelayNanos, localNanos);
+    allowanceNanos = Math.max(hedgeDelayNanos, 2 * localNanos);
     int memberSlots = 0;
     reliableSlots = 0;
     busySlots = 0;
@@ -82,7 +88,7 @@ final class HedgePolicy {
       }
       memberSlots |= 1 << slot;
       Lane lane = voter.getLane(slot);
-      boolean isStuck = lane.getOldestVoteNanos() < nowNanos - STUCK_NANOS - 4 * turnNanos;
+      boolean isStuck = lane.getOldestVoteNanos() < nowNanos - STUCK_NANOS - 4 * commitNanos;
       if (peers.isResponsive(slot, nowNanos) && !isStuck && !lane.isBlocked) {
         reliableSlots |= 1 << slot;
       }
@@ -99,7 +105,7 @@ final class HedgePolicy {
 
   /** Returns by how much this replica's recent commits took longer than on an unloaded group. */
   long getQueueingNanos() {
-    return Math.max(0, turnNanos - 2 * context.getSettings().hedgeDelayNanos());
+    return Math.max(0, commitNanos - 2 * context.getSettings().hedgeDelayNanos());
   }
 
   /**
