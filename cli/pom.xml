@@ -101,6 +101,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- Each class runs its own cell, which needs about 8 cores while it starts. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>
           </systemPropertyVariables>

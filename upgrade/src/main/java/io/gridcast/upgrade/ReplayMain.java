@@ -42,7 +42,9 @@ public final class ReplayMain {
         loadClass("replica.execution.Executor")
             .createInstance(store, application, group, 1L)
             .callMethod("resumeFrom", checkpointIndex);
-    for (List<byte[]> entry = requestFields(Call.NEXT_ENTRY); !entry.isEmpty(); entry = requestFields(Call.NEXT_ENTRY)) {
+    for (List<byte[]> entry = requestFields(Call.NEXT_ENTRY);
+        !entry.isEmpty();
+        entry = requestFields(Call.NEXT_ENTRY)) {
       Object requests =
           entry.size() == 1
               ? List.of()
