@@ -11,11 +11,12 @@
  * names, and a restart clears the host's bit everywhere. A lost disk holds any shorter log and any
  * earlier term, possibly none, and counts until its host is a voter again. The model lets any host
  * that is not a voter attempt a cold start at any time, and does not know that a disk is empty; the
- * product is stricter in both.
+ * product is stricter in both. A host that reports another log counts as a lost disk, and gives no
+ * promise. The model has one history: a forced start gives up its properties.
  *
  * Broken variants: -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
  * -DCOUNT_UNSYNCED_ENTRY, -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT,
- * -DCOLD_START_MIN=<a bare majority>.
+ * -DCOLD_START_SKIPS_INTACT_DISK, -DCOLD_START_MIN=<a bare majority>.
  */
 #ifndef HOST_COUNT
 #define HOST_COUNT 3
@@ -278,8 +279,20 @@ inline step_alone() {
 #define is_invited has(hosts[self].invited_boots, peer)
 #endif
 
+#ifdef COLD_START_SKIPS_INTACT_DISK
+#define has_other_log !has(voters, peer)
+#else
+#define has_other_log has(lost_disks, peer)
+#endif
+
 inline step_with_peer() {
   if
+  :: d_step {
+       hosts[self].role == COLD_CANDIDATE && has_other_log && !has(hosts[self].supporters, peer) &&
+       count(hosts[self].supporters & ~hosts[self].invited_boots) < MAX_LOST_DISKS;
+       hosts[self].supporters = hosts[self].supporters | bit(peer);
+       hosts[self].invited_boots = hosts[self].invited_boots & ~bit(peer)
+     }
   :: d_step {
        hosts[self].role == CANDIDATE && has(voters, peer) && may_support;
        enter_term(peer, hosts[self].term);

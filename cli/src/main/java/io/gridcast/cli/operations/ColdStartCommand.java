@@ -33,7 +33,7 @@ public final class ColdStartCommand extends OperatorCommand {
     }
     for (HostReport host : status.hosts()) {
       WormholeStatus answer = host.status();
-      if (answer == null || host.hasCoordinator()) {
+      if (answer == null || host.hasCoordinator() || host.isHalted()) {
         continue;
       }
       String reachableHosts = "hosts=" + answer.cell().log().reachableHosts();
@@ -41,8 +41,8 @@ public final class ColdStartCommand extends OperatorCommand {
         throw new ConfigurationException(
             "only "
                 + reachableHosts
-                + " are reachable: messages that others committed may be lost, and the others must"
-                + " stay off until their disks are emptied; confirm with --accept-data-loss");
+                + " are reachable: messages that others committed may be lost;"
++ " confirm with --accept-data-loss");
       }
       host.bundle().createAdminClient(Duration.ofSeconds(10)).forceColdStart();
       printLine("ordered a cold start of cell=" + host.getCell() + " from " + reachableHosts);

@@ -12,7 +12,7 @@ import picocli.CommandLine.Mixin;
     name = "format",
     description = {
       "Create a host's empty cell log, once, before a new cell's first start.",
-      "Never format a host that replaces another: it would vote as if it had forgotten nothing."
+      "A host that replaces another needs no format. Six formatted hosts start an empty cell."
     })
 public final class FormatCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();

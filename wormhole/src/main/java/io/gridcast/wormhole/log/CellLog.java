@@ -296,7 +296,7 @@ public final class CellLog {
       node.application.onReports(sender, reports.bytes());
     } else {
       if (frame.senderTerm() > node.store.getTerm()) {
-        node.adoptTerm(frame.senderTerm(), sender);
+        node.adoptTerm(frame.senderTerm());
         updateRole(nowNanos);
       }
       if (frame.senderTerm() == node.store.getTerm()) {

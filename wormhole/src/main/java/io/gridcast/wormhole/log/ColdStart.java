@@ -47,7 +47,7 @@ final class ColdStart {
           } else if (!probe.syncingPromise()) {
             participants.add(host);
             logCount += probe.last().index() > 0 ? 1 : 0;
-            if (probe.diskEmpty() || (probe.newlyFormatted() && last.hasAdmitted(host))) {
+            if (probe.diskEmpty() || (probe.last().index() == 0 && last.wasSyncedBy(host))) {
               lostDiskHosts.add(host);
             }
           }

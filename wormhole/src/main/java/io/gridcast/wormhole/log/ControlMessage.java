@@ -17,7 +17,6 @@ sealed interface ControlMessage extends Encodable {
   /**
    * Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs.
    *
-   * @param newlyFormatted whether the sender has been in no term
    * @param coldCandidate whether a rule lets the sender form a term
    * @param heardHostMask bit i is set if the sender has a recent probe from host i
    */
@@ -29,7 +28,7 @@ sealed interface ControlMessage extends Encodable {
       boolean diskEmpty,
       boolean hasCoordinator,
       boolean forced,
-      boolean newlyFormatted,
+      
       boolean syncingPromise,
       boolean coldCandidate,
       boolean halted,
@@ -40,7 +39,7 @@ sealed interface ControlMessage extends Encodable {
     public void writeTo(Encoder encoder) {
       encoder.putByte(0).putLong(wallMicros).putLong(epochMicros).putLong(cellMicros);
       encoder.putBoolean(voter).putBoolean(diskEmpty);
-      encoder.putBoolean(hasCoordinator).putBoolean(forced).putBoolean(newlyFormatted);
+      encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
       encoder.putByte(heardHostMask).put(last);
     }
@@ -133,7 +132,6 @@ sealed interface ControlMessage extends Encodable {
               decoder.getLong(),
               decoder.getLong(),
               decoder.getLong(),
-              decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),

@@ -153,11 +153,7 @@ final class Coordinator {
   /** The restart rule: a new boot votes only after the others have committed its id. */
   private void appendBootRecord() {
     for (FollowerProgress follower : followers) {
-      // A host is first named once it has synced a term, or its disk would count as lost.
-      if (follower.answered
-          && !follower.voter
-          && follower.bootRecordIndex == 0
-          && (follower.matchIndex > 0 || node.store.getLast().hasAdmitted(follower.host))) {
+      if (follower.answered && !follower.voter && follower.bootRecordIndex == 0) {
         appendRecord(Kind.ORDINARY, List.of(new Boot(follower.host, follower.bootId)), NO_PAYLOAD);
         follower.bootRecordIndex = node.store.getLastIndex();
       }
@@ -166,14 +162,17 @@ final class Coordinator {
 
   private void appendRecord(Kind kind, List<Boot> boots, byte[] payload) {
     LogPosition last = node.store.getLast();
+    int syncedHostMask = syncedIndex > 0 ? 1 << node.host : 0;
+    for (FollowerProgress follower : followers) {
+      syncedHostMask |= follower.matchIndex > 0 ? 1 << follower.host : 0;
+    }
     node.store.appendRecord(
         LogRecord.create(
             last.index() + 1,
             last.hash(),
             term,
             node.getCellMicros(),
-            node.commitIndex,
-            kind,
+            node.commitIndex, syncedHostMask, kind,
             boots,
             payload));
     node.runWhenSynced(

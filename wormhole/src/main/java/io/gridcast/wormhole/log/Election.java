@@ -87,7 +87,7 @@ final class Election {
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),
         nowNanos < forcedUntilNanos,
-        node.store.getTerm() == 0,
+        
         syncingPromise,
         coldCandidateSinceNanos != NEVER,
         !node.forkEvidence.isEmpty(),
@@ -240,7 +240,7 @@ final class Election {
   }
 
   private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {
-    node.adoptTerm(term, candidate);
+    node.adoptTerm(term);
     promiseDeadlineNanos = node.ports.getNanos() + node.settings.hostTimeout().toNanos();
     node.candidateHost = candidate;
     node.voter &= ballot != Ballot.COLD_VOTE;

@@ -37,6 +37,12 @@ final class Follower {
     this.node = node;
     this.coordinatorHost = coordinatorHost;
     term = node.store.getTerm();
+    // A disk that was formatted again counts as lost until it has caught up.
+    ControlMessage.Probe probe = node.peers.get(coordinatorHost).probe;
+    if (node.store.getLastIndex() == 0 && probe != null && probe.last().wasSyncedBy(node.host)) {
+      node.store.writePromise(term, true);
+      node.runWhenSynced(() -> {});
+    }
   }
 
   /** Returns whether everything from earlier terms has been applied. */

@@ -136,10 +136,8 @@ final class LogNode {
   }
 
   /** Leaves the current term, and with it its coordinator. */
-  void adoptTerm(long term, int sourceHost) {
-    ControlMessage.Probe source = peers.get(sourceHost).probe;
-    boolean reformatted = store.getTerm() == 0 && source != null && source.last().hasAdmitted(host);
-    store.writePromise(term, store.isDiskEmpty() || reformatted);
+  void adoptTerm(long term) {
+ store.writePromise(term, store.isDiskEmpty());
     coordinatorHost = NO_HOST;
     candidateHost = NO_HOST;
   }

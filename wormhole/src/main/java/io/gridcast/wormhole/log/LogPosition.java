@@ -12,7 +12,7 @@ import java.util.List;
  * Identifies a record and, through its hash, every record before it.
  *
  * @param commitIndex what was known to be committed when the record was appended
- * @param admittedHostMask bit i is set if a record has named a boot of host i
+ * @param syncedHostMask bit i is set if host i is known to have synced a part of this log
  * @param branches the log's most recent branches, oldest first
  */
 record LogPosition(
@@ -21,7 +21,7 @@ record LogPosition(
     long timestampMicros,
     long commitIndex,
     Digest hash,
-    int admittedHostMask,
+    int syncedHostMask,
     List<Branch> branches)
     implements Encodable {
   static final LogPosition START =
@@ -43,17 +43,13 @@ record LogPosition(
         nextBranches.remove(0);
       }
     }
-    int nextMask = admittedHostMask;
-    for (LogRecord.Boot boot : record.boots()) {
-      nextMask |= 1 << boot.host();
-    }
     return new LogPosition(
         record.index(),
         record.term(),
         record.timestampMicros(),
         Math.max(commitIndex, record.commitIndex()),
         record.hash(),
-        nextMask,
+        syncedHostMask | record.syncedHostMask(),
         nextBranches);
   }
 
@@ -65,9 +61,9 @@ record LogPosition(
     return getBranch(index).id();
   }
 
-  /** A host that was admitted, and is now newly formatted, has lost its disk. */
-  boolean hasAdmitted(int host) {
-    return (admittedHostMask >> host & 1) == 1;
+  /** If that host now has no record, it was formatted again, and has lost its disk. */
+  boolean wasSyncedBy(int host) {
+    return (syncedHostMask >> host & 1) == 1;
   }
 
   boolean isHistoryCommitted() {
@@ -151,7 +147,7 @@ record LogPosition(
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putLong(index).putLong(term).putLong(timestampMicros).putLong(commitIndex);
-    encoder.put(hash).putByte(admittedHostMask).putList(branches);
+    encoder.put(hash).putByte(syncedHostMask).putList(branches);
   }
 
   @Override

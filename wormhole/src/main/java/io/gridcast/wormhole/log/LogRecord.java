@@ -11,6 +11,7 @@ import java.util.List;
  * One record of the cell log. Its hash covers its predecessor's, so equal hashes mean equal logs.
  *
  * @param commitIndex what its author knew to be committed
+ * @param syncedHostMask bit i is set if its author knew that host i had synced a record
  * @param boots the boots that this record admits to quorums
  * @param payload opaque to the log
  */
@@ -18,8 +19,7 @@ public record LogRecord(
     long index,
     long term,
     long timestampMicros,
-    long commitIndex,
-    Kind kind,
+    long commitIndex, int syncedHostMask, Kind kind,
     List<Boot> boots,
     byte[] payload,
     Digest previousHash,
@@ -48,8 +48,7 @@ public record LogRecord(
       Digest previousHash,
       long term,
       long timestampMicros,
-      long commitIndex,
-      Kind kind,
+      long commitIndex, int syncedHostMask, Kind kind,
       List<Boot> boots,
       byte[] payload) {
     LogRecord unhashed =
@@ -57,8 +56,7 @@ public record LogRecord(
             index,
             term,
             timestampMicros,
-            commitIndex,
-            kind,
+            commitIndex, syncedHostMask, kind,
             boots,
             payload,
             previousHash,
@@ -66,7 +64,7 @@ public record LogRecord(
     Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + unhashed.getEncodedSize());
     Digest hash = Digest.compute(encoder.put(previousHash).putLong(index).put(unhashed).toBytes());
     return new LogRecord(
-        index, term, timestampMicros, commitIndex, kind, boots, payload, previousHash, hash);
+        index, term, timestampMicros, commitIndex, syncedHostMask, kind, boots, payload, previousHash, hash);
   }
 
   /** Reads a record whose position is known from its context. */
@@ -77,22 +75,20 @@ public record LogRecord(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getEnum(Kind.values()),
+        decoder.getByte(), decoder.getEnum(Kind.values()),
         decoder.getList(Thresholds.SLOT_COUNT, input -> new Boot(input.getSlot(), input.getLong())),
         decoder.getBytes(MAX_PAYLOAD_BYTES));
   }
 
   int getEncodedSize() {
-    return 3 * Long.BYTES
-        + 1
-        + 2 * Integer.BYTES
+    return 3 * Long.BYTES + 2 + 2 * Integer.BYTES
         + boots.size() * (1 + Long.BYTES)
         + payload.length;
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putLong(term).putLong(timestampMicros).putLong(commitIndex).putEnum(kind);
-    encoder.putList(boots).putBytes(payload);
+    encoder.putLong(term).putLong(timestampMicros).putLong(commitIndex).putByte(syncedHostMask);
+encoder.putEnum(kind).putList(boots).putBytes(payload);
   }
 }

@@ -13,7 +13,6 @@ final class Peers {
   static final class Peer {
     long bootId;
     long term;
-    long branchId;
     long heardAtNanos;
     long probedAtNanos;
     @Nullable Probe probe;
@@ -41,7 +40,6 @@ final class Peers {
     boolean bootChanged = peer.bootId != frame.senderBootId();
     peer.bootId = frame.senderBootId();
     peer.term = frame.senderTerm();
-    peer.branchId = frame.senderBranchId();
     if (frame.message() instanceof Probe probe) {
       peer.probe = probe;
       peer.probedAtNanos = nowNanos;

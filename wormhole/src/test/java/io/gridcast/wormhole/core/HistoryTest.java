@@ -102,6 +102,20 @@ class HistoryTest {
   }
 
   @Test
+  void formattedHostCountsAsLostWhileItCatchesUp() {
+    SimulatedHost host = cell.getFollower(1);
+    host.crash();
+    host.formatDisk(null);
+    host.start();
+    List.of(2, 3, 4).forEach(offset -> cell.getFollower(offset).syncNanos = Long.MAX_VALUE / 2);
+    cell.runFor(200);
+    host.crash();
+    host.start();
+    assertThat(host.getLogStatus().lastIndex()).isPositive();
+    assertThat(host.getLogStatus().diskEmpty()).isTrue();
+  }
+
+  @Test
   void hostThatNeverSyncedAfterItsFormatDoesNotCountAsLost() {
     formatDisks(7);
     cell.entries.clear();
@@ -113,12 +127,20 @@ class HistoryTest {
     restartAndAssertHalted(0, 0, List.of());
   }
 
-  @Test
-  void haltsSeventhHostWhenSixAreFormatted() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void haltsSeventhHostWhenSixAreFormatted(boolean firstStartInterrupted) {
     cell.runTraffic(0, 500);
     List<MemoryStorage> oldDisks = copyDisks(cell);
     formatDisks(6);
     cell.entries.clear();
+    if (firstStartInterrupted) {
+      cell.restartOnly(0, 6);
+      cell.runFor(1000);
+      cell.hosts.get(0).syncNanos = Long.MAX_VALUE / 2;
+      cell.runFor(31_000);
+      cell.hosts.get(0).syncNanos = 100_000;
+    }
     restartAndAssertHalted(6, 7, oldDisks);
   }
 
