@@ -42,7 +42,7 @@ public final class ColdStartCommand extends OperatorCommand {
             "only "
                 + reachableHosts
                 + " are reachable: messages that others committed may be lost;"
-+ " confirm with --accept-data-loss");
+                + " confirm with --accept-data-loss");
       }
       host.bundle().createAdminClient(Duration.ofSeconds(10)).forceColdStart();
       printLine("ordered a cold start of cell=" + host.getCell() + " from " + reachableHosts);

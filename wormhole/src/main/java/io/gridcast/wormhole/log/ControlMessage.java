@@ -28,7 +28,6 @@ sealed interface ControlMessage extends Encodable {
       boolean diskEmpty,
       boolean hasCoordinator,
       boolean forced,
-      
       boolean syncingPromise,
       boolean coldCandidate,
       boolean halted,

@@ -172,7 +172,9 @@ final class Coordinator {
             last.hash(),
             term,
             node.getCellMicros(),
-            node.commitIndex, syncedHostMask, kind,
+            node.commitIndex,
+            syncedHostMask,
+            kind,
             boots,
             payload));
     node.runWhenSynced(

@@ -87,7 +87,6 @@ final class Election {
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),
         nowNanos < forcedUntilNanos,
-        
         syncingPromise,
         coldCandidateSinceNanos != NEVER,
         !node.forkEvidence.isEmpty(),

@@ -137,7 +137,7 @@ final class LogNode {
 
   /** Leaves the current term, and with it its coordinator. */
   void adoptTerm(long term) {
- store.writePromise(term, store.isDiskEmpty());
+    store.writePromise(term, store.isDiskEmpty());
     coordinatorHost = NO_HOST;
     candidateHost = NO_HOST;
   }

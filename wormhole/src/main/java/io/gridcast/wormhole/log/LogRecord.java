@@ -19,7 +19,9 @@ public record LogRecord(
     long index,
     long term,
     long timestampMicros,
-    long commitIndex, int syncedHostMask, Kind kind,
+    long commitIndex,
+    int syncedHostMask,
+    Kind kind,
     List<Boot> boots,
     byte[] payload,
     Digest previousHash,
@@ -48,7 +50,9 @@ public record LogRecord(
       Digest previousHash,
       long term,
       long timestampMicros,
-      long commitIndex, int syncedHostMask, Kind kind,
+      long commitIndex,
+      int syncedHostMask,
+      Kind kind,
       List<Boot> boots,
       byte[] payload) {
     LogRecord unhashed =
@@ -56,7 +60,9 @@ public record LogRecord(
             index,
             term,
             timestampMicros,
-            commitIndex, syncedHostMask, kind,
+            commitIndex,
+            syncedHostMask,
+            kind,
             boots,
             payload,
             previousHash,
@@ -64,7 +70,16 @@ public record LogRecord(
     Encoder encoder = new Encoder(Digest.BYTES + Long.BYTES + unhashed.getEncodedSize());
     Digest hash = Digest.compute(encoder.put(previousHash).putLong(index).put(unhashed).toBytes());
     return new LogRecord(
-        index, term, timestampMicros, commitIndex, syncedHostMask, kind, boots, payload, previousHash, hash);
+        index,
+        term,
+        timestampMicros,
+        commitIndex,
+        syncedHostMask,
+        kind,
+        boots,
+        payload,
+        previousHash,
+        hash);
   }
 
   /** Reads a record whose position is known from its context. */
@@ -75,13 +90,16 @@ public record LogRecord(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getByte(), decoder.getEnum(Kind.values()),
+        decoder.getByte(),
+        decoder.getEnum(Kind.values()),
         decoder.getList(Thresholds.SLOT_COUNT, input -> new Boot(input.getSlot(), input.getLong())),
         decoder.getBytes(MAX_PAYLOAD_BYTES));
   }
 
   int getEncodedSize() {
-    return 3 * Long.BYTES + 2 + 2 * Integer.BYTES
+    return 3 * Long.BYTES
+        + 2
+        + 2 * Integer.BYTES
         + boots.size() * (1 + Long.BYTES)
         + payload.length;
   }
@@ -89,6 +107,6 @@ public record LogRecord(
   @Override
   public void writeTo(Encoder encoder) {
     encoder.putLong(term).putLong(timestampMicros).putLong(commitIndex).putByte(syncedHostMask);
-encoder.putEnum(kind).putList(boots).putBytes(payload);
+    encoder.putEnum(kind).putList(boots).putBytes(payload);
   }
 }

@@ -128,8 +128,8 @@ class HistoryTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void haltsSeventhHostWhenSixAreFormatted(boolean firstStartInterrupted) {
+  @ValueSource(booleans = {false, true})
+  void haltsSeventhHostWhenSixAreFormatted(boolean firstStartInterrupted) {
     cell.runTraffic(0, 500);
     List<MemoryStorage> oldDisks = copyDisks(cell);
     formatDisks(6);
