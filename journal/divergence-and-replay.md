@@ -42,4 +42,4 @@ and raised the alarm again after a successful replay.
 | Apply them again with the pinned version (chosen) | One command, and the recovery path of a power failure. Results change only where the versions differ. |
 
 In a `dev` cell of 2 groups, `gridcast replay` took 1.15 s after divergence, 1.27 s after a backtracking regular
-expression and 1.30 s after an allocation of 1.8 GB, the command's own start included.
+expression and 1.30 s after an allocation of 1.8 GB, the command's own start included. A second run took 1.61, 1.28 and 1.47 s.

@@ -79,6 +79,9 @@ tests:
       - {series: 'gridcast_alarms{cell="2",type="files_lost"}', values: 1x12}
       - {series: 'gridcast_alarms{cell="2",type="files_restored"}', values: 1x12}
       - {series: 'gridcast_alarms{cell="2",type="disk_low"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="3",type="diverged"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="3",type="replica_diverged"}', values: 1x12}
+      - {series: 'gridcast_alarms{cell="3",type="application_failed"}', values: 1x12}
     promql_expr_test:
       - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
         eval_time: 3m
@@ -91,4 +94,6 @@ tests:
           - {labels: '{alertname="GridcastSafetyAlarm",cell="0"}', value: 1}
           - {labels: '{alertname="GridcastSafetyAlarm",cell="2"}', value: 1}
           - {labels: '{alertname="GridcastAlarm",cell="2"}', value: 2}
+          - {labels: '{alertname="GridcastSafetyAlarm",cell="3"}', value: 1}
+          - {labels: '{alertname="GridcastAlarm",cell="3"}', value: 2}
           - {labels: '{alertname="GridcastAlarm",cell="0"}', value: 1}
