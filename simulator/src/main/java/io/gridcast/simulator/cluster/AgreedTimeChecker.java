@@ -5,7 +5,7 @@ import io.gridcast.simulator.check.Invariant;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Checks that the agreed time keeps pace with the true time in each epoch, whatever the wall clocks
@@ -15,10 +15,10 @@ final class AgreedTimeChecker {
   private static final long MAX_ERROR_MICROS = 3_000_000;
 
   private final Environment environment;
-  private final LongSupplier agreedClock;
+  private final ToLongFunction<LogEntry> agreedClock;
   private final NavigableMap<Long, Long> leadMicrosByEpoch = new TreeMap<>();
 
-  AgreedTimeChecker(Environment environment, LongSupplier agreedClock) {
+  AgreedTimeChecker(Environment environment, ToLongFunction<LogEntry> agreedClock) {
     this.environment = environment;
     this.agreedClock = agreedClock;
   }
@@ -26,7 +26,7 @@ final class AgreedTimeChecker {
   void checkEntry(LogEntry entry) {
     if (entry instanceof LogEntry.ViewCommitted view) {
       leadMicrosByEpoch.computeIfAbsent(
-          view.epochMicros(), epoch -> agreedClock.getAsLong() - getTrueMicros());
+          view.epochMicros(), epoch -> agreedClock.applyAsLong(entry) - getTrueMicros());
     }
     long leadMicros = entry.timestampMicros() - getExpectedMicros(entry.timestampMicros());
     if (leadMicros > MAX_ERROR_MICROS) {

@@ -9,11 +9,11 @@ import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -238,14 +238,19 @@ public final class Cell {
     }
   }
 
-  /** Returns the agreed time at the wormhole that has committed most. */
-  private long getAgreedMicros() {
+  /** Returns the agreed time at a wormhole that has committed {@code entry}. */
+  private long getAgreedMicros(LogEntry entry) {
     SimulatedWormhole wormhole =
         hosts.stream()
             .flatMap(host -> host.getWormhole().stream())
-            .max(
-                Comparator.comparingLong(
-                    candidate -> candidate.getCore().getStatus().log().commitIndex()))
+            .filter(
+                candidate ->
+                    groups.stream()
+                        .flatMap(
+                            group ->
+                                candidate.getCore().getEntry(group.getId(), entry.index()).stream())
+                        .anyMatch(entry::equals))
+            .findFirst()
             .orElseThrow();
     return wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros();
   }
