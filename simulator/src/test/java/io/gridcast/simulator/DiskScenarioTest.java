@@ -23,6 +23,25 @@ class DiskScenarioTest {
     scenario.cell.runFor(15 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(3).getIncarnation()).isGreaterThan(incarnation + 3);
+    assertRecoveredWithoutSuspects(scenario);
+  }
+
+  @Test
+  void cellRecoversSoonAfterFullDisksHaveEndedItsWormholes() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(50);
+    List<Fault> fullDisks =
+        Faults.ALL_HOSTS.stream().map(scenario.faults::fillDiskAndReserve).toList();
+    scenario.runTraffic(20, 30 * Nanos.SECOND);
+    assertThat(scenario.cell.findCoordinator()).isEmpty();
+    fullDisks.forEach(Fault::end);
+
+    scenario.cell.runFor(15 * Nanos.SECOND);
+
+    assertRecoveredWithoutSuspects(scenario);
+  }
+
+  private static void assertRecoveredWithoutSuspects(Scenario scenario) {
     CellStatus status = scenario.cell.getHost(0).getWormhole().orElseThrow().sampleStatus();
     assertThat(status.alarms()).isEmpty();
     assertThat(status.groups().get(0).slots())

@@ -44,8 +44,9 @@ public record DeploymentStatus(
    * in a group, and from halted hosts beside one that runs.
    */
   public boolean isReady() {
-    return hosts.stream().anyMatch(HostReport::hasCoordinator)
-        && hosts.stream().allMatch(host -> host.hasCoordinator() || host.isHalted())
+    boolean isCellRunning = hosts.stream().anyMatch(HostReport::hasCoordinator);
+    return hosts.stream()
+            .allMatch(host -> host.hasCoordinator() || (isCellRunning && host.isHalted()))
         && groups.stream().allMatch(this::isGroupReady);
   }
 
@@ -78,17 +79,15 @@ public record DeploymentStatus(
 
   /** With many groups on a schedule, there is no instant at which none is being rebuilt. */
   private boolean isGroupReady(GroupReport group) {
+    List<Integer> haltedSlots =
+        hosts.stream()
+            .filter(host -> host.isHalted() && host.getCell() == group.cell())
+            .map(host -> host.bundle().getSlot())
+            .toList();
     List<ReplicaReport> absent =
         group.replicas().stream()
-            .filter(
-                replica ->
-                    hosts.stream()
-                        .anyMatch(
-                            host ->
-                                !host.isHalted()
-                                    && host.bundle()
-                                        .getReplicaDirectory(group.getGroup())
-                                        .equals(replica.dataDirectory())))
+            .filter(replica -> replica.dataDirectory() != null)
+            .filter(replica -> !haltedSlots.contains(replica.committed().slot()))
             .filter(replica -> !replica.isMember() || !replica.isRunning())
             .toList();
     return absent.isEmpty()

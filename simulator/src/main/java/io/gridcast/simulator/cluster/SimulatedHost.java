@@ -184,6 +184,7 @@ public final class SimulatedHost {
   void startWormhole() {
     machine.powerOn();
     process = new SimulatedProcess(environment.getScheduler(), machine, "wormhole" + getIndex());
+    device.setRootProcess(process);
     process.setFailureHandler(
         failure -> {
           if (!(failure instanceof DiskDevice.InjectedIoException)) {

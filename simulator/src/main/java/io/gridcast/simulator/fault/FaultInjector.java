@@ -166,7 +166,8 @@ public final class FaultInjector {
           faults.slowDisk(host, random.nextLogUniform(Nanos.MILLISECOND, 300 * Nanos.MILLISECOND));
       case SKEW_CLOCK -> skewClock(host);
       case FAIL_SYNCS -> faults.failSyncs(host);
-      case FULL_DISK -> faults.fillDisk(host);
+      case FULL_DISK ->
+          random.nextBoolean(0.5) ? faults.fillDisk(host) : faults.fillDiskAndReserve(host);
       case PARTITION_HOST -> partitionHost(host);
       case DELAY_LINKS ->
           Faults.delayTraffic(environment.getLinks().getConditions(), host, drawDelayNanos());

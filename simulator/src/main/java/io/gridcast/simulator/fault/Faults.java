@@ -88,6 +88,13 @@ public final class Faults {
         List.of(host), applyChange(cell.getHost(host).getDevice()::changeSpaceFaultCount));
   }
 
+  /** Also fills the blocks that are reserved for root, so that the wormhole's writes fail too. */
+  public Fault fillDiskAndReserve(int host) {
+    return Fault.combineFaults(
+        List.of(
+            fillDisk(host), applyChange(cell.getHost(host).getDevice()::changeReserveFaultCount)));
+  }
+
   public Fault slowDisk(int host, long extraSyncNanos) {
     return applyChange(
         delta -> cell.getHost(host).getDevice().changeExtraSyncDelay(delta * extraSyncNanos));

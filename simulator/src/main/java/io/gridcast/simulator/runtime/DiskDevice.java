@@ -17,6 +17,8 @@ public final class DiskDevice {
   private int operationsUntilFault;
   private int syncFaultCount;
   private int spaceFaultCount;
+  private int reserveFaultCount;
+  private @Nullable SimulatedProcess rootProcess;
 
   /** An I/O error that a fault has caused. */
   public static final class InjectedIoException extends UncheckedIOException {
@@ -53,6 +55,15 @@ public final class DiskDevice {
     spaceFaultCount += delta;
   }
 
+  /** While the count is positive, a full disk also lacks the blocks that are reserved for root. */
+  public void changeReserveFaultCount(int delta) {
+    reserveFaultCount += delta;
+  }
+
+  public void setRootProcess(SimulatedProcess process) {
+    rootProcess = process;
+  }
+
   void checkWriteBack() {
     if (syncFaultCount > 0) {
       throw new InjectedIoException("Input/output error");
@@ -64,7 +75,7 @@ public final class DiskDevice {
   }
 
   void checkFreeSpace() {
-    if (isFull()) {
+    if (isFull() && (reserveFaultCount > 0 || !machine.getRunningProcess().equals(rootProcess))) {
       throw new InjectedIoException("No space left on device");
     }
   }
