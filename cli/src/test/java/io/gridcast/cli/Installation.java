@@ -84,7 +84,7 @@ record Installation(Path directory) {
     return outcome.output().strip();
   }
 
-  private Run startProgram(List<Object> command, File workingDirectory) throws IOException {
+  Run startProgram(List<Object> command, File workingDirectory) throws IOException {
     Path outputFile = Files.createTempFile(directory, "output", ".txt");
     Path errorFile = Files.createTempFile(directory, "errors", ".txt");
     Process process =

@@ -63,6 +63,7 @@ public final class DevCommand extends OperatorCommand {
     try (DirectoryLock lock = DirectoryLock.acquire(directory);
         LocalCell cell = startCell(directory, inventory)) {
       Foreground.closeOnExit(cell);
+      Foreground.exitOnJdkRemoval(this::printNote);
       List<String> missingGuards = cell.getIsolation().getMissingGuards();
       if (!missingGuards.isEmpty()) {
         printNote("warning: running without " + String.join(", ", missingGuards));

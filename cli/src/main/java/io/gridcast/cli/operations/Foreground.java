@@ -1,18 +1,24 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.deployment.status.StatusTable;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Keeps a command in the foreground until a signal ends the JVM. */
 final class Foreground {
+  private static final int JDK_ABSENCE_TIMEOUT_SECONDS = 3;
+
   private Foreground() {}
 
   /** Closes {@code resource} on SIGINT and SIGTERM, so that its processes are gone by the exit. */
@@ -26,6 +32,27 @@ final class Foreground {
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(hook, "gridcast-shutdown"));
+  }
+
+  /**
+   * Some packages install each JDK version in a new directory. No process can start from the old
+   * one then, so this JVM exits, and the service manager's restart finds the new JDK.
+   */
+  static void exitOnJdkRemoval(Consumer<String> log) {
+    Path java = Path.of(Sandbox.JAVA_PROGRAM);
+    Runnable watcher =
+        () -> {
+          int absentSeconds = 0;
+          while (absentSeconds < JDK_ABSENCE_TIMEOUT_SECONDS) {
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
+            absentSeconds = Files.notExists(java) ? absentSeconds + 1 : 0;
+          }
+          log.accept("exiting: java=" + java + " was removed; start again to use the new JDK");
+          System.exit(1);
+        };
+    Thread thread = new Thread(watcher, "gridcast-jdk-watcher");
+    thread.setDaemon(true);
+    thread.start();
   }
 
   static int waitForSignal() throws InterruptedException {

@@ -30,13 +30,14 @@ public final class StartCommand extends OperatorCommand {
     try (Isolation isolation = Isolation.createRequired(bundle.inventory().isolation());
         Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {
       Foreground.closeOnExit(host);
+      Foreground.exitOnJdkRemoval(this::printNote);
       if (!Host.hasCellLog(bundle)) {
         printNote(
             "the cell log is empty, so this host joins as a replacement; the hosts of a new cell"
                 + " need `gridcast format` first");
       }
-      monitor.startMonitors(List.of(bundle), this::printNote);
       host.start();
+      monitor.startMonitors(List.of(bundle), this::printNote);
       host.waitUntilStarted();
       Foreground.waitUntilReady(List.of(bundle), this::printNote);
       printLine("ready");

@@ -98,6 +98,11 @@ public final class JvmProfile {
     flags.addAll(List.of("-Xms128m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
     // Log records outlive several young collections, so copying them more than once is wasted.
     flags.addAll(List.of("-Xmn8m", "-XX:MaxTenuringThreshold=1"));
+    // By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK
+    // refuses the running JVM. FORK copies the page tables, for 26 ms, but JDK 25 deprecates VFORK.
+    flags.add(
+        "-Djdk.lang.Process.launchMechanism="
+            + (Runtime.version().feature() <= 25 ? "VFORK" : "FORK"));
     return flags;
   }
 

@@ -13,6 +13,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
@@ -20,6 +21,7 @@ import java.util.function.Function;
  */
 final class AdminServer implements Runnable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(10);
 
   private final ServerSocketChannel listener;
   private final Function<AdminRequest, Object> handler;
@@ -38,6 +40,8 @@ final class AdminServer implements Runnable {
         answerRequest(connection);
       } catch (IOException ignored) {
         // The client gave up or sent a malformed request; it sees its connection close.
+        // Or no descriptor is free, and accept would fail again at once.
+        LockSupport.parkNanos(RETRY_DELAY.toNanos());
       }
     }
   }

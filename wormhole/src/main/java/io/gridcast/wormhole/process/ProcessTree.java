@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.StringTokenizer;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
@@ -24,7 +25,7 @@ final class ProcessTree {
   final long incarnation;
 
   private final Process root;
-  private final List<ProcessHandle> killed = new ArrayList<>();
+  private final List<ProcessHandle> killed = new CopyOnWriteArrayList<>();
   private volatile long pid;
 
   ProcessTree(long incarnation, Process root) {
@@ -71,7 +72,7 @@ final class ProcessTree {
   }
 
   /** Waits until the killed processes have released their files and ports. */
-  synchronized void awaitExit() throws IOException {
+  void awaitExit() throws IOException {
     long deadlineNanos = BootClock.getNanos() + EXIT_TIMEOUT_NANOS;
     for (ProcessHandle process : killed) {
       while (process.isAlive() && !isZombie(process)) {

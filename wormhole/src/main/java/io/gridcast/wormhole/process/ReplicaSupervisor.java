@@ -6,7 +6,6 @@ import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.WormholeConfig;
-import io.gridcast.wormhole.core.WormholeCore;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,10 +23,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /**
- * Kills, wipes and starts replicas, in the order of the calls. One long-lived thread does it all,
- * because a parent-death signal is tied to the thread that spawned the child.
+ * Kills, wipes and starts each group's replica, in the order of the calls. Each group has a thread,
+ * so that a slow exit delays no other group, and it never ends, because a parent-death signal is
+ * tied to the thread that spawned the child. Starts take turns, since they run at real-time
+ * priority.
  */
 final class ReplicaSupervisor {
   private static final long MAX_OUTPUT_FILE_BYTES = 1 << 20;
@@ -36,7 +38,7 @@ final class ReplicaSupervisor {
 
   private final WormholeConfig config;
   private final EventLoop loop;
-  private final Executor worker;
+  private final Map<Integer, Executor> workers = new ConcurrentHashMap<>();
   final ReplicaDirectories directories;
   private final Map<Integer, ProcessTree> processes = new ConcurrentHashMap<>();
 
@@ -46,51 +48,57 @@ final class ReplicaSupervisor {
   ReplicaSupervisor(WormholeConfig config, EventLoop loop) throws IOException {
     this.config = config;
     this.loop = loop;
-    worker = EventLoop.startWorker("supervisor");
     directories = new ReplicaDirectories(config, EventLoop.startWorker("eraser"));
   }
 
-  void startReplica(ReplicaLaunch launch, ReplicaSocket socket, WormholeCore core) {
+  /** The callbacks run on the event loop. */
+  void startReplica(
+      ReplicaLaunch launch,
+      ReplicaSocket socket,
+      Runnable onExit,
+      Consumer<String> onImageRefused) {
     BoundedFile output =
         new BoundedFile(config.getReplicaOutputFile(launch.group()), MAX_OUTPUT_FILE_BYTES);
     long orderedAtNanos = BootClock.getNanos();
-    Runnable reportExit =
-        () -> loop.execute(() -> core.onReplicaExited(launch.group(), launch.incarnation()));
-    worker.execute(
-        () -> {
-          Digest image = launch.image();
-          try {
-            verifyImageSince(image, orderedAtNanos);
-          } catch (RefusedException e) {
-            output.appendLine("wormhole: " + e.getMessage());
-            loop.execute(
-                () ->
-                    core.onImageRefused(
-                        launch.group(), launch.incarnation(), String.valueOf(e.getMessage())));
-            return;
-          }
-          try {
-            output.appendLine(
-                "wormhole: " + Instant.now() + " starting incarnation=" + launch.incarnation());
-            ProcessTree process =
-                spawnProcess(launch, config.getImageDirectory(image), socket, reportExit);
-            Runnable capture =
-                () -> {
-                  process.captureOutput(output);
-                  reportExit.run();
-                };
-            EventLoop.createThread("output-" + launch.group(), capture).start();
-          } catch (IOException | UncheckedIOException e) {
-            output.appendLine(
-                "wormhole: cannot start incarnation=" + launch.incarnation() + ": " + e);
-            reportExit.run();
-          }
-        });
+    Runnable reportExit = () -> loop.execute(onExit);
+    getWorker(launch.group())
+        .execute(
+            () -> {
+              Digest image = launch.image();
+              try {
+                verifyImageSince(image, orderedAtNanos);
+              } catch (RefusedException e) {
+                output.appendLine("wormhole: " + e.getMessage());
+                loop.execute(() -> onImageRefused.accept(String.valueOf(e.getMessage())));
+                return;
+              }
+              try {
+                output.appendLine(
+                    "wormhole: " + Instant.now() + " starting incarnation=" + launch.incarnation());
+                ProcessTree predecessor = processes.get(launch.group());
+                if (predecessor != null) {
+                  // Before the bind, so that it cannot connect as its successor.
+                  predecessor.awaitExit();
+                }
+                ProcessTree process =
+                    spawnProcess(launch, config.getImageDirectory(image), socket, reportExit);
+                Runnable capture =
+                    () -> {
+                      process.captureOutput(output);
+                      reportExit.run();
+                    };
+                EventLoop.createThread("output-" + launch.group(), capture).start();
+              } catch (IOException | UncheckedIOException e) {
+                output.appendLine(
+                    "wormhole: cannot start incarnation=" + launch.incarnation() + ": " + e);
+                reportExit.run();
+              }
+            });
   }
 
   void killReplica(int group) {
-    worker.execute(
-        () -> Optional.ofNullable(processes.get(group)).ifPresent(ProcessTree::killTree));
+    getWorker(group)
+        .execute(() -> Optional.ofNullable(processes.get(group)).ifPresent(ProcessTree::killTree));
   }
 
   /** Kills every replica from the calling thread, as the wormhole exits. */
@@ -99,15 +107,16 @@ final class ReplicaSupervisor {
   }
 
   void erasePreviousDirectory(int group) {
-    worker.execute(
-        () -> {
-          try {
-            directories.erasePreviousDirectory(group);
-          } catch (IOException e) {
-            System.err.println(
-                "wormhole: cannot erase the previous directory of group=" + group + ": " + e);
-          }
-        });
+    getWorker(group)
+        .execute(
+            () -> {
+              try {
+                directories.erasePreviousDirectory(group);
+              } catch (IOException e) {
+                System.err.println(
+                    "wormhole: cannot erase the previous directory of group=" + group + ": " + e);
+              }
+            });
   }
 
   /** Returns 0 if that incarnation has no process. */
@@ -146,8 +155,12 @@ final class ReplicaSupervisor {
     }
   }
 
+  private Executor getWorker(int group) {
+    return workers.computeIfAbsent(group, key -> EventLoop.startWorker("supervisor-" + key));
+  }
+
   /** One check serves all starts that were ordered before it began, as after a mass failure. */
-  private void verifyImageSince(Digest image, long orderedAtNanos) {
+  private synchronized void verifyImageSince(Digest image, long orderedAtNanos) {
     if (!image.equals(verifiedImage) || verifiedAtNanos - orderedAtNanos <= 0) {
       long startNanos = BootClock.getNanos();
       verifiedImage = Digest.ZERO;
@@ -157,17 +170,14 @@ final class ReplicaSupervisor {
     }
   }
 
-  private ProcessTree spawnProcess(
+  private synchronized ProcessTree spawnProcess(
       ReplicaLaunch launch, Path imageDirectory, ReplicaSocket socket, Runnable reportExit)
       throws IOException {
-    ProcessTree predecessor = processes.get(launch.group());
-    if (predecessor != null) {
-      predecessor.awaitExit(); // Before the bind, so that it cannot connect as its successor.
-    }
     Optional<Path> previousDirectory = directories.prepareDirectory(launch);
     // The replica may run as another user. Only its sandbox is given a path to the socket.
     ServerSocketChannel listener = bindSocket(config.getReplicaSocket(launch.group()), "rw-rw-rw-");
-    Runnable onConnected = () -> worker.execute(() -> watchReplica(launch, reportExit));
+    Runnable onConnected =
+        () -> getWorker(launch.group()).execute(() -> watchReplica(launch, reportExit));
     loop.execute(
         () -> {
           try {

@@ -157,7 +157,11 @@ final class SystemPorts implements WormholePorts {
     ReplicaSocket socket =
         new ReplicaSocket(launch.group(), launch.incarnation(), startedCore, this::onBackpressure);
     sockets.put(launch.group(), socket);
-    supervisor.startReplica(launch, socket, startedCore);
+    supervisor.startReplica(
+        launch,
+        socket,
+        () -> startedCore.onReplicaExited(launch.group(), launch.incarnation()),
+        reason -> startedCore.onImageRefused(launch.group(), launch.incarnation(), reason));
   }
 
   @Override
