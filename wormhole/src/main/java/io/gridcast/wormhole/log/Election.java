@@ -232,8 +232,8 @@ final class Election {
         () -> {
           // The voters sync too, so a slow disk lengthens the time allowed for their answers.
           long syncNanos = node.ports.getNanos() - nowNanos;
-          postponeCampaign(
-              nowNanos + 4 * syncNanos + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
+          long answerNanos = Math.min(3 * syncNanos, node.settings.hostTimeout().toNanos());
+postponeCampaign(nowNanos + syncNanos + answerNanos + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
           onVoteGrant(boot, grant, nowNanos + syncNanos);
         });
   }
