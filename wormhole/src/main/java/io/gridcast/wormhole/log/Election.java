@@ -233,7 +233,11 @@ final class Election {
           // The voters sync too, so a slow disk lengthens the time allowed for their answers.
           long syncNanos = node.ports.getNanos() - nowNanos;
           long answerNanos = Math.min(3 * syncNanos, node.settings.hostTimeout().toNanos());
-postponeCampaign(nowNanos + syncNanos + answerNanos + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
+          postponeCampaign(
+              nowNanos
+                  + syncNanos
+                  + answerNanos
+                  + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
           onVoteGrant(boot, grant, nowNanos + syncNanos);
         });
   }

@@ -65,7 +65,8 @@ class ColdStartTest {
     cell.hosts.forEach(host -> host.syncNanos = 50_000_000);
     cell.restartOnly(0, 7);
     cell.waitUntil(1000, () -> cell.hosts.get(0).getLogStatus().term() > term);
-    cell.hosts.forEach(host -> host.pausedUntilNanos = cell.nowNanos + TimeUnit.MINUTES.toNanos(10));
+    cell.hosts.forEach(
+        host -> host.pausedUntilNanos = cell.nowNanos + TimeUnit.MINUTES.toNanos(10));
     cell.linkFilter = (sender, receiver) -> false;
     cell.runFor(601_000);
     cell.linkFilter = (sender, receiver) -> true;
