@@ -1,5 +1,7 @@
 package io.gridcast.deployment.bundle;
 
+import io.gridcast.deployment.files.Jars;
+import io.gridcast.deployment.instrument.JarInstrumenter;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Limits;
@@ -127,7 +129,7 @@ public record ImageStore(Path directory) {
       throws IOException {
     Path unnamedJar = ImageManifest.getApplicationJar(staging, Digest.ZERO);
     Files.createDirectories(unnamedJar.resolveSibling(""));
-    writeApplicationJar(source, unnamedJar);
+    JarInstrumenter.instrumentJar(source, unnamedJar);
     Digest target = Digest.compute(Files.readAllBytes(unnamedJar));
     Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
     List<Digest> versions =
@@ -139,11 +141,6 @@ public record ImageStore(Path directory) {
       Files.copy(findApplicationJar(version), ImageManifest.getApplicationJar(staging, version));
     }
     new ImageManifest(Limits.STATE_VERSION, versions).write(staging);
-  }
-
-  /** Equal sources must give equal jars, since the jar's digest is the application's version. */
-  private static void writeApplicationJar(Path source, Path target) throws IOException {
-    copyAsJar(source, target);
   }
 
   private Path findApplicationJar(Digest version) throws IOException {
@@ -187,19 +184,10 @@ public record ImageStore(Path directory) {
 
   /** Build tools and IDEs put directories on the class path. Equal content gives an equal jar. */
   private static void copyAsJar(Path source, Path target) throws IOException {
-    if (!Files.isDirectory(source)) {
+    if (Files.isDirectory(source)) {
+      Jars.writeEntries(Jars.readEntries(source), target);
+    } else {
       Files.copy(source, target);
-      return;
-    }
-    try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(target))) {
-      for (Path path : FileTrees.listTree(source)) {
-        if (Files.isRegularFile(path)) {
-          JarEntry entry = new JarEntry(source.relativize(path).toString());
-          entry.setTimeLocal(LocalDateTime.of(2000, 1, 1, 0, 0));
-          output.putNextEntry(entry);
-          Files.copy(path, output);
-        }
-      }
     }
   }
 }

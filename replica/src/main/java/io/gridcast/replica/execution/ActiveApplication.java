@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
@@ -11,9 +12,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each call to the version that the group has agreed on for the next entry. */
-public final class ActiveApplication implements StateMachine {
+public final class ActiveApplication implements StateMachine, Metered {
   private final Applications applications;
   private @Nullable StateMachine active;
+  private Metered meter = Metered.UNLIMITED;
 
   public ActiveApplication(Applications applications) {
     this.applications = applications;
@@ -21,6 +23,17 @@ public final class ActiveApplication implements StateMachine {
 
   public void activateVersion(Digest version) {
     active = applications.getApplication(version);
+    meter = Metered.getMeter(active);
+  }
+
+  @Override
+  public void setStepLimit(int stepLimit) {
+    meter.setStepLimit(stepLimit);
+  }
+
+  @Override
+  public int getUsedSteps() {
+    return meter.getUsedSteps();
   }
 
   @Override

@@ -272,6 +272,7 @@ public final class Executor {
 
   private long getLocalWorkNanos() {
     return SENT_BYTE_NANOS * meter.getSentBytes()
+        + meter.getLocalStepNanos()
         + DEVICE_READ_NANOS * store.getDeviceReadCount()
         + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }

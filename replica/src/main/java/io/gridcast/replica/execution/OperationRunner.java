@@ -1,5 +1,6 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
@@ -30,6 +31,7 @@ final class OperationRunner {
   private static final byte[] NO_VALUE = new byte[0];
 
   private final StateMachine application;
+  private final Metered stepMeter;
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
@@ -48,6 +50,7 @@ final class OperationRunner {
       WorkMeter meter,
       StateQuota quota) {
     this.application = application;
+    this.stepMeter = Metered.getMeter(application);
     this.store = store;
     this.sessions = sessions;
     this.streams = streams;
@@ -124,6 +127,7 @@ final class OperationRunner {
       Origin origin, boolean isUpdate, BiFunction<T, Transaction, byte[]> call, T argument) {
     BufferedTransaction transaction =
         new BufferedTransaction(store, streams, sessions.getRoster(), meter, origin);
+    stepMeter.setStepLimit(meter.getStepLimit());
     Outcome outcome;
     try {
       byte[] result = call.apply(argument, transaction);
@@ -134,11 +138,12 @@ final class OperationRunner {
       outcome = new Outcome(true, result.clone());
     } catch (RejectedMessageException e) {
       outcome = createFailure(String.valueOf(e.getMessage()));
-    } catch (OutOfMemoryError | InternalError e) {
+    } catch (VirtualMachineError e) {
       throw e; // Local to this process, so it must not become a replicated result.
     } catch (Throwable e) {
       outcome = createFailure("the application threw " + e.getClass().getName());
     }
+    meter.chargeSteps(stepMeter.getUsedSteps());
     transaction.throwStoreFailure();
     if (isUpdate && outcome.succeeded()) {
       try {

@@ -1,5 +1,8 @@
 package io.gridcast.replica.execution;
 
+import java.util.HashMap;
+import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
@@ -22,7 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReadPredictor {
   private static final int MAX_KEYS_PER_OPERATION = 8;
 
+  /** Enough to copy the largest payload several times. */
+  private static final int MAX_ORDINARY_STEPS = 200_000;
+
+  /** Limits a sender's expensive predictions, for which it is not charged, to about 1% of the time. */
+  private static final int STEPS_PER_SUSPENDED_MICROSECOND = 5;
+
   private final StateMachine application;
+  private final Metered stepMeter;
+  private final Map<ClientId, Long> suspendedUntilMicros = new HashMap<>();
 
   /** Ends a call. It has no stack trace, which would cost more than the call. */
   private static final class AbortedCallException extends RuntimeException {
@@ -35,6 +46,7 @@ public final class ReadPredictor {
 
   public ReadPredictor(StateMachine application) {
     this.application = application;
+    this.stepMeter = Metered.getMeter(application);
   }
 
   /** Returns whether a call that was given {@code state} is only a prediction. */
@@ -62,16 +74,27 @@ public final class ReadPredictor {
   }
 
   private void callApplication(Operation.Kind kind, Message message, EmptyState state) {
+    if (message.timestampMicros() < suspendedUntilMicros.getOrDefault(message.sender(), 0L)) {
+      return;
+    }
+    // A lower limit could abort a library while it fills a cache, at this member only.
+    stepMeter.setStepLimit(CallBudget.MAX_CALL_STEPS);
     try {
       if (kind == Operation.Kind.UPDATE) {
         application.applyUpdate(message, state);
       } else if (kind == Operation.Kind.QUERY) {
         application.answerQuery(message, state);
+      } else {
+        return;
       }
-    } catch (OutOfMemoryError | InternalError e) {
+    } catch (VirtualMachineError e) {
       throw e;
     } catch (Throwable e) {
       // The real call decides the outcome. The keys that were read so far are still useful.
+    }
+    int stepCount = stepMeter.getUsedSteps();
+    if (stepCount > MAX_ORDINARY_STEPS) {
+      suspendedUntilMicros.put(message.sender(), message.timestampMicros() + stepCount / STEPS_PER_SUSPENDED_MICROSECOND);
     }
   }
 

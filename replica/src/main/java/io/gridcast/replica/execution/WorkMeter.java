@@ -1,9 +1,10 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.api.RejectedMessageException;
 
 /**
- * Prices the state access and the reply of one operation, in estimated nanoseconds of the ordering
+ * Prices the steps, the state access and the reply of one operation, in estimated nanoseconds of the ordering
  * thread. The prices decide results, so they are part of the replicated state's version.
  */
 final class WorkMeter {
@@ -27,6 +28,18 @@ final class WorkMeter {
 
   private static final int ASSUMED_SUBSCRIBER_COUNT = 8;
 
+  private static final long STEP_NANOS = MAX_CALL_NANOS / CallBudget.MAX_CALL_STEPS;
+
+  /**
+   * Only whole multiples of this are replicated work. A library's caches are empty after a rebuild,
+   * so the exact step counts of members may differ although their results are equal.
+   */
+  private static final int REPLICATED_STEP_UNIT = 5_000_000;
+
+  /** The limits on operations cover a call of up to this many steps. */
+  private static final int INCLUDED_STEPS = 10_000;
+
+  private long localStepNanos;
   private long sentBytes;
   private long usedNanos;
   private long limitNanos = MAX_CALL_NANOS;
@@ -38,6 +51,21 @@ final class WorkMeter {
 
   long getUsedNanos() {
     return usedNanos;
+  }
+
+  int getStepLimit() {
+    return Math.max(REPLICATED_STEP_UNIT, (int) (limitNanos / STEP_NANOS));
+  }
+
+  void chargeSteps(int stepCount) {
+    int localStepCount = stepCount % REPLICATED_STEP_UNIT;
+    usedNanos += STEP_NANOS * (stepCount - localStepCount);
+    localStepNanos += STEP_NANOS * Math.max(0, localStepCount - INCLUDED_STEPS);
+  }
+
+  /** Returns the price of all steps so far that are not replicated work. */
+  long getLocalStepNanos() {
+    return localStepNanos;
   }
 
   void chargeRead(long byteCount) {

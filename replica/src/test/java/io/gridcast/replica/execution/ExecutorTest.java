@@ -184,16 +184,25 @@ class ExecutorTest {
     afterIncrement =
         (message, transaction) -> {
           transaction.sendEvent(CLIENT, KEY, Transaction.NO_EXPIRY);
-          throw new StackOverflowError("differs between replicas");
+          throw new AssertionError("differs between replicas");
         };
     Outcome failure = commit(createUpdate(1, 1)).get(0).outcomes().get(0);
     assertThat(failure.succeeded()).isFalse();
     assertThat(new String(failure.value(), UTF_8))
-        .isEqualTo("the application threw java.lang.StackOverflowError");
+        .isEqualTo("the application threw java.lang.AssertionError");
     assertThat(getExtent(StreamId.OUTBOX).nextSequence()).isEqualTo(1);
     assertThat(getExtent(StreamId.GROUP).nextSequence()).isEqualTo(1);
     afterIncrement = (message, transaction) -> {};
     assertThat(commit(createUpdate(1, 2)).get(0).outcomes().get(0).value()).containsExactly(1);
+  }
+
+  @Test
+  void endsOnAStackOverflowInsteadOfReplying() {
+    afterIncrement =
+        (message, transaction) -> {
+          throw new StackOverflowError();
+        };
+    assertThatThrownBy(() -> commit(createUpdate(1, 1))).isInstanceOf(StackOverflowError.class);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.api.StateMachine;
+import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.MeteredApplication;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Digest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +69,40 @@ class WorkLimitsTest {
   }
 
   @Test
+  void boundsTheStepsOfOneRequestAndDiscardsTheWritesOfLoopingCalls() {
+    useMeteredApplication(fixture, Integer.MAX_VALUE);
+
+    List<Outcome> outcomes = fixture.commitOperations(CLIENT, Kind.UPDATE, 256, PAYLOAD);
+
+    assertThat(new String(outcomes.get(2).value(), UTF_8)).endsWith("budget of steps=25000000");
+    assertThat(new String(outcomes.get(3).value(), UTF_8)).contains("not applied", "work budget");
+    assertThat(fixture.store.get(StateKeys.getApplicationKey(PAYLOAD))).isNull();
+  }
+
+  @Test
+  void membersWithDifferentCachesWriteEqualCheckpoints() {
+    ExecutorFixture successor = new ExecutorFixture();
+    useMeteredApplication(fixture, 100);
+    useMeteredApplication(successor, 1_000_000);
+
+    fixture.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
+    successor.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
+
+    assertThat(successor.countStoredBytes()).isEqualTo(fixture.countStoredBytes());
+    assertThat(successor.store.entries.values()).containsExactlyElementsOf(fixture.store.entries.values());
+    assertThat(successor.chargedNanos.get(CLIENT)).isGreaterThan(1_900_000);
+  }
+
+  @Test
+  void stopsPredictingForASenderWhoseCallLoops() {
+    ReadPredictor predictor = new ReadPredictor(useMeteredApplication(fixture, Integer.MAX_VALUE));
+    SignedRequest request = fixture.createRequest(CLIENT, 1, Kind.UPDATE, 256, PAYLOAD);
+    LogEntry entry = new LogEntry.BatchCommitted(1, 1000, 0, 1, Digest.ZERO);
+
+    assertThat(predictor.predictKeys(entry, List.of(request))).hasSize(1);
+  }
+
+  @Test
   void rejectsACallThatScansTooMuch() {
     fixture.commitUpdate(CLIENT, (message, transaction) -> writeMebibytes(transaction, 4));
 
@@ -113,6 +152,21 @@ class WorkLimitsTest {
   private Reply findReply(SignedRequest request) {
     return (Reply)
         Decoder.decode(fixture.executor.getSessions().findReply(request), ReplicaFrame::readFrom);
+  }
+
+  /** Makes each update read a row, write it, and take {@code stepCount} steps. */
+  private static StateMachine useMeteredApplication(ExecutorFixture member, int stepCount) {
+    CallBudget budget = new CallBudget();
+    StateMachine application = new MeteredApplication(member, budget);
+    member.executor = new Executor(member.store, application, 0, 10_000_000);
+    member.updateHandler =
+        (message, transaction) -> {
+          if (transaction.get(PAYLOAD) == null && !ReadPredictor.isPrediction(transaction)) {
+            transaction.put(PAYLOAD, PAYLOAD);
+          }
+          budget.chargeSteps(stepCount);
+        };
+    return application;
   }
 
   private void writeMebibytes(Transaction transaction, int mib) {

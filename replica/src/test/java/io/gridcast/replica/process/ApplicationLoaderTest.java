@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.api.ClientId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +31,11 @@ class ApplicationLoaderTest {
     public byte[] answerQuery(Message message, StateReader state) {
       return message.payload();
     }
+
+    @Override
+    public boolean mayFollowGroup(ClientId client) {
+      return client.index() == 7 || StateMachine.super.mayFollowGroup(client);
+    }
   }
 
   public static final class OtherApplication extends EchoApplication {}
@@ -45,8 +51,10 @@ class ApplicationLoaderTest {
   void loadsTheOnlyApplicationOfTheJar() throws IOException {
     writeServiceJar(image.resolve("a.jar"), EchoApplication.class.getName());
 
-    assertThat(ApplicationLoader.load(image.resolve("a.jar")))
-        .isExactlyInstanceOf(EchoApplication.class);
+    StateMachine application = ApplicationLoader.load(image.resolve("a.jar"));
+
+    assertThat(application.mayFollowGroup(ClientId.ofSubstation(7))).isTrue();
+    assertThat(application.mayFollowGroup(ClientId.ofSubstation(8))).isFalse();
   }
 
   @Test

@@ -1,0 +1,173 @@
+package io.gridcast.deployment.instrument;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateMachine;
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.deployment.files.Jars;
+import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.Metered;
+import io.gridcast.replica.process.ApplicationLoader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the cases of Scripted.java.txt from an instrumented jar that shades Jackson and the API. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CallBudgetTest {
+  private static final ClientId CLIENT = ClientId.ofSubstation(1);
+  private static final String STEP_REJECTION =
+      "the call's computation and allocation exceed its budget of steps=25000000";
+
+  @TempDir static Path directory;
+  private static Path sourceJar;
+  private static Path instrumentedJar;
+  private static StateMachine application;
+
+  @BeforeAll
+  static void loadApplication() throws IOException {
+    sourceJar = directory.resolve("source.jar");
+    instrumentedJar = directory.resolve("instrumented.jar");
+    Map<String, byte[]> entries = new TreeMap<>();
+    for (Class<?> type :
+        List.of(StateMachine.class, ObjectMapper.class, JsonParser.class, JsonProperty.class)) {
+      entries.putAll(Jars.readEntries(ImageStore.locateClass(type.getName())));
+    }
+    Jars.writeEntries(entries, sourceJar);
+    entries.putAll(Jars.readEntries(compileApplication()));
+    entries.put("META-INF/services/" + StateMachine.class.getName(), "Scripted".getBytes(UTF_8));
+    Jars.writeEntries(entries, sourceJar);
+    JarInstrumenter.instrumentJar(sourceJar, instrumentedJar);
+    application = ApplicationLoader.load(instrumentedJar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"loop", "caught loop", "finally loop", "synchronized loop", "loop caught by the JDK", "stream loop", "digest loop", "message loop", "array", "matrix", "buffer", "buffer reference", "list", "range", "clones", "doubled string", "doubled list"})
+  void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
+    assertThat(runCase(caseName)).isEqualTo("rejected: " + STEP_REJECTION);
+    assertThat(Metered.getMeter(application).getUsedSteps()).isEqualTo(CallBudget.MAX_CALL_STEPS);
+    assertThat(runCase("echo")).isEqualTo("echo");
+  }
+
+  @Test
+  void limitsQueriesViewsAndSubscriptionChecks() {
+    assertThatThrownBy(() -> application.answerQuery(createMessage("loop"), null))
+        .hasMessage(STEP_REJECTION);
+    assertThatThrownBy(() -> application.applyView(null, null)).hasMessage(STEP_REJECTION);
+    assertThatThrownBy(() -> application.mayFollowGroup(CLIENT)).hasMessage(STEP_REJECTION);
+  }
+
+  @Test
+  void recursionHasTheSameOutcomeBeforeAndAfterCompilation() throws Exception {
+    for (int round = 0; round < 5; round++) {
+      assertThat(runCase("deep recursion")).isEqualTo("9000");
+      assertThat(runCase("unwound recursion")).isEqualTo("9000");
+      assertThat(runCase("endless recursion")).matches("rejected: .* callDepth=10000");
+      assertThat(runCase("stream recursion")).matches("rejected: .* callDepth=10000");
+    }
+  }
+
+  @Test
+  void propagatesARealStackOverflowThatTheApplicationCatches() {
+    assertThatThrownBy(() -> runCase(ApplicationLoader.load(instrumentedJar), "JDK recursion"))
+        .hasCauseInstanceOf(StackOverflowError.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "failed initializer, caught java.lang.NoClassDefFoundError: NoClassDefFoundError",
+    "looping initializer, caught java.lang.NoClassDefFoundError: NoClassDefFoundError",
+    "cast, caught java.lang.ClassCastException: ClassCastException",
+    "index, caught java.lang.ArrayIndexOutOfBoundsException: ArrayIndexOutOfBoundsException",
+    "own message, caught java.lang.ArithmeticException: own",
+    "required value, caught java.lang.NullPointerException: bay",
+    "thrown error, rejected: the application threw java.lang.OutOfMemoryError",
+    "seeded random, 85",
+    "fixed clock, 1970-01-01T00:00:00Z",
+    "json, 'Permit[bay=12, holders=[a]]'"
+  })
+  void givesTheSameResultAtTheFirstAndLaterCalls(String caseName, String expected) throws Exception {
+    assertThat(List.of(runCase(caseName), runCase(caseName))).containsOnly(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"System.nanoTime", "System.currentTimeMillis", "Instant.now", "Clock.millis", "LocalDate.now", "Date.<init>", "Math.random", "UUID.randomUUID", "Random.next", "Random.nextLong", "Thread.start", "Thread.sleep", "Files.exists", "System.exit"})
+  void rejectsAndNamesAForbiddenMethod(String methodName) throws Exception {
+    assertThat(runCase(methodName)).startsWith("rejected: the application called java.").contains(methodName);
+  }
+
+  @Test
+  void writesAnEqualJarForEqualInput() throws IOException {
+    JarInstrumenter.instrumentJar(sourceJar, directory.resolve("second.jar"));
+
+    assertThat(directory.resolve("second.jar")).hasSameBinaryContentAs(instrumentedJar);
+  }
+
+  @Test
+  void namesTheEntryThatIsNotAClassFile() throws IOException {
+    Path jar = directory.resolve("malformed.jar");
+    Jars.writeEntries(Map.of("Truncated.class", new byte[3]), jar);
+
+    assertThatThrownBy(() -> JarInstrumenter.instrumentJar(jar, directory.resolve("unused.jar")))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("entry=Truncated.class");
+  }
+
+  private static String runCase(String caseName) throws Exception {
+    return runCase(application, caseName);
+  }
+
+  private static String runCase(StateMachine target, String caseName) throws Exception {
+    FutureTask<String> call =
+        new FutureTask<>(
+            () -> {
+              try {
+                return new String(target.applyUpdate(createMessage(caseName), null), UTF_8);
+              } catch (RejectedMessageException e) {
+                return "rejected: " + e.getMessage();
+              }
+            });
+    Thread thread = new Thread(null, call, "application", CallBudget.STACK_BYTES);
+    thread.setDaemon(true);
+    thread.start();
+    return call.get();
+  }
+
+  private static Message createMessage(String caseName) {
+    return new Message(CLIENT, 1, 1, caseName.getBytes(UTF_8));
+  }
+
+  private static Path compileApplication() throws IOException {
+    Path source = directory.resolve("Scripted.java");
+    Path classes = directory.resolve("classes");
+    try (InputStream input = CallBudgetTest.class.getResourceAsStream("Scripted.java.txt")) {
+      Files.copy(input, source);
+    }
+    String[] arguments = {"-cp", sourceJar.toString(), "-d", classes.toString(), source.toString()};
+    assertThat(ToolProvider.findFirst("javac").orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
+    return classes;
+  }
+}
