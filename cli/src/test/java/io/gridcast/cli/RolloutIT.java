@@ -66,7 +66,8 @@ class RolloutIT {
       Outcome refusal = pinImage(buildImage(0));
       assertThat(refusal.exitCode()).isEqualTo(2);
       assertThat(refusal.errors()).hasLineCount(1).contains("does not start");
-      assertThat(pinImage(buildImage(2)).exitCode()).isZero();
+      Outcome acceptance = pinImage(buildImage(2));
+      assertThat(acceptance.exitCode()).as(acceptance.errors()).isZero();
       rebuildSlots(0, 1, 2);
       assertThatThrownBy(() -> sendUpdate(2)).hasMessageContaining("unknown type");
       rebuildSlots(3, 4, 5);

@@ -1,9 +1,9 @@
 package io.gridcast.deployment.bundle;
 
-import io.gridcast.deployment.files.Jars;
-import io.gridcast.deployment.instrument.JarInstrumenter;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.Jars;
+import io.gridcast.deployment.instrument.JarInstrumenter;
 import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -13,13 +13,10 @@ import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
-import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;

@@ -1,14 +1,14 @@
 package io.gridcast.deployment.instrument;
 
-import java.util.List;
-import java.util.Collections;
-import java.util.regex.Pattern;
-import org.objectweb.asm.Type;
 import static io.gridcast.deployment.instrument.Instructions.callProbe;
 import static io.gridcast.deployment.instrument.Instructions.callProbeWithOperand;
 import static io.gridcast.deployment.instrument.Instructions.getElementBytes;
 
+import java.util.Collections;
+import java.util.List;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
@@ -126,7 +126,9 @@ final class CallInstrumenter {
     return spillOperands(Collections.nCopies(allocation.dims, Type.INT_TYPE), probes);
   }
 
-  /** Moves the stack's top operands to temporary variables before {@code probes}, and back after. */
+  /**
+   * Moves the stack's top operands to temporary variables before {@code probes}, and back after.
+   */
   private InsnList spillOperands(List<Type> operandTypes, InsnList probes) {
     int variableIndex = firstTemporaryIndex;
     for (Type type : operandTypes) {

@@ -95,12 +95,19 @@ record ExternalMethod(String owner, String name, String descriptor) {
 
   /** Returns whether a method reference to this must be instrumented like a call. */
   boolean needsBridge() {
-    return isNondeterministicInput() || readsClockOperand() || readsRandomReceiver() || hasExternalEffect() || isUnseededRandomConstructor() || isSizedByCount();
+    return isNondeterministicInput()
+        || readsClockOperand()
+        || readsRandomReceiver()
+        || hasExternalEffect()
+        || isUnseededRandomConstructor()
+        || isSizedByCount();
   }
 
   /** Returns whether the last two arguments are the start and end of a range to copy. */
   boolean isSizedByRange() {
-    return owner.equals("java/util/Arrays") && name.equals("copyOfRange") && descriptor.contains("II)");
+    return owner.equals("java/util/Arrays")
+        && name.equals("copyOfRange")
+        && descriptor.contains("II)");
   }
 
   boolean isSizedByCount() {

@@ -1,6 +1,5 @@
 package io.gridcast.deployment.instrument;
 
-import org.objectweb.asm.tree.InsnNode;
 import static io.gridcast.deployment.instrument.Instructions.callProbe;
 import static io.gridcast.deployment.instrument.Instructions.callProbeWithOperand;
 
@@ -15,6 +14,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LookupSwitchInsnNode;
@@ -25,8 +25,8 @@ import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Adds the probes for one method's entry, exits, loops and exception handlers. It edits the existing
- * stack map frames, since computing new ones needs every class that a library refers to.
+ * Adds the probes for one method's entry, exits, loops and exception handlers. It edits the
+ * existing stack map frames, since computing new ones needs every class that a library refers to.
  */
 final class FlowInstrumenter {
   /** A frame counts as one more unit of depth for each 512 bytes of locals and operands. */
@@ -95,7 +95,9 @@ final class FlowInstrumenter {
     code.add(new InsnNode(Opcodes.DUP));
     code.add(new VarInsnNode(Opcodes.ILOAD, depthIndex));
     code.add(callProbe("enterHandler"));
-    if (frame != null && frame.stack.get(0) instanceof String type && type.startsWith("java/lang/")) {
+    if (frame != null
+        && frame.stack.get(0) instanceof String type
+        && type.startsWith("java/lang/")) {
       code.add(callProbe("normalizeException"));
       code.add(new TypeInsnNode(Opcodes.CHECKCAST, type));
     }

@@ -17,7 +17,8 @@ final class JarClasses {
     ClassNode type = new ClassNode();
     new ClassReader(classFile).accept(type, ClassReader.SKIP_CODE);
     superclasses.put(type.name, type.superName);
-    type.methods.forEach(method -> declaredMethods.add(type.name + "." + method.name + method.desc));
+    type.methods.forEach(
+        method -> declaredMethods.add(type.name + "." + method.name + method.desc));
   }
 
   /** Returns null if {@code owner} declares the method, or inherits it from a class of the jar. */

@@ -64,7 +64,26 @@ class CallBudgetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"loop", "caught loop", "finally loop", "synchronized loop", "loop caught by the JDK", "stream loop", "digest loop", "message loop", "array", "matrix", "buffer", "buffer reference", "list", "range", "clones", "doubled string", "doubled list"})
+  @ValueSource(
+      strings = {
+        "loop",
+        "caught loop",
+        "finally loop",
+        "synchronized loop",
+        "loop caught by the JDK",
+        "stream loop",
+        "digest loop",
+        "message loop",
+        "array",
+        "matrix",
+        "buffer",
+        "buffer reference",
+        "list",
+        "range",
+        "clones",
+        "doubled string",
+        "doubled list"
+      })
   void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
     assertThat(runCase(caseName)).isEqualTo("rejected: " + STEP_REJECTION);
     assertThat(Metered.getMeter(application).getUsedSteps()).isEqualTo(CallBudget.MAX_CALL_STEPS);
@@ -108,14 +127,33 @@ class CallBudgetTest {
     "fixed clock, 1970-01-01T00:00:00Z",
     "json, 'Permit[bay=12, holders=[a]]'"
   })
-  void givesTheSameResultAtTheFirstAndLaterCalls(String caseName, String expected) throws Exception {
+  void givesTheSameResultAtTheFirstAndLaterCalls(String caseName, String expected)
+      throws Exception {
     assertThat(List.of(runCase(caseName), runCase(caseName))).containsOnly(expected);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"System.nanoTime", "System.currentTimeMillis", "Instant.now", "Clock.millis", "LocalDate.now", "Date.<init>", "Math.random", "UUID.randomUUID", "Random.next", "Random.nextLong", "Thread.start", "Thread.sleep", "Files.exists", "System.exit"})
+  @ValueSource(
+      strings = {
+        "System.nanoTime",
+        "System.currentTimeMillis",
+        "Instant.now",
+        "Clock.millis",
+        "LocalDate.now",
+        "Date.<init>",
+        "Math.random",
+        "UUID.randomUUID",
+        "Random.next",
+        "Random.nextLong",
+        "Thread.start",
+        "Thread.sleep",
+        "Files.exists",
+        "System.exit"
+      })
   void rejectsAndNamesAForbiddenMethod(String methodName) throws Exception {
-    assertThat(runCase(methodName)).startsWith("rejected: the application called java.").contains(methodName);
+    assertThat(runCase(methodName))
+        .startsWith("rejected: the application called java.")
+        .contains(methodName);
   }
 
   @Test

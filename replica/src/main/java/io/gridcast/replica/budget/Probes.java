@@ -1,13 +1,13 @@
 package io.gridcast.replica.budget;
 
-import java.security.SecureRandom;
-import java.util.concurrent.ThreadLocalRandom;
 import io.gridcast.api.RejectedMessageException;
 import java.lang.reflect.Array;
 import java.math.BigInteger;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,9 @@ public final class Probes {
 
   /** Rejects the use of a clock or generator whose declared type also has deterministic kinds. */
   public static void checkSource(Object source, String method) {
-    if (source instanceof SecureRandom || source instanceof ThreadLocalRandom || source.getClass().getName().startsWith("java.time.Clock$System")) {
+    if (source instanceof SecureRandom
+        || source instanceof ThreadLocalRandom
+        || source.getClass().getName().startsWith("java.time.Clock$System")) {
       BUDGET.rejectInput(method);
     }
   }
@@ -113,7 +115,9 @@ public final class Probes {
   /** Precedes the use of a thread, I/O or an exit. An initializer may catch this and continue. */
   public static void rejectEffect(String method) {
     String reason = "the application called " + method + ", but may not use threads, I/O or exits";
-    throw BUDGET.isInitializing() ? new RejectedMessageException(reason) : BUDGET.rejectCall(reason);
+    throw BUDGET.isInitializing()
+        ? new RejectedMessageException(reason)
+        : BUDGET.rejectCall(reason);
   }
 
   public static Random createRandom() {

@@ -1,12 +1,12 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.wormhole.api.Digest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

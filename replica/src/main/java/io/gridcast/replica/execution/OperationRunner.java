@@ -1,6 +1,5 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
@@ -14,6 +13,7 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;

@@ -1,8 +1,5 @@
 package io.gridcast.replica.execution;
 
-import java.util.HashMap;
-import io.gridcast.replica.budget.CallBudget;
-import io.gridcast.replica.budget.Metered;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.Message;
@@ -12,8 +9,11 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,9 @@ public final class ReadPredictor {
   /** Enough to copy the largest payload several times. */
   private static final int MAX_ORDINARY_STEPS = 200_000;
 
-  /** Limits a sender's expensive predictions, for which it is not charged, to about 1% of the time. */
+  /**
+   * Limits a sender's expensive predictions, for which it is not charged, to about 1% of the time.
+   */
   private static final int STEPS_PER_SUSPENDED_MICROSECOND = 5;
 
   private final StateMachine application;
@@ -94,7 +96,9 @@ public final class ReadPredictor {
     }
     int stepCount = stepMeter.getUsedSteps();
     if (stepCount > MAX_ORDINARY_STEPS) {
-      suspendedUntilMicros.put(message.sender(), message.timestampMicros() + stepCount / STEPS_PER_SUSPENDED_MICROSECOND);
+      suspendedUntilMicros.put(
+          message.sender(),
+          message.timestampMicros() + stepCount / STEPS_PER_SUSPENDED_MICROSECOND);
     }
   }
 

@@ -1,11 +1,12 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.replica.budget.CallBudget;
 
 /**
- * Prices the steps, the state access and the reply of one operation, in estimated nanoseconds of the ordering
- * thread. The prices decide results, so they are part of the replicated state's version.
+ * Prices the steps, the state access and the reply of one operation, in estimated nanoseconds of
+ * the ordering thread. The prices decide results, so they are part of the replicated state's
+ * version.
  */
 final class WorkMeter {
   static final long MAX_CALL_NANOS = 50_000_000;

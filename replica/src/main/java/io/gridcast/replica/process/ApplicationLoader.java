@@ -1,8 +1,8 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.api.StateMachine;
 import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.budget.MeteredApplication;
-import io.gridcast.api.StateMachine;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +14,10 @@ import java.util.ServiceLoader;
 public final class ApplicationLoader {
   private ApplicationLoader() {}
 
-  /** Returns an instance of the only state machine that {@code jar} registers, with a budget on each call. The calling thread needs a stack of {@link CallBudget#STACK_BYTES}. */
+  /**
+   * Returns an instance of the only state machine that {@code jar} registers, with a budget on each
+   * call. The calling thread needs a stack of {@link CallBudget#STACK_BYTES}.
+   */
   public static StateMachine load(Path jar) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException("application=" + jar + " is not a file");

@@ -1,15 +1,11 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.api.StateMachine;
-import io.gridcast.replica.budget.CallBudget;
-import io.gridcast.replica.budget.MeteredApplication;
-import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.Digest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation.Kind;
@@ -17,8 +13,12 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.MeteredApplication;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,7 +89,8 @@ class WorkLimitsTest {
     successor.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
 
     assertThat(successor.countStoredBytes()).isEqualTo(fixture.countStoredBytes());
-    assertThat(successor.store.entries.values()).containsExactlyElementsOf(fixture.store.entries.values());
+    assertThat(successor.store.entries.values())
+        .containsExactlyElementsOf(fixture.store.entries.values());
     assertThat(successor.chargedNanos.get(CLIENT)).isGreaterThan(1_900_000);
   }
 

@@ -1,9 +1,9 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.api.ClientId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
