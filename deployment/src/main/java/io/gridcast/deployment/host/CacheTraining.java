@@ -62,8 +62,8 @@ final class CacheTraining {
     }
   }
 
-  private static void collectOutput(Process process, Path archive, Path logFile)
-      throws IOException {
+  /** Stores the bounded output of the run, and kills it at the timeout or on any failure. */
+  static void collectOutput(Process process, Path archive, Path logFile) throws IOException {
     CompletableFuture<Void> finished =
         new CompletableFuture<Void>().completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS);
     CompletableFuture<Void> killing =
