@@ -43,42 +43,13 @@ record ReleasedLog(long term, long lastIndex, long cellMicros, List<Group> group
 
   /** Returns nothing if the host's disk counts as lost. */
   static Optional<ReleasedLog> readLog(ClassLoader release, Path directory) throws IOException {
-    ReleasedObject state =
-        ReleasedObject.loadClass(release, "wormhole.core.CellState")
-            .createInstance((Consumer<Object>) event -> {});
-    ReleasedObject position =
-        ReleasedObject.loadClass(release, "wormhole.log.LogPosition").getField("START");
-    Optional<?> snapshot =
-        (Optional<?>)
-            ReleasedObject.loadClass(release, "wormhole.log.Snapshot")
-                .callMethod("parse", readFile(directory, "snapshot"))
-                .value();
-    if (snapshot.isPresent()) {
-      position =
-          new ReleasedObject(snapshot.get()).callMethod("restoreInto", state).getField("position");
-    }
-    ReleasedObject readOnlyStorage =
-        ReleasedObject.loadClass(release, "wormhole.Storage")
-            .createProxy(
-                (proxy, method, arguments) ->
-                    method.getName().equals("read")
-                        ? readFile(directory, (String) arguments[0])
-                        : null);
-    ReleasedObject store =
-        ReleasedObject.loadClass(release, "wormhole.log.LogStore")
-            .createInstance(readOnlyStorage, 0, position);
+    ReleasedObject state = createState(release);
+    ReleasedObject store = recoverStore(release, directory, state);
     if ((boolean) store.getField("diskEmpty").value()
         || readFile(directory, "fork-v1").length > 0) {
       return Optional.empty();
     }
-    ReleasedObject commandClass = ReleasedObject.loadClass(release, "wormhole.core.Command");
-    for (ReleasedObject record : store.getField("records").listElements()) {
-      state.callMethod("beginRecord", record);
-      for (ReleasedObject command :
-          commandClass.callMethod("decodeAll", record.getField("payload")).listElements()) {
-        state.callMethod("applyCommand", command);
-      }
-    }
+    applyRecords(release, store.getField("records").listElements(), state);
     ReleasedObject last = store.callMethod("getLast");
     return Optional.of(
         new ReleasedLog(
@@ -116,6 +87,62 @@ record ReleasedLog(long term, long lastIndex, long cellMicros, List<Group> group
     return Collections.max(
         logs,
         Comparator.comparingLong(ReleasedLog::term).thenComparingLong(ReleasedLog::lastIndex));
+  }
+
+  static ReleasedObject createState(ClassLoader release) {
+    return ReleasedObject.loadClass(release, "wormhole.core.CellState")
+        .createInstance((Consumer<Object>) event -> {});
+  }
+
+  /**
+   * Restores {@code state} from the snapshot, if any, and returns the store of the later records.
+   */
+  static ReleasedObject recoverStore(ClassLoader release, Path directory, ReleasedObject state)
+      throws IOException {
+    ReleasedObject position =
+        ReleasedObject.loadClass(release, "wormhole.log.LogPosition").getField("START");
+    Optional<?> snapshot =
+        (Optional<?>)
+            ReleasedObject.loadClass(release, "wormhole.log.Snapshot")
+                .callMethod("parse", readFile(directory, "snapshot"))
+                .value();
+    if (snapshot.isPresent()) {
+      position =
+          new ReleasedObject(snapshot.get())
+              .callMethod("restoreInto", createApplication(release, state))
+              .getField("position");
+    }
+    ReleasedObject readOnlyStorage =
+        ReleasedObject.loadClass(release, "wormhole.Storage")
+            .createProxy(
+                (proxy, method, arguments) ->
+                    method.getName().equals("read")
+                        ? readFile(directory, (String) arguments[0])
+                        : null);
+    return ReleasedObject.loadClass(release, "wormhole.log.LogStore")
+        .createInstance(readOnlyStorage, 0, position);
+  }
+
+  /** Returns a {@code LogApplication} whose snapshot methods are those of {@code state}. */
+  static ReleasedObject createApplication(ClassLoader release, ReleasedObject state) {
+    return ReleasedObject.loadClass(release, "wormhole.log.LogApplication")
+        .createProxy(
+            (proxy, method, arguments) ->
+                state
+                    .callMethod(method.getName(), arguments == null ? new Object[0] : arguments)
+                    .value());
+  }
+
+  static void applyRecords(
+      ClassLoader release, List<ReleasedObject> records, ReleasedObject state) {
+    ReleasedObject commandClass = ReleasedObject.loadClass(release, "wormhole.core.Command");
+    for (ReleasedObject record : records) {
+      state.callMethod("beginRecord", record);
+      for (ReleasedObject command :
+          commandClass.callMethod("decodeAll", record.getField("payload")).listElements()) {
+        state.callMethod("applyCommand", command);
+      }
+    }
   }
 
   private static Group readGroup(ClassLoader release, ReleasedObject group) {
