@@ -17,7 +17,7 @@ import java.util.Set;
  *     retransmissions are fractions of it, so a WAN needs only this raised, to 3 round trips
  * @param hostTimeout a host's silence after which its replicas are removed from their views
  * @param coldStartTimeout how long a cold start waits for the seventh host
- * @param maxClockSkew the distance from the median clock beyond which a host does not coordinate
+ * @param maxClockSkew the distance of a wall clock from the agreed time that raises an alarm
  * @param maxTransfersPerHost concurrent rebuilds on one host; at most half may be unplanned
  * @param controlBytesPerSecond the budget for what this host sends on the control channel
  * @param segmentBytes the amount of log that is written between two snapshots

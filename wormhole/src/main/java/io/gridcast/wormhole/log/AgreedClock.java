@@ -24,6 +24,7 @@ final class AgreedClock {
   private long epochMicros;
 
   private long offsetMicros;
+  private long slewedOffsetMicros;
   private long savedEpochMicros;
   private long savedOffsetMicros;
 
@@ -65,9 +66,13 @@ final class AgreedClock {
     }
   }
 
+  /** An adopted reading counts toward the limit, or the slews of all hosts would add up. */
   void slewToward(long wallMicros, long elapsedNanos) {
     long maxMicros = elapsedNanos * Budgets.MAX_CLOCK_SLEW_PPM / 1_000_000_000;
-    offsetMicros += Math.max(-maxMicros, Math.min(maxMicros, wallMicros - getMicros()));
+    long adoptedMicros = Math.max(0, offsetMicros - slewedOffsetMicros);
+    long maxForwardMicros = Math.max(0, maxMicros - adoptedMicros);
+    offsetMicros += Math.max(-maxMicros, Math.min(maxForwardMicros, wallMicros - getMicros()));
+    slewedOffsetMicros = offsetMicros;
   }
 
   private void saveIfChanged() {

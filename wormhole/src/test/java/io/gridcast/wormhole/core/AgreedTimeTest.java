@@ -3,6 +3,7 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,23 @@ class AgreedTimeTest {
     cell.runFor(100_000);
 
     assertThat(cell.getCoordinator().getLogStatus().clockOffsetMicros()).isBetween(-2000L, 2000L);
+  }
+
+  @Test
+  void slewsOfSeveralHostsDoNotAddUp() {
+    // Restarts at different times give the hosts' probes different phases.
+    for (SimulatedHost host : cell.hosts) {
+      host.crash();
+      host.start();
+      cell.runFor(1070);
+    }
+    cell.getDelayNanos = (sender, receiver) -> 20_000;
+    stepAllClocks(HOUR_MICROS);
+    long startOffsetMicros = cell.getCoordinator().getLogStatus().clockOffsetMicros();
+    cell.runFor(100_000);
+
+    assertThat(cell.getCoordinator().getLogStatus().clockOffsetMicros() - startOffsetMicros)
+        .isBetween(90L * Budgets.MAX_CLOCK_SLEW_PPM, 101L * Budgets.MAX_CLOCK_SLEW_PPM);
   }
 
   @Test
