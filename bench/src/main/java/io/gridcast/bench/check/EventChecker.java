@@ -29,7 +29,7 @@ final class EventChecker {
   static final long COMMAND_LIFETIME_MICROS = Command.DEFAULT_LIFETIME_MILLIS * 1000L;
 
   private final ViolationLog violations;
-  private final int substationCount;
+  private final Set<Integer> unrecordedSubstations;
   private final List<Integer> consoles;
   private final Map<Subscriber, Map<EventContent, Call>> expectedEvents = new LinkedHashMap<>();
   private final Map<List<Long>, ClientId> commandSenders = new HashMap<>();
@@ -39,8 +39,9 @@ final class EventChecker {
 
   private record Subscriber(ClientId client, StreamId stream) {}
 
-  EventChecker(int substationCount, List<Integer> consoles, ViolationLog violations) {
-    this.substationCount = substationCount;
+  EventChecker(
+      Set<Integer> unrecordedSubstations, List<Integer> consoles, ViolationLog violations) {
+    this.unrecordedSubstations = unrecordedSubstations;
     this.consoles = consoles;
     this.violations = violations;
   }
@@ -147,9 +148,8 @@ final class EventChecker {
     long previousLogIndex = 0;
     for (Delivery delivery : stream) {
       Call cause = expected.get(delivery.content());
-      // The history lacks the calls of the additional substations that faults run.
       if (delivery.status() == Delivery.Status.GAP
-          || delivery.content().substation() >= substationCount) {
+          || unrecordedSubstations.contains(delivery.content().substation())) {
         continue;
       }
       if (cause == null || delivery.receivedMicros() < cause.invocation().sentMicros()) {

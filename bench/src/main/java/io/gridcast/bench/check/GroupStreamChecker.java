@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Checks that a subscriber's group stream has each applied update once, in the agreed order. */
@@ -23,7 +24,7 @@ final class GroupStreamChecker {
    */
   private static final int MIN_RETAINED_UPDATE_COUNT = 50_000;
 
-  private final int substationCount;
+  private final Set<Integer> unrecordedSubstations;
   private final ViolationLog violations;
 
   /** The applied updates, by log index. */
@@ -37,8 +38,9 @@ final class GroupStreamChecker {
   /** From the log index before each permitted gap to the one after it. */
   private final NavigableMap<Long, Long> gapRanges = new TreeMap<>();
 
-  GroupStreamChecker(int substationCount, List<Call> appliedCalls, ViolationLog violations) {
-    this.substationCount = substationCount;
+  GroupStreamChecker(
+      Set<Integer> unrecordedSubstations, List<Call> appliedCalls, ViolationLog violations) {
+    this.unrecordedSubstations = unrecordedSubstations;
     this.violations = violations;
     updates = appliedCalls.stream().filter(call -> call.getKind().isStreamed()).toList();
     for (Call call : updates) {
@@ -65,9 +67,8 @@ final class GroupStreamChecker {
       }
       gapRanges.replace(logIndex, Long.MAX_VALUE, delivery.content().logIndex());
       logIndex = delivery.content().logIndex();
-      // The history lacks the calls of the additional substations that faults run.
       if (delivery.content().kind() != EventContent.Kind.VIEW
-          && delivery.content().substation() < substationCount) {
+          && !unrecordedSubstations.contains(delivery.content().substation())) {
         checkUpdate(delivery);
       }
     }

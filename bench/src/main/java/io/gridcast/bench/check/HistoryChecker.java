@@ -17,7 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Judges group histories from what their clients sent and received, and measures their latency. It
@@ -42,11 +45,10 @@ public final class HistoryChecker {
 
   public GroupSummary checkGroup(GroupHistory history) {
     GridModel model = new GridModel(violations);
+    Set<Integer> unrecordedSubstations = listFaultSubstations(history.group());
     EventChecker events =
         new EventChecker(
-            workload.topology().substationCount(),
-            workload.topology().listConsoles(history.group()),
-            violations);
+            unrecordedSubstations, workload.topology().listConsoles(history.group()), violations);
     List<Call> appliedCalls = new ArrayList<>();
     List<Call> rejectedCalls = new ArrayList<>();
     for (Call call : history.calls()) {
@@ -78,8 +80,7 @@ public final class HistoryChecker {
     StreamViews streamViews =
         workload.topology().listConsoles(history.group()).isEmpty()
             ? StreamViews.NONE
-            : new GroupStreamChecker(
-                    workload.topology().substationCount(), appliedCalls, violations)
+            : new GroupStreamChecker(unrecordedSubstations, appliedCalls, violations)
                 .checkStream(groupStream);
 
     LatencyTally tally = new LatencyTally(workload, timeline, scheduleLateness);
@@ -100,6 +101,13 @@ public final class HistoryChecker {
                 .count(),
             model.getReadRecordCount(),
             groupStream.size()));
+  }
+
+  /** Returns the additional substations that faults run, whose calls the history lacks. */
+  private Set<Integer> listFaultSubstations(int group) {
+    return IntStream.range(0, workload.countHostileClientsBefore(workload.faults().size()))
+        .mapToObj(ordinal -> workload.topology().getAdditionalSubstation(group, ordinal))
+        .collect(Collectors.toSet());
   }
 
   public List<Violation> listViolations() {

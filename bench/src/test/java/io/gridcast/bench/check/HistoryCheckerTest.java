@@ -64,7 +64,8 @@ class HistoryCheckerTest {
       new HistoryChecker(
           WorkloadReader.parse(
               "test",
-              "duration_s = 60\ngroups = 1\nsubstations = 1\nconsoles = 2\nrate_per_s = 1",
+              "duration_s = 60\ngroups = 1\nsubstations = 1\nconsoles = 2\nrate_per_s = 1\n"
+                  + "fault = [{kind = \"hostile_client\", at_s = 1, count = 1}]",
               WorkloadReader.Overrides.NONE));
   private final Map<Long, Call> calls = new TreeMap<>();
   private final List<Delivery> deliveries = new ArrayList<>();
@@ -229,6 +230,14 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void catchesAlarmOfSubstationThatNoFaultRuns() {
+    EventContent content = new EventContent(EventContent.Kind.ALARM, 2, 1, 4, 4);
+    deliveries.add(
+        new Delivery(0, CONSOLE, StreamId.ROLE, Delivery.Status.ACCEPTED, 3, 4, 6000, 4, content));
+    checkHistory(Kind.FORGED_EVENT);
+  }
+
+  @Test
   void excusesMissingCommandAfterItsExpiry() {
     deliveries.set(4, createCommand(Delivery.Status.GAP, 4000 + LIFETIME_MICROS));
     assertThat(checkHistory().counts()).isEqualTo(new MessageCounts(4, 3, 1, 1, 0));
@@ -255,6 +264,10 @@ class HistoryCheckerTest {
         createChange(
             "unsent update",
             stream -> stream.add(EventContent.createForUpdate(CONSOLE, 9, 9)),
+            Kind.FORGED_EVENT),
+        createChange(
+            "update of an unknown substation",
+            stream -> stream.add(EventContent.createForUpdate(ClientId.ofSubstation(2), 9, 9)),
             Kind.FORGED_EVENT),
         createChange(
             "skipped view",

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.Genesis;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A disk of another history, host or cell neither replaces the cell's data nor loses its own. */
 class HistoryTest {
   private final SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+
+  @BeforeEach
+  void allowHaltedHosts() {
+    cell.allowsHaltedHosts = true;
+  }
 
   @ParameterizedTest
   @CsvSource({"1,3,0", "1,0,3", "2,3,0"})

@@ -40,6 +40,7 @@ final class SimulatedCell {
   final Map<Integer, NavigableMap<Long, LogEntry>> entries = new TreeMap<>();
   CellId cellId = new CellId(1);
   long nowNanos;
+  boolean allowsHaltedHosts;
   IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
   double lossFraction;
@@ -107,10 +108,10 @@ final class SimulatedCell {
     hosts.subList(fromIndex, toIndex).forEach(SimulatedHost::start);
   }
 
-  /** Returns the hosts that are started and have not halted. */
+  /** Returns the started hosts, without the halted ones if {@code allowsHaltedHosts} is set. */
   List<SimulatedHost> getRunningHosts() {
     return hosts.stream()
-        .filter(host -> host.core != null && !host.getLogStatus().halted())
+        .filter(host -> host.core != null && !(allowsHaltedHosts && host.getLogStatus().halted()))
         .toList();
   }
 
