@@ -8,7 +8,6 @@ import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,8 +33,7 @@ class ReleasedLogTest {
               .callMethod(
                   "capture",
                   coveredRecords.get(coveredRecords.size() - 1).callMethod("getPosition"),
-                  state.callMethod("estimateSnapshotBytes"),
-                  (Consumer<Object>) encoder -> state.callMethod("writeSnapshot", encoder));
+                  ReleasedLog.createApplication(release, state));
       Files.write(logDirectory.resolve("snapshot"), (byte[]) snapshot.getField("bytes").value());
 
       assertThat(ReleasedLog.readLog(release, logDirectory).orElseThrow())
