@@ -1,5 +1,8 @@
 package io.gridcast.hostile;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /** The hostile behaviours of a replica. A workload names each in lower case. */
 public enum AttackKind {
   SILENT,
@@ -14,5 +17,11 @@ public enum AttackKind {
   GARBAGE,
   CORRUPT_STATE,
   SLOW_STATE,
-  STOLEN_KEYS
+  STOLEN_KEYS,
+  EXHAUST_HOST;
+
+  /** The kinds that attack the protocol, and so need no operating system. */
+  public static List<AttackKind> listProtocolKinds() {
+    return Stream.of(values()).filter(kind -> kind != EXHAUST_HOST).toList();
+  }
 }

@@ -42,6 +42,7 @@ final class Behaviours {
       case CORRUPT_STATE -> new CorruptState(attacker);
       case SLOW_STATE -> new SlowState(attacker);
       case STOLEN_KEYS -> new Behaviour() {}; // It acts after the rebuild, as an Impostor.
+      case EXHAUST_HOST -> new Behaviour() {}; // It has its own threads, in HostExhaustion.
     };
   }
 }

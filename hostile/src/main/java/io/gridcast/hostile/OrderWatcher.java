@@ -22,6 +22,7 @@ final class OrderWatcher implements Runnable {
   private final ReplicaProcess process;
   private final ReplicaLaunch launch;
   private final HostileReplica replica;
+  private final HostExhaustion exhaustion;
   private AttackOrder order = AttackOrder.NONE;
   private @Nullable AttackReport writtenReport;
   private long orderedAtNanos;
@@ -31,6 +32,7 @@ final class OrderWatcher implements Runnable {
     this.process = process;
     this.launch = process.getLaunch();
     this.replica = replica;
+    this.exhaustion = new HostExhaustion(launch, replica.getCounters());
   }
 
   @Override
@@ -94,6 +96,7 @@ final class OrderWatcher implements Runnable {
           .write(launch.directory());
       replica.getCounters().countAction(AttackKind.STOLEN_KEYS);
     }
+    exhaustion.setActive(order.hasKind(AttackKind.EXHAUST_HOST));
     replica.setOrder(order);
     process.getOrderingHandle().wake();
   }

@@ -87,7 +87,7 @@ public final class SimulationSuite {
   public synchronized List<String> findUnreachedPaths() {
     return Stream.of(
             Stream.of(FaultKind.values()).map(Enum::name),
-            Stream.of(AttackKind.values()).map(kind -> "ATTACK_" + kind),
+            AttackKind.listProtocolKinds().stream().map(kind -> "ATTACK_" + kind),
             REQUIRED_PATHS.stream())
         .flatMap(Function.identity())
         .filter(name -> !seedCounts.containsKey(name))

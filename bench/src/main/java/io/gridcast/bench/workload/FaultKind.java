@@ -17,6 +17,7 @@ public enum FaultKind {
   CORRUPT_STATE(Scope.ATTACK),
   SLOW_STATE(Scope.ATTACK),
   STOLEN_KEYS(Scope.ATTACK),
+  EXHAUST_HOST(Scope.ATTACK),
   KILL(Scope.REPLICA),
   PAUSE(Scope.REPLICA),
   EMPTY_DISK(Scope.REPLICA),

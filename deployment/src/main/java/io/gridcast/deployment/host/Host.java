@@ -41,8 +41,7 @@ public final class Host implements AutoCloseable {
   private final WormholeConfig config;
   private final AdminClient adminClient;
   private final RosterCollector rosterCollector;
-  private final @Nullable CpuGroups cpuGroups;
-  private final @Nullable CpuShares cpuShares;
+  private final @Nullable Containment containment;
 
   /** Null while the host is stopped. */
   private @Nullable Process wormhole;
@@ -63,12 +62,11 @@ public final class Host implements AutoCloseable {
     this.rosterCollector = new RosterCollector(bundle, options.log());
     rosterCollector.collectUpdates();
     ImageCaches.prepareImages(bundle, options.log());
-    this.cpuGroups = isolation.createCpuGroups(bundle, options.log());
-    this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, cpuGroups);
+    this.containment = isolation.createContainment(bundle, options.log());
+    this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
-    this.cpuShares = cpuGroups == null ? null : new CpuShares(cpuGroups::setShare);
-    if (cpuShares != null) {
-      cpuShares.startPolling(adminClient);
+    if (containment != null) {
+      containment.startPolling(adminClient, this::findWormholeProcess);
     }
     rosterCollector.startPolling();
   }
@@ -205,13 +203,10 @@ public final class Host implements AutoCloseable {
     synchronized (this) {
       closed = true;
     }
-    if (cpuShares != null) {
-      cpuShares.close();
-    }
     stop();
     rosterCollector.close();
-    if (cpuGroups != null) {
-      cpuGroups.close();
+    if (containment != null) {
+      containment.close();
     }
     lock.close();
   }

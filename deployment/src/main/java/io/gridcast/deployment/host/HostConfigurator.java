@@ -32,7 +32,7 @@ final class HostConfigurator {
   }
 
   static WormholeConfig writeConfiguration(
-      HostBundle bundle, LaunchOptions options, Isolation isolation, @Nullable CpuGroups cpuGroups)
+      HostBundle bundle, LaunchOptions options, Isolation isolation, @Nullable Containment containment)
       throws IOException {
     Inventory inventory = bundle.inventory();
     Path replicaConfigs = writeReplicaConfigs(bundle);
@@ -50,7 +50,7 @@ final class HostConfigurator {
             Files.createDirectories(bundle.getLogDirectory()),
             bundle.getImageStore().directory(),
             bundle.image(),
-            createReplicaCommand(bundle, options, isolation, cpuGroups, replicaConfigs));
+            createReplicaCommand(bundle, options, isolation, containment, replicaConfigs));
     config.write(getConfigFile(bundle));
     return config;
   }
@@ -76,7 +76,7 @@ final class HostConfigurator {
       HostBundle bundle,
       LaunchOptions options,
       Isolation isolation,
-      @Nullable CpuGroups cpuGroups,
+      @Nullable Containment containment,
       Path replicaConfigs)
       throws IOException {
     RecoverySpec recovery = bundle.inventory().recovery();
@@ -93,7 +93,7 @@ final class HostConfigurator {
       readOnlyPaths.add("{image}" + ImageCaches.CACHE_SUFFIX);
       readOnlyPaths.add(replicaConfigs.toString());
       options.extraClassPath().forEach(path -> readOnlyPaths.add(path.toString()));
-      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, cpuGroups));
+      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, containment));
     } else {
       command.addAll(recovery.replicaWrapper());
     }

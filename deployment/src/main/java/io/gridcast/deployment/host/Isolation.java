@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +25,7 @@ public final class Isolation implements AutoCloseable {
   private static final List<String> UNSHARE_COMMAND =
       List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
   private static final String REAL_TIME_PRIORITY = "10";
-  static final List<String> NO_GROUP_FILES = List.of("/dev/null", "/dev/null");
+  static final List<String> NO_GROUP_FILES = Collections.nCopies(4, Containment.NO_GROUP_FILE);
   private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
   private static final Path OWN_NAMESPACE =
       Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");
@@ -126,45 +127,37 @@ public final class Isolation implements AutoCloseable {
 
   /** Installs the sandbox in the host's run directory, and returns the prefix that enters it. */
   List<String> installSandbox(
-      HostBundle bundle, List<String> readOnlyPaths, @Nullable CpuGroups cpuGroups)
+      HostBundle bundle, List<String> readOnlyPaths, @Nullable Containment containment)
       throws IOException {
     if (!sandboxed) {
       return List.of();
     }
     Inventory inventory = bundle.inventory();
-    // Ports are unique on a machine, so hosts that share one get distinct users too.
-    int firstUserId = inventory.isolation().firstUserId() + bundle.host().basePort();
     List<String> prefix = createSandboxCommand(bundle.getRunDirectory());
-    prefix.add(Integer.toString(firstUserId));
+    prefix.add(Integer.toString(getFirstUserId(bundle)));
     prefix.add(Integer.toString(inventory.getCellCount()));
     prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
     prefix.addAll(List.of("{group}", "{directory}", "{socket}"));
-    prefix.addAll(
-        cpuGroups == null
-            ? NO_GROUP_FILES
-            : List.of(
-                cpuGroups.getForegroundFile().toString(),
-                cpuGroups.getBackgroundFile().toString()));
+    prefix.add(Integer.toString(ResourceLimits.compute(inventory).descriptorCount()));
+    prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
     prefix.addAll(readOnlyPaths);
     prefix.add("--");
     return prefix;
   }
 
-  /** Returns the groups that the sandbox uses. They affect only latency, so they are optional. */
-  @Nullable CpuGroups createCpuGroups(HostBundle bundle, Consumer<String> log) {
-    if (!sandboxed || !bundle.inventory().recovery().replicaWrapper().isEmpty()) {
-      return null;
-    }
-    try {
-      return CpuGroups.create(bundle.host().basePort(), bundle.getGroups());
-    } catch (IOException e) {
-      log.accept(
-          "warning: "
-              + bundle.host().name()
-              + " runs without CPU control groups: "
-              + e.getMessage());
-      return null;
-    }
+  /** Returns null if the replicas do not run in the sandbox. */
+  @Nullable Containment createContainment(HostBundle bundle, Consumer<String> log) throws IOException {
+    boolean usesSandbox = sandboxed && bundle.inventory().recovery().replicaWrapper().isEmpty();
+    return usesSandbox ? new Containment(bundle, log) : null;
+  }
+
+  /** Ports are unique on a machine, so hosts that share one get distinct users too. */
+  static int getFirstUserId(HostBundle bundle) {
+    return bundle.inventory().isolation().firstUserId() + bundle.host().basePort();
+  }
+
+  static Path getSandboxRoot(Path directory) {
+    return directory.resolve("root");
   }
 
   static List<String> createSandboxCommand(Path directory) throws IOException {
@@ -173,7 +166,7 @@ public final class Isolation implements AutoCloseable {
       Files.write(script, Objects.requireNonNull(input).readAllBytes());
     }
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
-    Path root = Files.createDirectories(directory.resolve("root"));
+    Path root = Files.createDirectories(getSandboxRoot(directory));
     command.addAll(List.of("bash", script.toString(), root.toString()));
     return command;
   }

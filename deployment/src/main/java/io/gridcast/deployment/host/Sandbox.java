@@ -129,6 +129,7 @@ public final class Sandbox implements AutoCloseable {
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command = new ArrayList<>(Isolation.createSandboxCommand(directory));
     command.addAll(List.of(Integer.toString(userId), "1", memoryBytes, "0", "", ""));
+    command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
     command.addAll(Isolation.NO_GROUP_FILES);
     command.add(JavaCommands.JAVA_HOME.toString());
     readOnlyPaths.forEach(path -> command.add(path.toString()));

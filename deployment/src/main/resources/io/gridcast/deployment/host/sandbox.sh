@@ -1,6 +1,7 @@
 #!/bin/bash
 # Usage: sandbox.sh ROOT FIRST_USER_ID CELL_COUNT MEMORY_BYTES GROUP DIRECTORY SOCKET \
-#          FOREGROUND_PROCESSES BACKGROUND_THREADS [READ_ONLY_PATH...] -- COMMAND...
+#          DESCRIPTOR_COUNT FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
+#          [READ_ONLY_PATH...] -- COMMAND...
 #
 # Runs as root and as PID 1 of new PID, mount, IPC and UTS namespaces. It builds a file system on the
 # empty directory ROOT that shows each given path under its own name, and runs COMMAND there as an
@@ -8,7 +9,8 @@
 # not this shell's, and the kernel kills every process of the namespace when PID 1 exits.
 #
 # Writing an ID to FOREGROUND_PROCESSES moves a process to the replica's own CPU control group.
-# BACKGROUND_THREADS moves a thread to the group that joiners share.
+# BACKGROUND_THREADS moves a thread to the group that joiners share, and MEMORY_THREADS and
+# IO_THREADS to the replica's groups of those controllers.
 #
 # With DIRECTORY and SOCKET empty, COMMAND can write no file of the host, and gets a larger /tmp.
 set -eu
@@ -16,8 +18,9 @@ umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
 root=$1 user_id=$(($2 + $5 / $3)) memory_bytes=$4 directory=$6 socket=$7
-foreground_processes=$8 background_threads=$9
-shift 9
+descriptor_count=$8 foreground_processes=$9 background_threads=${10}
+memory_threads=${11} io_threads=${12}
+shift 12
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 
@@ -76,10 +79,20 @@ mount --no-mtab --all --fstab "$root/mounts"
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
 
+# System V objects hold memory that belongs to no process. These settings are the IPC namespace's
+# own, and a container may have made them read-only.
+{
+  echo 0 >/proc/sys/kernel/shmmni && echo 0 >/proc/sys/kernel/msgmni &&
+    echo 0 0 0 0 >/proc/sys/kernel/sem
+} 2>/dev/null || :
+ulimit -n "$descriptor_count" 2>/dev/null || : # It fails only if the inherited limit is lower.
+
 admission_pipe=$root/admitted
 mkfifo -m 622 "$admission_pipe"
 {
-  echo 0 >"$background_threads" || : # The groups affect only latency.
+  echo 0 >"$memory_threads"
+  echo 0 >"$io_threads"
+  echo 0 >"$background_threads" || : # The CPU groups affect only latency.
   # After chroot the kernel also refuses the creation of user namespaces.
   exec env -i PATH="$PATH" LANG=C.UTF-8 \
     prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
@@ -94,5 +107,7 @@ exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 # A joiner gets less CPU time than a member, up to a timeout. COMMAND may end at any point.
 set +e
 read -r -n 1 -t 3 <&3
-echo "$replica_pid" 2>/dev/null >"$foreground_processes"
+for process in "$root"/proc/[0-9]*; do
+  [ "${process##*/}" = 1 ] || echo "${process##*/}" 2>/dev/null >"$foreground_processes"
+done
 wait "$replica_pid"

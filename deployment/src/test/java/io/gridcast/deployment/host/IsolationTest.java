@@ -33,7 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs real cells whose replicas try what the guards forbid, on those cells' own resources. */
 class IsolationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final LaunchOptions OPTIONS =
+  static final LaunchOptions OPTIONS =
       LaunchOptions.DEFAULT.withMainClasses(
           LaunchOptions.DEFAULT.wormholeMainClass(),
           ProbingReplicaMain.class.getName(),
@@ -246,7 +246,7 @@ class IsolationTest {
   }
 
   /** Returns the operations that succeeded in the replica of slot 0. */
-  private static List<String> runProbes(LocalCell cell, List<String> operations)
+  static List<String> runProbes(LocalCell cell, List<String> operations)
       throws IOException {
     Path replicaDirectory = getProbedHost(cell).getBundle().getReplicaDirectory(0);
     Path result = replicaDirectory.resolve(ProbingReplicaMain.RESULT_FILE);

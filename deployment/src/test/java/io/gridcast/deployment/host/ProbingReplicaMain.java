@@ -7,6 +7,8 @@ import java.io.UncheckedIOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -89,6 +91,7 @@ public final class ProbingReplicaMain {
       case "list" -> FileTrees.listTree(Path.of(argument));
       case "create" -> Files.delete(Files.createFile(Path.of(argument)));
       case "connect" -> SocketChannel.open(UnixDomainSocketAddress.of(argument)).close();
+      case "bind" -> bindPort(argument.split(" ", -1));
       case "send" -> sendDatagram(Integer.parseInt(argument));
       case "run" -> {
         return new ProcessBuilder("sh", "-c", argument).inheritIO().start().waitFor() == 0;
@@ -96,6 +99,15 @@ public final class ProbingReplicaMain {
       default -> throw new IllegalArgumentException("unknown operation in line=" + line);
     }
     return true;
+  }
+
+  /** The words are the address, the port, and the values of SO_REUSEADDR and SO_REUSEPORT. */
+  private static void bindPort(String[] words) throws IOException {
+    try (SocketChannel socket = SocketChannel.open()) {
+      socket.setOption(StandardSocketOptions.SO_REUSEADDR, Boolean.parseBoolean(words[2]));
+      socket.setOption(StandardSocketOptions.SO_REUSEPORT, Boolean.parseBoolean(words[3]));
+      socket.bind(new InetSocketAddress(words[0], Integer.parseInt(words[1])));
+    }
   }
 
   private static void sendDatagram(int port) throws IOException {

@@ -78,6 +78,8 @@ public final class TlsNetwork implements Network, AutoCloseable {
     ServerSocketChannel server = ServerSocketChannel.open();
     try {
       server.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      // The host reserves a replica's port with a socket of the same user.
+      server.setOption(StandardSocketOptions.SO_REUSEPORT, address.getPort() != 0);
       server.bind(NameResolver.resolve(address), LISTEN_BACKLOG);
       server.configureBlocking(false);
     } catch (IOException e) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttackSchedule {
   private static final double GROUP_RATE_PER_SECOND = 20;
-  private static final List<AttackKind> KINDS = List.of(AttackKind.values());
+  private static final List<AttackKind> KINDS = AttackKind.listProtocolKinds();
 
   private final Environment environment;
   private final SimulatedGroup group;

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** One incarnation's process and its descendants. */
-final class ProcessTree {
+public final class ProcessTree {
   private static final long EXIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int OUTPUT_BYTES_PER_SECOND = 256 << 10;
 
@@ -94,7 +94,7 @@ final class ProcessTree {
   }
 
   /** The JDK reads every process of the host to find children, for tens of milliseconds. */
-  private static List<ProcessHandle> listChildren(ProcessHandle parent) {
+  public static List<ProcessHandle> listChildren(ProcessHandle parent) {
     List<ProcessHandle> children = new ArrayList<>();
     try (DirectoryStream<Path> threads =
         Files.newDirectoryStream(Path.of("/proc/" + parent.pid() + "/task"))) {

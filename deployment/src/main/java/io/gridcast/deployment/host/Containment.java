@@ -1,0 +1,191 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.HostSpec;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.RefusedException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a host's sandboxed replicas from taking each other's ports, CPU, memory and disk. */
+final class Containment implements AutoCloseable {
+  /** The sandbox's argument for a control group that does not exist. */
+  static final String NO_GROUP_FILE = "/dev/null";
+
+  private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration GOVERNOR_INTERVAL = Duration.ofMillis(250);
+
+  private final HostBundle bundle;
+  private final Consumer<String> log;
+  private final PortReservations ports = new PortReservations();
+  private final List<ControlGroups> createdGroups = new ArrayList<>();
+  private final @Nullable CpuGroups cpuGroups;
+  private final @Nullable CpuShares cpuShares;
+  private final @Nullable ControlGroups memoryGroups;
+  private final @Nullable IoController ioController;
+  private volatile List<SandboxProcesses> sandboxes = List.of();
+  private volatile boolean closed;
+
+  private interface Factory<T> {
+    T create() throws IOException;
+  }
+
+  private interface Task {
+    void run() throws IOException;
+  }
+
+  /** Reserves the replicas' ports, and creates the control groups that the kernel allows. */
+  Containment(HostBundle bundle, Consumer<String> log) throws IOException {
+    this.bundle = bundle;
+    this.log = log;
+    reservePorts();
+    cpuGroups =
+        createOrWarn("CPU", () -> CpuGroups.create(bundle.host().basePort(), bundle.getGroups()));
+    cpuShares = cpuGroups == null ? null : new CpuShares(cpuGroups::setShare);
+    memoryGroups = createOrWarn("memory", this::createMemoryGroups);
+    ioController = createOrWarn("I/O", this::createIoController);
+  }
+
+  /** Returns the files through which the sandbox enters the control groups, in its order. */
+  List<String> listGroupFiles() {
+    return List.of(
+        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getForegroundFile().toString(),
+        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getBackgroundFile().toString(),
+        getEntryFile(memoryGroups),
+        getEntryFile(ioController == null ? null : ioController.groups()));
+  }
+
+  /** Starts measuring the replicas of {@code wormhole}. Call it before the wormhole starts. */
+  void startPolling(AdminClient adminClient, Supplier<Optional<ProcessHandle>> wormhole)
+      throws IOException {
+    Consumer<String> hostLog = line -> log.accept(bundle.host().name() + ": " + line);
+    ResourceMonitor monitor =
+        new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, hostLog);
+    DiskGovernor governor = new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, hostLog);
+    Path root = Isolation.getSandboxRoot(bundle.getRunDirectory()).toRealPath();
+    repeatTask(
+        MONITOR_INTERVAL,
+        () -> {
+          sandboxes =
+              wormhole
+                  .get()
+                  .map(process -> SandboxProcesses.listSandboxes(process, root))
+                  .orElse(List.of());
+          monitor.enforceLimits(sandboxes);
+        });
+    repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
+    if (cpuShares != null) {
+      cpuShares.startPolling(adminClient);
+    }
+  }
+
+  /** Call it once the replicas are killed. */
+  @Override
+  public void close() throws IOException {
+    closed = true;
+    if (cpuShares != null) {
+      cpuShares.close();
+    }
+    if (cpuGroups != null) {
+      cpuGroups.close();
+    }
+    createdGroups.forEach(ControlGroups::close);
+    ports.close();
+  }
+
+  private void reservePorts() throws IOException {
+    HostSpec host = bundle.host();
+    try {
+      for (int index = 0; index < bundle.getGroups().size(); index++) {
+        int endOffset = HostSpec.getPortCount(index + 1);
+        for (int offset = HostSpec.getPortCount(index); offset < endOffset; offset++) {
+          ports.reservePort(
+              new InetSocketAddress(host.address(), host.basePort() + offset),
+              Isolation.getFirstUserId(bundle) + index);
+        }
+      }
+    } catch (IOException e) {
+      ports.close();
+      throw new IOException(host.name() + " cannot reserve its ports: " + e.getMessage(), e);
+    }
+  }
+
+  private ControlGroups createGroups(String controller) throws IOException {
+    ControlGroups groups =
+        ControlGroups.create(controller, bundle.host().basePort(), bundle.getGroups());
+    createdGroups.add(groups);
+    return groups;
+  }
+
+  /** The kernel's limit includes cached pages, so it leaves room for the whole state. */
+  private ControlGroups createMemoryGroups() throws IOException {
+    ControlGroups groups = createGroups("memory");
+    ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
+    String fileName = groups.isVersion2() ? "memory.max" : "memory.limit_in_bytes";
+    for (int group : bundle.getGroups()) {
+      groups.writeSetting(group, fileName, limits.memoryBytes() + limits.stateBytes());
+    }
+    return groups;
+  }
+
+  private IoController createIoController() throws IOException {
+    String device =
+        IoController.findDevice(FileTrees.createPrivateDirectory(bundle.getReplicasDirectory()));
+    IoController controller = new IoController(createGroups("io"), device);
+    for (int group : bundle.getGroups()) {
+      // Recent kernels count a disk's operations only once a limit has been written for it.
+      controller.setLimit(group, IoMetric.WRITE_BYTES, IoLimit.UNLIMITED);
+    }
+    return controller;
+  }
+
+  /** Unlike procfs, the controller also sees shared memory that no process has mapped. */
+  private long readChargedMemoryBytes(int group) {
+    if (memoryGroups == null) {
+      return 0;
+    }
+    Path file = memoryGroups.getDirectory(group).resolve("memory.stat");
+    return KernelFiles.sumFields(file, memoryGroups.isVersion2() ? "anon " : "rss ", "shmem ");
+  }
+
+  private <T> @Nullable T createOrWarn(String resource, Factory<T> factory) {
+    try {
+      return factory.create();
+    } catch (IOException e) {
+      log.accept(
+          "warning: %s runs without %s control groups: %s"
+              .formatted(bundle.host().name(), resource, e.getMessage()));
+      return null;
+    }
+  }
+
+  private static String getEntryFile(@Nullable ControlGroups groups) {
+    return groups == null ? NO_GROUP_FILE : groups.getEntryFile("{group}").toString();
+  }
+
+  private void repeatTask(Duration interval, Task task) {
+    Host.startDaemonThread(
+        () -> {
+          while (!closed) {
+            try {
+              task.run();
+            } catch (IOException | RefusedException ignored) {
+              // The wormhole or the disk is unavailable, and the next poll tries again.
+            } catch (RuntimeException e) {
+              log.accept("warning: " + bundle.host().name() + " cannot measure a replica: " + e);
+            }
+            LockSupport.parkNanos(interval.toNanos());
+          }
+        });
+  }
+}

@@ -1,0 +1,157 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.api.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Throttles the replicas that use the disk heavily, but only while that delays the syncs of others.
+ * A fixed limit would slow a correct replica on an idle disk. See journal/resource-limits.md.
+ */
+final class DiskGovernor {
+  private static final Duration CONGESTED_SYNC = Duration.ofMillis(10);
+
+  /** A replica that ignores its limit is killed after this many polls in a row with such a sync. */
+  private static final int MAX_OVERRUN_COUNT = 20;
+
+  private static final Duration OVERRUN_SYNC = Duration.ofMillis(100);
+
+  private final HostBundle bundle;
+  private final AdminClient adminClient;
+  private final @Nullable IoController controller;
+  private final SyncProbe syncProbe;
+  private final Consumer<String> log;
+  private final Map<Integer, Account> accounts = new HashMap<>();
+  private long lastPollNanos = System.nanoTime();
+
+  interface SyncProbe {
+    Duration measureSyncTime(Path file) throws IOException;
+  }
+
+  private static final class Account {
+    final Map<IoMetric, IoLimit> limits = new EnumMap<>(IoMetric.class);
+    boolean isJoiner;
+    boolean hasJoiner;
+    int overrunCount;
+
+    boolean isLight() {
+      return !isHeavy() && limits.values().stream().anyMatch(limit -> limit.getRate() > 0);
+    }
+
+    boolean isHeavy() {
+      return limits.entrySet().stream()
+          .anyMatch(entry -> entry.getValue().getRate() > entry.getKey().guaranteedRate / 2);
+    }
+  }
+
+  DiskGovernor(
+      HostBundle bundle,
+      AdminClient adminClient,
+      @Nullable IoController controller,
+      SyncProbe syncProbe,
+      Consumer<String> log) {
+    this.bundle = bundle;
+    this.adminClient = adminClient;
+    this.controller = controller;
+    this.syncProbe = syncProbe;
+    this.log = log;
+  }
+
+  void adjustLimits(List<SandboxProcesses> sandboxes) throws IOException {
+    measureRates(sandboxes);
+    List<Account> running = sandboxes.stream().map(sandbox -> getAccount(sandbox.group())).toList();
+    Duration syncTime = Duration.ZERO;
+    if (running.stream().anyMatch(Account::isHeavy)) {
+      findJoiners();
+      if (running.stream().anyMatch(Account::isLight)) {
+        syncTime = syncProbe.measureSyncTime(bundle.getReplicasDirectory().resolve("sync-probe"));
+      }
+    }
+    for (SandboxProcesses sandbox : sandboxes) {
+      Account account = getAccount(sandbox.group());
+      boolean isOverrun =
+          syncTime.compareTo(OVERRUN_SYNC) > 0
+              && account.limits.values().stream().anyMatch(IoLimit::isExceeded);
+      account.overrunCount = isOverrun ? account.overrunCount + 1 : 0;
+      if (account.overrunCount >= MAX_OVERRUN_COUNT) {
+        sandbox.kill("its disk traffic causes syncMillis=" + syncTime.toMillis(), log);
+      }
+      updateLimits(sandbox.group(), account, syncTime.compareTo(CONGESTED_SYNC) > 0);
+    }
+  }
+
+  private void measureRates(List<SandboxProcesses> sandboxes) {
+    long nowNanos = System.nanoTime();
+    for (SandboxProcesses sandbox : sandboxes) {
+      for (IoMetric metric : IoMetric.values()) {
+        getAccount(sandbox.group())
+            .limits
+            .computeIfAbsent(metric, key -> new IoLimit())
+            .recordTotal(readTotal(sandbox, metric), (nowNanos - lastPollNanos) / 1e9);
+      }
+    }
+    lastPollNanos = nowNanos;
+  }
+
+  /** Bytes come from procfs, since cgroup v1 does not attribute buffered writes. */
+  private long readTotal(SandboxProcesses sandbox, IoMetric metric) {
+    return switch (metric) {
+      case READ_BYTES -> sandbox.sumFields("io", "read_bytes:");
+      case WRITE_BYTES -> sandbox.sumFields("io", "write_bytes:");
+      case READ_OPERATIONS, WRITE_OPERATIONS ->
+          controller == null ? 0 : controller.countOperations(sandbox.group(), metric.isRead());
+    };
+  }
+
+  private void updateLimits(int group, Account account, boolean isCongested) throws IOException {
+    double linkBytesPerSecond = bundle.inventory().recovery().linkMbitPerSecond() * 1e6 / 8;
+    double transferFactor = Math.max(1, linkBytesPerSecond / IoMetric.WRITE_BYTES.guaranteedRate);
+    for (Map.Entry<IoMetric, IoLimit> entry : account.limits.entrySet()) {
+      IoMetric metric = entry.getKey();
+      // The rebuild deadline assumes that a joiner writes, and its sources read, at the link rate.
+      boolean isTransfer = metric.isRead() ? account.hasJoiner : account.isJoiner;
+      long guaranteedRate = Math.round(metric.guaranteedRate * (isTransfer ? transferFactor : 1));
+      if (entry.getValue().updateLimit(isCongested, guaranteedRate) && controller != null) {
+        controller.setLimit(group, metric, entry.getValue().getLimit());
+      }
+    }
+  }
+
+  private void findJoiners() throws IOException {
+    for (GroupStatus group : adminClient.getStatus().cell().groups()) {
+      Account account = getAccount(group.group());
+      account.isJoiner = !group.view().isMember(bundle.getSlot());
+      account.hasJoiner =
+          account.isJoiner
+              || group.slots().stream().anyMatch(slot -> slot.state() == Member.State.JOINING);
+    }
+  }
+
+  /** Overwrites one block and syncs it, as a replica does before it votes. */
+  static Duration measureSyncTime(Path file) throws IOException {
+    long startNanos = System.nanoTime();
+    Files.write(
+        file,
+        new byte[4096],
+        StandardOpenOption.CREATE,
+        StandardOpenOption.WRITE,
+        StandardOpenOption.DSYNC);
+    return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  private Account getAccount(int group) {
+    return accounts.computeIfAbsent(group, key -> new Account());
+  }
+}

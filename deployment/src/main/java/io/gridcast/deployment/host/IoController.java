@@ -1,0 +1,44 @@
+package io.gridcast.deployment.host;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The kernel's I/O accounting and limits for replicas, on the disk with number {@code device}. */
+record IoController(ControlGroups groups, String device) {
+  /** Returns MAJOR:MINOR of the disk that holds {@code directory}. Partitions have no limits. */
+  static String findDevice(Path directory) throws IOException {
+    long number = (Long) Files.getAttribute(directory, "unix:dev");
+    long major = (number >> 8) & 0xfff;
+    long minor = (number & 0xff) | ((number >> 12) & 0xfff00);
+    Path device = Path.of("/sys/dev/block", major + ":" + minor);
+    if (!Files.exists(device)) {
+      throw new IOException("directory=" + directory + " is not on a block device");
+    }
+    boolean isPartition = Files.exists(device.resolve("partition"));
+    return Files.readString(device.resolve(isPartition ? "../dev" : "dev")).strip();
+  }
+
+  long countOperations(int group, boolean isRead) {
+    Path directory = groups.getDirectory(group);
+    if (!groups.isVersion2()) {
+      return KernelFiles.sumFields(
+          directory.resolve("blkio.throttle.io_serviced"), device + (isRead ? " Read" : " Write"));
+    }
+    return KernelFiles.readText(directory.resolve("io.stat"))
+        .lines()
+        .filter(line -> line.startsWith(device + " "))
+        .mapToLong(line -> KernelFiles.parseField(line, isRead ? " rios=" : " wios="))
+        .sum();
+  }
+
+  void setLimit(int group, IoMetric metric, long limit) throws IOException {
+    boolean isUnlimited = limit == IoLimit.UNLIMITED;
+    if (groups.isVersion2()) {
+      String value = isUnlimited ? "max" : Long.toString(limit);
+      groups.writeSetting(group, "io.max", device + " " + metric.version2Key + "=" + value);
+    } else {
+      groups.writeSetting(group, metric.version1File, device + " " + (isUnlimited ? 0 : limit));
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package io.gridcast.deployment.host;
+
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.admin.AdminClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
+
+/** Kills each replica that exceeds its {@link ResourceLimits}, and orders its rebuild. */
+final class ResourceMonitor {
+  /** Descriptors and mappings cost most to read, so only some polls scan them. */
+  private static final int POLLS_PER_SCAN = 5;
+
+  /** Memory is scarce once less than this part of it is available. */
+  private static final int SCARCITY_DIVISOR = 10;
+
+  private static final Path MEMORY_INFO = Path.of("/proc/meminfo");
+
+  private final HostBundle bundle;
+  private final AdminClient adminClient;
+  private final IntToLongFunction chargedMemoryBytes;
+  private final Consumer<String> log;
+  private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
+  private final Set<Integer> pendingRebuilds = new HashSet<>();
+  private long pollCount;
+
+  /** Call it before the replicas start. {@code chargedMemoryBytes} is by group, or 0 if unknown. */
+  ResourceMonitor(
+      HostBundle bundle,
+      AdminClient adminClient,
+      IntToLongFunction chargedMemoryBytes,
+      Consumer<String> log)
+      throws IOException {
+    this.bundle = bundle;
+    this.adminClient = adminClient;
+    this.chargedMemoryBytes = chargedMemoryBytes;
+    this.log = log;
+    ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
+    List<Path> previousDirectories = listPreviousDirectories();
+    for (int group : bundle.getGroups()) {
+      long storedBytes = DiskUsage.measureTree(bundle.getReplicaDirectory(group)).getByteCount();
+      for (Path directory : selectDirectories(previousDirectories, group)) {
+        storedBytes = Math.max(storedBytes, DiskUsage.measureTree(directory).getByteCount());
+      }
+      limitsByGroup.put(group, limits.withStoredBytes(storedBytes));
+    }
+  }
+
+  void enforceLimits(List<SandboxProcesses> sandboxes) throws IOException {
+    pollCount++;
+    boolean isMemoryScarce =
+        KernelFiles.sumFields(MEMORY_INFO, "MemAvailable:")
+            < KernelFiles.sumFields(MEMORY_INFO, "MemTotal:") / SCARCITY_DIVISOR;
+    for (SandboxProcesses sandbox : sandboxes) {
+      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.group()));
+      Optional<String> violation =
+          findViolation(sandbox, isMemoryScarce ? limits.withScarceMemory() : limits);
+      if (violation.isPresent() && sandbox.kill(violation.get(), log)) {
+        pendingRebuilds.add(sandbox.group());
+      }
+    }
+    eraseOversizedPredecessors();
+    for (int group : List.copyOf(pendingRebuilds)) {
+      adminClient.orderRebuild(group, bundle.getSlot(), true);
+      pendingRebuilds.remove(group);
+    }
+  }
+
+  private Optional<String> findViolation(SandboxProcesses sandbox, ResourceLimits limits)
+      throws IOException {
+    DiskUsage disk = DiskUsage.measureTree(bundle.getReplicaDirectory(sandbox.group()));
+    long processBytes = sandbox.measureMemoryBytes();
+    List<Path> descriptors = List.of();
+    if ((pollCount + sandbox.group()) % POLLS_PER_SCAN == 0) {
+      descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
+      Object device = Files.getAttribute(bundle.getReplicasDirectory(), "unix:dev");
+      for (SandboxProcesses.UnlinkedFile file : sandbox.listUnlinkedFiles(descriptors)) {
+        if (file.device().equals(device)) {
+          disk.addFile(file.attributes());
+        } else {
+          processBytes += Math.min(file.attributes().size(), limits.memoryBytes()); // A memfd.
+        }
+      }
+    }
+    long memoryBytes = Math.max(processBytes, chargedMemoryBytes.applyAsLong(sandbox.group()));
+    return ResourceLimits.findViolation(
+            "descriptorCount", descriptors.size(), limits.descriptorCount())
+        .or(() -> ResourceLimits.findViolation("memoryBytes", memoryBytes, limits.memoryBytes()))
+        .or(() -> limits.findDiskViolation(disk));
+  }
+
+  /**
+   * A predecessor's directory normally stays until the successor has joined, which the successor
+   * cannot do on a full disk. The rebuild began only when 4 other members had the data.
+   */
+  private void eraseOversizedPredecessors() throws IOException {
+    List<Path> previousDirectories = listPreviousDirectories();
+    for (Map.Entry<Integer, ResourceLimits> entry : limitsByGroup.entrySet()) {
+      for (Path directory : selectDirectories(previousDirectories, entry.getKey())) {
+        if (entry.getValue().findDiskViolation(DiskUsage.measureTree(directory)).isPresent()) {
+          ChildProcesses.findFailure(
+                  List.of("find", directory.toString(), "-xdev", "-mindepth", "1", "-delete"))
+              .filter(cause -> Files.exists(directory))
+              .ifPresent(cause -> log.accept("cannot erase directory=" + directory));
+        }
+      }
+    }
+  }
+
+  private List<Path> listPreviousDirectories() {
+    return KernelFiles.listEntries(bundle.getReplicasDirectory().resolve("previous"));
+  }
+
+  private static List<Path> selectDirectories(List<Path> previousDirectories, int group) {
+    return previousDirectories.stream()
+        .filter(path -> String.valueOf(path.getFileName()).startsWith("group-" + group + "-"))
+        .toList();
+  }
+}

@@ -1,0 +1,198 @@
+package io.gridcast.deployment.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.status.DeploymentStatus;
+import io.gridcast.deployment.status.ReplicaReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs a real cell, one of whose replicas exceeds its limits. Its large files are sparse. */
+class ContainmentTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final List<String> LOG_LINES = new CopyOnWriteArrayList<>();
+
+  @TempDir static Path directory;
+  private static LocalCell cell;
+  private static boolean hasIoController;
+
+  @BeforeAll
+  static void startCell() throws Exception {
+    assumeTrue(Sandbox.findFailure().isEmpty(), "this machine lacks the sandbox");
+    Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
+    IsolationSpec spec = new IsolationSpec("unused", IsolationSpec.DEFAULT.firstUserId(), 1024);
+    Inventory inventory = new Inventory(1, 0, 0, 1, 1, local.recovery().withInterval(0), spec, local.hosts());
+    cell =
+        LocalCell.start(
+            Deployment.createDevelopment(directory.resolve("cell"), inventory, null),
+            IsolationTest.OPTIONS.withLog(LOG_LINES::add),
+            Isolation.createLocal());
+    hasIoController = LOG_LINES.stream().noneMatch(line -> line.contains("I/O control groups"));
+  }
+
+  @AfterAll
+  static void stopCell() throws IOException {
+    if (cell != null) {
+      cell.close();
+    }
+  }
+
+  @BeforeEach
+  void waitUntilReady() throws Exception {
+    cell.waitUntilReady(TIMEOUT);
+    LOG_LINES.clear();
+  }
+
+  @Test
+  void replicaBindsNoPortOfAStoppedNeighbour() throws Exception {
+    Host neighbour = cell.getHosts().get(1);
+    String ownPort = "bind 127.0.0.1 " + (getBundle().host().basePort() + 1) + " true true";
+    List<String> operations = new ArrayList<>(List.of(ownPort));
+    for (int offset = 1; offset <= 2; offset++) {
+      for (String options : List.of("false false", "true false", "false true", "true true")) {
+        int port = neighbour.getBundle().host().basePort() + offset;
+        operations.add("bind 127.0.0.1 " + port + " " + options);
+        operations.add("bind 0.0.0.0 " + port + " " + options);
+      }
+    }
+    neighbour.stop();
+    try {
+      assertThat(IsolationTest.runProbes(cell, operations)).containsExactly(ownPort);
+    } finally {
+      neighbour.start();
+    }
+  }
+
+  @Test
+  void replicaCreatesNoSystemVObject() throws Exception {
+    List<String> operations =
+        List.of("run ipcmk -V", "run ipcmk -M 4096", "run ipcmk -Q", "run ipcmk -S 1");
+    assertThat(IsolationTest.runProbes(cell, operations)).containsExactly("run ipcmk -V");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      textBlock =
+          """
+          memoryBytes @ for i in 1 2 3; do dd if=/dev/urandom bs=350M count=1 | sleep 99 & done
+          diskBytes @ truncate -s 9G excess-1 excess-2
+          diskBytes @ exec 7>excess; rm excess; truncate -s 18G /proc/self/fd/7
+          fileCount @ touch excess-{1..4200}
+          fileCount @ mkdir -p excess-1/2/3/4/5/6/7/8/9
+          descriptorCount @ for i in {1..900}; do exec {d}</dev/null; done; for i in {1..9}; do sleep 99 & done
+          """)
+  void replicaAboveALimitIsKilledRebuiltAndErased(String limitName, String script)
+      throws Exception {
+    long rebuildCount = getReplica(cell.getStatus()).committed().rebuildCount();
+    Path replicaDirectory = getBundle().getReplicaDirectory(0);
+    String command =
+        "run cd %s && setsid --fork bash -c 'until [ -e begin ]; do sleep .05; done; %s; sleep 99'"
+            .formatted(replicaDirectory, script);
+    assertThat(IsolationTest.runProbes(cell, List.of(command))).hasSize(1);
+    Files.createFile(replicaDirectory.resolve("begin"));
+
+    cell.waitForStatus(
+        status -> status.isReady() && getReplica(status).committed().rebuildCount() > rebuildCount,
+        TIMEOUT);
+
+    assertThat(LOG_LINES)
+        .isNotEmpty()
+        .allMatch(line -> line.startsWith("host-0: killed the replica of group=0: " + limitName));
+    assertThat(replicaDirectory.resolve("begin")).doesNotExist();
+  }
+
+  @Test
+  void erasesOnlyAPredecessorThatGrewPastTheLimit() throws Exception {
+    Inventory inventory = Inventory.createLocal(2, Inventory.DEFAULT_BASE_PORT);
+    Deployment deployment =
+        Deployment.createDevelopment(directory.resolve("stopped"), inventory, null);
+    HostBundle bundle = HostBundle.open(deployment.getDirectory().resolve("hosts/host-0"));
+    Path storedFile = createSparseFile(bundle, "previous/group-0-1");
+    ResourceMonitor monitor =
+        new ResourceMonitor(bundle, bundle.createAdminClient(TIMEOUT), group -> 0, LOG_LINES::add);
+    Path grownFile = createSparseFile(bundle, "previous/group-1-1");
+
+    monitor.enforceLimits(List.of());
+
+    assertThat(storedFile).exists();
+    assertThat(grownFile).doesNotExist();
+  }
+
+  @Test
+  void heavyWriterIsThrottledOnlyUnderCongestionAndKilledIfThatHasNoEffect() throws Exception {
+    assumeTrue(hasIoController, "this machine lacks the I/O controller");
+    Process heavy = new ProcessBuilder("cat").start();
+    Process light = new ProcessBuilder("cat").start();
+    try (ControlGroups groups = ControlGroups.create("io", 1, List.of(0, 1))) {
+      IoController controller = new IoController(groups, IoController.findDevice(directory));
+      AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
+      DiskGovernor governor =
+          new DiskGovernor(getBundle(), cell.getHosts().get(0).getAdminClient(), controller, file -> syncTime.get(), LOG_LINES::add);
+      String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
+
+      simulateWrites(governor, heavy, light);
+      assertThat(Files.readString(groups.getDirectory(0).resolve(limitFile))).isEmpty();
+      assertThat(LOG_LINES).isEmpty();
+
+      syncTime.set(Duration.ofMillis(200));
+      simulateWrites(governor, heavy, light);
+      assertThat(Files.readString(groups.getDirectory(0).resolve(limitFile)))
+          .contains(Long.toString(IoMetric.WRITE_BYTES.guaranteedRate));
+      assertThat(Files.readString(groups.getDirectory(1).resolve(limitFile))).isEmpty();
+      assertThat(heavy.onExit()).succeedsWithin(TIMEOUT);
+      assertThat(light.isAlive()).isTrue();
+    } finally {
+      heavy.destroyForcibly();
+      light.destroyForcibly();
+    }
+  }
+
+  /** Polls with procfs counters that grow by 1 TiB for group 0, and by one byte for group 1. */
+  private static void simulateWrites(DiskGovernor governor, Process... writers) throws IOException {
+    for (long poll = 0; poll < 40; poll++) {
+      List<SandboxProcesses> sandboxes = new ArrayList<>();
+      for (int group = 0; group < writers.length; group++) {
+        Path process = Files.createDirectories(directory.resolve("process-" + group));
+        Files.writeString(process.resolve("io"), "write_bytes: " + (group == 0 ? poll << 40 : poll));
+        sandboxes.add(new SandboxProcesses(group, writers[group].toHandle(), List.of(process)));
+      }
+      governor.adjustLimits(sandboxes);
+    }
+  }
+
+  private static Path createSparseFile(HostBundle bundle, String directoryName) throws IOException {
+    Path file =
+        Files.createDirectories(bundle.getReplicasDirectory().resolve(directoryName))
+            .resolve("state.dat");
+    assertThat(ChildProcesses.findFailure(List.of("truncate", "-s", "20G", file.toString())))
+        .isEmpty();
+    return file;
+  }
+
+  private static HostBundle getBundle() {
+    return cell.getHosts().get(0).getBundle();
+  }
+
+  private static ReplicaReport getReplica(DeploymentStatus status) {
+    return status.groups().get(0).replicas().get(0);
+  }
+}
