@@ -1,16 +1,29 @@
-# Bounding a hostile replica's memory and disk
+# Bounding a hostile replica's ports, memory and disk
 
 **Problem.** The sandbox limited private memory per process, and disk space not at all. Replicas of all groups
 share a host, so exhausting either is a fault in every group.
 
-## Disk
+## Ports
+
+| option | result |
+| --- | --- |
+| a network namespace for each replica | needs routing or a proxy on every message's path |
+| Landlock, or a BPF hook on `bind` | needs native code, and Landlock Linux 6.7 |
+| passing a listening socket to each incarnation | a predecessor can lock a filter onto it |
+| finding and killing the holder | a socket that is bound and does not listen is missing from `/proc/net/tcp` |
+| a reservation with `SO_REUSEPORT` | chosen: the kernel shares such a port only among sockets of one user |
+
+The launcher gives its socket to the replica's user with `chown` on `/proc/self/fd`. It never listens, so it gets no
+connection, and no replica ever holds it. With `SO_REUSEADDR` left on, any user could bind beside it.
+
+## Disk space
 
 | option | result |
 | --- | --- |
 | `RLIMIT_FSIZE` | bounds one file, not their sum |
-| polling the directory's size | misses unlinked open files, and `fallocate` fills a disk between two polls |
+| polling the directory, descriptors and mappings | chosen, since it needs no set-up; `fallocate` can still fill a disk between two polls |
 | a loop device for each replica | a second journal under every sync; not tried |
-| user quotas | chosen: each replica already has its own user, so they need no code and cost nothing when off |
+| user quotas | exact, but they need a mount option and a kernel with a quota format, so they are an addition |
 
 Quotas had one flaw. A successor has its predecessor's user ID, and the old directory stays until the successor has
 joined. A predecessor that used up the quota would thus keep every successor out. The sandbox now gives the old
@@ -23,20 +36,29 @@ only with the change of owner.
 
 ## Memory
 
-`RLIMIT_DATA` ignores shared mappings, `memfd` and System V segments, and applies to each of 256 processes. Only a
-memory control group bounds the sum. It was not built:
+`RLIMIT_DATA` ignores shared mappings, `memfd` and System V segments, and applies to each of 256 processes. A memory
+control group bounds the sum, but it counts cached pages, so a limit that leaves a 4 GiB state cached is 9 GiB. The
+launcher therefore also measures what cannot be reclaimed, and kills at `replica_memory_mib`.
 
-- In version 2 the memory controller needs domain groups, and a parent without processes. The CPU groups are
-  threaded, so that they work wherever the launcher is started.
-- Pages stay charged to the group that first touched them. A joiner starts in the host's shared background group, so that
-  group would hold every replica's heap, and could have no useful limit.
-- Cached pages count, so the limit must exceed the state, and 12 GiB for each of 60 replicas protects little.
-
-The threat model states the gap.
+In version 2 the controller needs domain groups, and a parent without processes. The launcher moves itself to a child
+if it is alone in its group, and otherwise keeps threaded groups for the CPU only. The test machines bind all
+controllers to version 1, so the version 2 path has not run on a real kernel.
 
 **Wrong guess: a replica cannot lower its `oom_score_adj`.** The kernel sets that floor only if the writer has
 `CAP_SYS_RESOURCE`, which the test machines' root lacks. A new probe lowered it from 500 to 0, the wormhole's
 value. The sandbox's `/proc` is now read-only.
+
+## Disk bandwidth
+
+| option | result |
+| --- | --- |
+| proportional weights | need BFQ or a calibrated `io.cost`, which are settings of the whole machine |
+| a fixed limit | must be above a joiner's 1,250 MB/s, which protects nothing |
+| throttling while a probe's sync exceeds 40 ms | 7 attackers on one disk still wrote 2 GB/s; p50 37 ms, p99 90 ms, maximum 197 ms in a cell of 4 groups |
+| the same at 10 ms, after a burst allowance | chosen |
+
+A throttle delays all of a replica's writes, those of its batch log too, and all members checkpoint at once. The
+allowance of 512 MiB keeps an ordinary checkpoint from ever being throttled.
 
 ## Leaked control groups
 

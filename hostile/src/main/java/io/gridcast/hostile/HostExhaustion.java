@@ -152,7 +152,8 @@ final class HostExhaustion {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(launch.config(), glob)) {
       for (Path file : files) {
         if (!file.endsWith(ReplicaConfig.getFileName(launch.group()))) {
-          InetSocketAddress first = ReplicaConfig.read(file).descriptor().addresses().get(launch.slot());
+          InetSocketAddress first =
+              ReplicaConfig.read(file).descriptor().addresses().get(launch.slot());
           addresses.add(new InetSocketAddress(first.getHostString(), first.getPort()));
           addresses.add(new InetSocketAddress(first.getHostString(), first.getPort() + 1));
         }

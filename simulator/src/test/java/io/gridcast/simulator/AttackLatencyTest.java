@@ -30,7 +30,10 @@ class AttackLatencyTest {
   }
 
   @ParameterizedTest
-  @EnumSource(value = AttackKind.class, mode = EnumSource.Mode.EXCLUDE, names = {"STOLEN_KEYS", "EXHAUST_HOST"})
+  @EnumSource(
+      value = AttackKind.class,
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"STOLEN_KEYS", "EXHAUST_HOST"})
   void keepsLatencyLowWithTwoAttackersAndARebuild(AttackKind kind) {
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(kind));
     group.scenario.faults.loseReplicaDisk(0, REBUILT_SLOT, false);

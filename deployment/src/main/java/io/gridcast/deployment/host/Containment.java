@@ -71,7 +71,8 @@ final class Containment implements AutoCloseable {
     Consumer<String> hostLog = line -> log.accept(bundle.host().name() + ": " + line);
     ResourceMonitor monitor =
         new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, hostLog);
-    DiskGovernor governor = new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, hostLog);
+    DiskGovernor governor =
+        new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, hostLog);
     Path root = Isolation.getSandboxRoot(bundle.getRunDirectory()).toRealPath();
     repeatTask(
         MONITOR_INTERVAL,

@@ -32,7 +32,10 @@ final class HostConfigurator {
   }
 
   static WormholeConfig writeConfiguration(
-      HostBundle bundle, LaunchOptions options, Isolation isolation, @Nullable Containment containment)
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      @Nullable Containment containment)
       throws IOException {
     Inventory inventory = bundle.inventory();
     Path replicaConfigs = writeReplicaConfigs(bundle);

@@ -146,7 +146,8 @@ public final class Isolation implements AutoCloseable {
   }
 
   /** Returns null if the replicas do not run in the sandbox. */
-  @Nullable Containment createContainment(HostBundle bundle, Consumer<String> log) throws IOException {
+  @Nullable Containment createContainment(HostBundle bundle, Consumer<String> log)
+      throws IOException {
     boolean usesSandbox = sandboxed && bundle.inventory().recovery().replicaWrapper().isEmpty();
     return usesSandbox ? new Containment(bundle, log) : null;
   }

@@ -67,7 +67,10 @@ record SandboxProcesses(int group, ProcessHandle wrapper, List<Path> processes) 
         .toList();
   }
 
-  /** Returns the unlinked files among {@code descriptors} and the mappings, each inode once. It leaves out those of root, such as a JDK that was upgraded. */
+  /**
+   * Returns the unlinked files among {@code descriptors} and the mappings, each inode once. It
+   * leaves out those of root, such as a JDK that was upgraded.
+   */
   List<UnlinkedFile> listUnlinkedFiles(List<Path> descriptors) {
     List<Path> links = new ArrayList<>(descriptors);
     processes.stream()
@@ -78,7 +81,9 @@ record SandboxProcesses(int group, ProcessHandle wrapper, List<Path> processes) 
     for (Path link : links) {
       try {
         BasicFileAttributes attributes = Files.readAttributes(link, BasicFileAttributes.class);
-        if (attributes.isRegularFile() && Files.getAttribute(link, "unix:nlink").equals(0) && !Files.getAttribute(link, "unix:uid").equals(0)) {
+        if (attributes.isRegularFile()
+            && Files.getAttribute(link, "unix:nlink").equals(0)
+            && !Files.getAttribute(link, "unix:uid").equals(0)) {
           files.put(
               attributes.fileKey(),
               new UnlinkedFile(Files.getAttribute(link, "unix:dev"), attributes));

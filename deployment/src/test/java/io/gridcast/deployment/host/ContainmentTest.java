@@ -39,7 +39,8 @@ class ContainmentTest {
     assumeTrue(Sandbox.findFailure().isEmpty(), "this machine lacks the sandbox");
     Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
     IsolationSpec spec = new IsolationSpec("unused", IsolationSpec.DEFAULT.firstUserId(), 1024);
-    Inventory inventory = new Inventory(1, 0, 0, 1, 1, local.recovery().withInterval(0), spec, local.hosts());
+    Inventory inventory =
+        new Inventory(1, 0, 0, 1, 1, local.recovery().withInterval(0), spec, local.hosts());
     cell =
         LocalCell.start(
             Deployment.createDevelopment(directory.resolve("cell"), inventory, null),
@@ -146,7 +147,12 @@ class ContainmentTest {
       IoController controller = new IoController(groups, IoController.findDevice(directory));
       AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
       DiskGovernor governor =
-          new DiskGovernor(getBundle(), cell.getHosts().get(0).getAdminClient(), controller, file -> syncTime.get(), LOG_LINES::add);
+          new DiskGovernor(
+              getBundle(),
+              cell.getHosts().get(0).getAdminClient(),
+              controller,
+              file -> syncTime.get(),
+              LOG_LINES::add);
       String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
 
       simulateWrites(governor, heavy, light);
@@ -172,7 +178,8 @@ class ContainmentTest {
       List<SandboxProcesses> sandboxes = new ArrayList<>();
       for (int group = 0; group < writers.length; group++) {
         Path process = Files.createDirectories(directory.resolve("process-" + group));
-        Files.writeString(process.resolve("io"), "write_bytes: " + (group == 0 ? poll << 40 : poll));
+        Files.writeString(
+            process.resolve("io"), "write_bytes: " + (group == 0 ? poll << 40 : poll));
         sandboxes.add(new SandboxProcesses(group, writers[group].toHandle(), List.of(process)));
       }
       governor.adjustLimits(sandboxes);

@@ -246,8 +246,7 @@ class IsolationTest {
   }
 
   /** Returns the operations that succeeded in the replica of slot 0. */
-  static List<String> runProbes(LocalCell cell, List<String> operations)
-      throws IOException {
+  static List<String> runProbes(LocalCell cell, List<String> operations) throws IOException {
     Path replicaDirectory = getProbedHost(cell).getBundle().getReplicaDirectory(0);
     Path result = replicaDirectory.resolve(ProbingReplicaMain.RESULT_FILE);
     Files.deleteIfExists(result);
