@@ -53,9 +53,9 @@ final class Garbage implements Behaviour {
             : attacker.coalition.selectVictims();
     byte[] oversizedFrame =
         roundCount % ROUNDS_PER_OVERSIZED_FRAME == 0 ? new byte[Limits.MAX_FRAME_BYTES + 1] : null;
+    boolean targetsClients = hasReceivedRequest || attacker.behaviours.size() == 1;
     for (Connection connection : attacker.listConnections()) {
-      if ((connection.credential != null && hasReceivedRequest)
-          || connection.isPeerIn(targetMask)) {
+      if ((connection.credential != null && targetsClients) || connection.isPeerIn(targetMask)) {
         attacker.injectFrame(
             AttackKind.GARBAGE,
             connection,

@@ -35,7 +35,9 @@ public final class SimulatedHost {
   private boolean isWormholeDiskLost;
   private int outageCount;
   private long extraLogSyncNanos;
+  private boolean isStartForced;
   private boolean mayHoldReplacedHistory;
+  private boolean backupMayHoldReplacedHistory;
 
   /** The wormhole's own disk, while a foreign one is attached. */
   private @Nullable SimulatedDirectory detachedDirectory;
@@ -110,12 +112,14 @@ public final class SimulatedHost {
   }
 
   public void saveWormholeBackup() {
+    backupMayHoldReplacedHistory = mayHoldReplacedHistory;
     wormholeBackup =
         Objects.requireNonNullElse(detachedDirectory, wormholeDirectory).copySyncedContent();
   }
 
   /** Empties the stopped wormhole's disk, or rolls it back to the last backup. */
   public void loseWormholeDisk(boolean isRolledBack) {
+    mayHoldReplacedHistory |= isRolledBack && backupMayHoldReplacedHistory;
     wormholeDirectory =
         isRolledBack ? wormholeBackup.copySyncedContent() : new SimulatedDirectory(device);
     isWormholeDiskLost = true;
@@ -160,9 +164,18 @@ public final class SimulatedHost {
     endOutage();
   }
 
-  /** After a forced start this host may halt, for records that it cannot know to be uncommitted. */
-  public void expectForcedStart() {
+  /**
+   * Until it votes after {@link #endForcedStart}, this host may halt for records that it cannot
+   * know to be uncommitted.
+   */
+  public void beginForcedStart() {
+    isStartForced = true;
     mayHoldReplacedHistory = true;
+    backupMayHoldReplacedHistory = true;
+  }
+
+  public void endForcedStart() {
+    isStartForced = false;
   }
 
   public void delayLogSyncs(long extraNanos) {
@@ -208,6 +221,7 @@ public final class SimulatedHost {
   void checkWormhole() {
     if (isVoter()) {
       isWormholeDiskLost = false;
+      mayHoldReplacedHistory = isStartForced;
     } else if (wormhole != null
         && wormhole.sampleStatus().log().halted()
         && canLoseWormholeDisk()) {

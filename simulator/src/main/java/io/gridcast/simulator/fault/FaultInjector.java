@@ -287,7 +287,7 @@ public final class FaultInjector {
   /** With every disk intact any 4 hosts hold all commits, so the checkers stay in force. */
   private Fault forceColdStart(int viaHost, long durationNanos) {
     isForcingStart = true;
-    cell.getHosts().forEach(SimulatedHost::expectForcedStart);
+    cell.getHosts().forEach(SimulatedHost::beginForcedStart);
     List<Integer> present =
         drawSide(Faults.ALL_HOSTS, viaHost, Thresholds.QUORUM, Thresholds.QUORUM + 1);
     long absenceNanos = 2 * Nanos.SECOND + durationNanos;
@@ -302,7 +302,13 @@ public final class FaultInjector {
         .scheduleAfter(Nanos.SECOND / 4, () -> faults.forceColdStart(viaHost));
     // A restart withdraws the order, and the others then forget it within 3 election timeouts.
     scheduleEnd("the order", () -> faults.killWormhole(viaHost).end(), absenceNanos);
-    scheduleEnd("the forced start", () -> isForcingStart = false, absenceNanos + Nanos.SECOND);
+    scheduleEnd(
+        "the forced start",
+        () -> {
+          isForcingStart = false;
+          cell.getHosts().forEach(SimulatedHost::endForcedStart);
+        },
+        absenceNanos + Nanos.SECOND);
     return Fault.INSTANT;
   }
 

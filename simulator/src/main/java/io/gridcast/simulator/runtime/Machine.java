@@ -14,6 +14,8 @@ public final class Machine {
   private final long monotonicOffsetNanos;
   private final long driftPpm;
   private long wallSkewMicros;
+  private long minWallSkewMicros;
+  private long maxWallSkewMicros;
   private long suspendedNanos;
   private long bootCount;
   private boolean isPowered = true;
@@ -51,8 +53,8 @@ public final class Machine {
   }
 
   public void powerOn() {
+    bootCount += isPowered ? 0 : 1;
     isPowered = true;
-    bootCount++;
   }
 
   public long getBootId() {
@@ -62,6 +64,16 @@ public final class Machine {
   /** Steps the wall clock. The monotonic clock is not affected. */
   public void shiftWallClock(long deltaMicros) {
     wallSkewMicros += deltaMicros;
+    minWallSkewMicros = Math.min(minWallSkewMicros, wallSkewMicros);
+    maxWallSkewMicros = Math.max(maxWallSkewMicros, wallSkewMicros);
+  }
+
+  public long getMinWallSkewMicros() {
+    return minWallSkewMicros;
+  }
+
+  public long getMaxWallSkewMicros() {
+    return maxWallSkewMicros;
   }
 
   public long toMonotonicNanos(long simulatedNanos) {
