@@ -14,10 +14,20 @@ import java.util.Set;
 
 /** Checks that each subscriber got exactly the applied writes that are meant for it. */
 final class DeliveryChecker {
+  /** The default {@code retention_s}. */
+  static final long RETENTION_MICROS = 900_000_000;
+
+  /** A stream evicts events from seven eighths of the default {@code stream_mib}. */
+  private static final long RETENTION_BYTES = 56L << 20;
+
+  /** An upper bound on the size of a recorded event, without a record's data. */
+  private static final int MAX_EVENT_BYTES = 512;
+
   private final GroupHistory history;
   private final Verdict verdict;
   private final List<AppliedWrite> writes;
   private final Map<Long, Long> numbersByCallId;
+  private final long maxStreamBytes;
 
   DeliveryChecker(
       GroupHistory history,
@@ -28,6 +38,8 @@ final class DeliveryChecker {
     this.verdict = verdict;
     this.writes = writes;
     this.numbersByCallId = numbersByCallId;
+    long recordCount = writes.stream().filter(write -> write.call().kind() == Call.Kind.RECORD_WRITE).count();
+    maxStreamBytes = (long) writes.size() * MAX_EVENT_BYTES + recordCount * Call.MAX_RECORD_BYTES;
   }
 
   void checkSubscriber(Subscriber subscriber) {
@@ -107,16 +119,21 @@ final class DeliveryChecker {
   }
 
   /**
-   * The load is far below what streams retain, so a live subscriber may miss only expired commands.
+   * A live subscriber may miss only expired commands. A replay may also miss acknowledged commands,
+   * and events beyond a shared stream's retention.
    */
-  private static boolean mayDrop(Subscriber subscriber, List<Delivery> gaps, AppliedWrite write) {
+  private boolean mayDrop(Subscriber subscriber, List<Delivery> gaps, AppliedWrite write) {
+    if (subscriber.stream() == StreamId.OUTBOX) {
+      return subscriber.replay() || hasGapAfter(gaps, write.computeCommandExpiry());
+    }
     return subscriber.replay()
-        || (subscriber.stream() == StreamId.OUTBOX
-            && gaps.stream()
-                .anyMatch(
-                    gap ->
-                        gap.receiveMicros() + Checker.CLOCK_TOLERANCE_MICROS
-                            >= write.computeCommandExpiry()));
+        && (maxStreamBytes > RETENTION_BYTES
+            || hasGapAfter(gaps, write.event().timestampMicros() + RETENTION_MICROS));
+  }
+
+  private static boolean hasGapAfter(List<Delivery> gaps, long timeMicros) {
+    return gaps.stream()
+        .anyMatch(gap -> gap.receiveMicros() + Checker.CLOCK_TOLERANCE_MICROS >= timeMicros);
   }
 
   private static boolean isRecipient(Subscriber subscriber, Call call) {

@@ -72,7 +72,7 @@ final class OrderChecker {
     if (completion.outcome() == Completion.Outcome.NOT_APPLIED) {
       // Every call of the recorder is valid, so the group may reject only for a full outbox.
       boolean rejected =
-          Set.of("RejectedException", "RevokedException").contains(completion.error());
+          Set.of("RejectedException", "RevokedException", "HistoryChangedException").contains(completion.error());
       verdict.checkCondition(
           Promise.RIGHT_ANSWER,
           write == null && (!rejected || mayFindOutboxFull(call, completion)),
@@ -100,7 +100,7 @@ final class OrderChecker {
     }
   }
 
-  /** At its fullest, an outbox holds every command from the oldest that has not expired. */
+  /** Only commands that have not expired count toward the capacity of an outbox. */
   private boolean mayFindOutboxFull(Call call, Completion rejection) {
     return call.kind() == Call.Kind.COMMAND
         && writesById.values().stream()
@@ -109,7 +109,7 @@ final class OrderChecker {
                         write.call.kind() == Call.Kind.COMMAND
                             && write.call.substation() == call.substation())
                 .filter(write -> write.event.logIndex() <= rejection.logIndex())
-                .dropWhile(write -> write.computeCommandExpiry() < rejection.timestampMicros())
+                .filter(write -> write.computeCommandExpiry() >= rejection.timestampMicros())
                 .count()
             >= OUTBOX_CAPACITY;
   }

@@ -21,6 +21,8 @@ public record Call(
     long digest,
     long invokeMicros,
     long expiryMicros) {
+  public static final int MAX_RECORD_BYTES = 16 * 1024;
+
   /** The operation. */
   public enum Kind {
     TELEMETRY,

@@ -8,6 +8,7 @@ import io.gridcast.audit.history.Subscriber;
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.MessagePosition;
 import io.gridcast.client.OverloadedException;
 import io.gridcast.client.RejectedException;
@@ -33,7 +34,6 @@ import java.util.function.Function;
 /** Submits messages and records them with their results. One thread at a time may submit. */
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
-  private static final int MAX_RECORD_BYTES = 16 * 1024;
 
   /** See {@link MessagePosition#lane}. */
   private static final int DIRECT_LANE = 7;
@@ -113,7 +113,7 @@ final class CallRecorder {
             });
       }
       case RECORD_WRITE -> {
-        RecordWrite write = new RecordWrite(key, createData(id, MAX_RECORD_BYTES));
+        RecordWrite write = new RecordWrite(key, createData(id, Call.MAX_RECORD_BYTES));
         yield new Request(
             write.encode(),
             Digests.computeDigest(write.data()),
@@ -209,6 +209,7 @@ final class CallRecorder {
     boolean notApplied =
         failure instanceof ExpiredException
             || failure instanceof RevokedException
+            || failure instanceof HistoryChangedException
             || failure instanceof OverloadedException
             || failure instanceof ClientClosedException
             || (failure instanceof RequestTimeoutException timeout && !timeout.wasSent());

@@ -7,22 +7,63 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Faults of a host's processes and disk. */
 final class HostFaults {
+  private static final String DATA_FILE_PATTERN = ".*/(segment-[01]|snapshot|batches-[0-9]+|state\\.dat)";
+
   private HostFaults() {}
 
   /** Sends {@code signal}, such as STOP, to the hosts' wormholes and replicas. */
   static void sendSignal(String signal, List<Host> hosts) throws IOException, InterruptedException {
+    sendSignal(
+        signal,
+        hosts.stream()
+            .map(host -> host.findWormholeProcess().orElseThrow())
+            .flatMap(wormhole -> Stream.concat(Stream.of(wormhole), wormhole.descendants())));
+  }
+
+  private static void sendSignal(String signal, Stream<ProcessHandle> processes) throws IOException, InterruptedException {
     // A process that has exited since it was listed is no error.
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\" 2>/dev/null || true", signal));
-    for (Host host : hosts) {
-      ProcessHandle wormhole = host.findWormholeProcess().orElseThrow();
-      command.add(Long.toString(wormhole.pid()));
-      wormhole.descendants().forEach(process -> command.add(Long.toString(process.pid())));
-    }
+    processes.forEach(process -> command.add(Long.toString(process.pid())));
     runCommand(command);
+  }
+
+  static void signalReplicas(String signal, List<Host> hosts) throws IOException, InterruptedException {
+    sendSignal(signal, hosts.stream().flatMap(host -> host.findWormholeProcess().orElseThrow().descendants()));
+  }
+
+  /** Unlinks the cell log, the batch logs and the state files of a running host. */
+  static void deleteDataFiles(Host host) throws IOException, InterruptedException {
+    for (Path directory : listDataDirectories(host)) {
+      runCommand(
+          List.of("find", directory.toString(), "-ignore_readdir_race", "-regextype", "posix-extended", "-regex", DATA_FILE_PATTERN, "-delete"));
+    }
+  }
+
+  /** Flips a bit in the middle of the written part of each cell log segment of a stopped host. */
+  static void corruptCellLog(Host host) throws IOException {
+    List<Path> segments =
+        FileTrees.listDirectory(host.getBundle().getWormholeDataDirectory()).stream()
+            .filter(file -> file.getFileName().toString().startsWith("segment-"))
+            .toList();
+    if (segments.isEmpty()) {
+      throw new IOException("slot=" + host.getBundle().getSlot() + " has no cell log segment");
+    }
+    for (Path segment : segments) {
+      byte[] content = Files.readAllBytes(segment);
+      int writtenLength = content.length;
+      while (writtenLength > 0 && content[writtenLength - 1] == 0) {
+        writtenLength--;
+      }
+      if (writtenLength > 0) {
+        content[writtenLength / 2] ^= 1;
+        Files.write(segment, content);
+      }
+    }
   }
 
   /** Copies a stopped host's disk, with its owners. */

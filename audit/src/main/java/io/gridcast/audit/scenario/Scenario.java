@@ -27,11 +27,15 @@ import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
 import io.gridcast.deployment.status.DeploymentStatus;
+import io.gridcast.deployment.status.GroupReport;
+import io.gridcast.deployment.status.Health;
 import io.gridcast.deployment.status.HostReport;
+import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileReplicaMain;
 import io.gridcast.hostile.Impostor;
 import io.gridcast.hostile.StolenKeys;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.GroupStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -39,6 +43,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -86,14 +91,15 @@ public final class Scenario {
         Inventory.createLocal(
                 GROUP_COUNT, Ports.findFreeRange(Inventory.getLocalPortCount(GROUP_COUNT)))
             .withRecovery(
-                RecoverySpec.DEFAULT.withInterval(REBUILD_INTERVAL_SECONDS).withStateMib(64));
+                RecoverySpec.DEFAULT.withInterval(REBUILD_INTERVAL_SECONDS).withStateMib(0));
     Deployment deployment = Deployment.createDevelopment(directory, inventory, null);
     LaunchOptions options =
         LaunchOptions.DEFAULT.withMainClasses(
             IsolatedWormholeMain.class.getName(),
             HostileReplicaMain.class.getName(),
             HostileReplicaMain.class,
-            IsolatedWormholeMain.class);
+            IsolatedWormholeMain.class,
+ GridUpdate.class);
     try (LocalCell cell = LocalCell.start(deployment, options, Isolation.createLocal());
         Recorder recorder = new Recorder(deployment, groupRatePerSecond, seed)) {
       cell.waitUntilReady(Duration.ofSeconds(RECOVERY_TIMEOUT_SECONDS));
@@ -108,6 +114,7 @@ public final class Scenario {
       } else {
         scenario.runSingleHostFaults();
         scenario.runAttacks();
+        scenario.runCellFaults();
         scenario.runCombinedFaults();
       }
       scenario.checkAttackEffects();
@@ -151,6 +158,50 @@ public final class Scenario {
     runAttack(EQUIVOCATE, FORGE);
     runAttack(FLOOD, GARBAGE);
     runAttack(SILENT);
+  }
+
+  /** These faults affect a majority of the hosts, so they promise no deadline. */
+  private void runCellFaults() throws IOException, InterruptedException {
+    List<Host> hosts = cell.getHosts();
+    adversary.setAttacks();
+    runPhase("4 replicas paused", false, () -> pauseReplicas(hosts.subList(3, 7)));
+    runPhase(
+        "all data files deleted, then all killed",
+        false,
+        () -> {
+          for (Host host : hosts) {
+            HostFaults.deleteDataFiles(host);
+          }
+          holdFaults(8);
+          if (cell.getStatus().getAlarms().stream().noneMatch(alarm -> alarm.alarm().type() == AlarmType.FILES_RESTORED)) {
+            failures.add("no alarm of type=FILES_RESTORED 8 s after the deletion");
+          }
+          restartHosts(hosts, () -> {});
+        });
+    runPhase(
+        "all killed, a bit flipped in each segment",
+        false,
+        () ->
+            restartHosts(
+                hosts,
+                () -> {
+                  for (Host host : hosts) {
+                    HostFaults.corruptCellLog(host);
+                  }
+                }));
+  }
+
+  private void pauseReplicas(List<Host> hosts) throws IOException, InterruptedException {
+    waitForRecovery(DeploymentStatus::isReady);
+    HostFaults.signalReplicas("STOP", hosts);
+    holdFaults(5);
+    List<Health> healths = cell.getStatus().groups().stream().map(GroupReport::getHealth).toList();
+    if (!healths.equals(Collections.nCopies(GROUP_COUNT, Health.UNAVAILABLE))) {
+      failures.add("expected UNAVAILABLE with 4 paused replicas, but healths=" + healths);
+    }
+    HostFaults.signalReplicas("CONT", hosts);
+    holdFaults(1);
+    waitForRecovery(DeploymentStatus::isReady);
   }
 
   /** These faults leave fewer than 4 correct members at times, so they promise safety alone. */
@@ -205,7 +256,12 @@ public final class Scenario {
     long endMicros = Clock.readMicros();
     phases.add(new Phase(name, phaseStartMicros, endMicros, deadlinePromised));
     phaseStartMicros = endMicros;
-    System.err.println(stallReporter.formatStalls(cell.getStatus()));
+    DeploymentStatus status = cell.getStatus();
+    System.err.println(stallReporter.formatStalls(status));
+    // isReady() accepts a halted host, and a hostile replica in a crash loop performs no attack.
+    status.getAlarms().stream()
+        .filter(alarm -> Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED).contains(alarm.alarm().type()))
+        .forEach(alarm -> failures.add("phase=\"" + name + "\" ended with alarm=" + alarm.alarm()));
   }
 
   /** Uses the keys of group 0's first slot after its rebuild. */

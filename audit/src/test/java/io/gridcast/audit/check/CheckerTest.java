@@ -40,6 +40,7 @@ class CheckerTest {
   private final List<Delivery> outbox = new ArrayList<>();
   private final List<Delivery> otherOutbox = new ArrayList<>();
   private boolean deadlinePromised = true;
+  private boolean alarmsReplayed;
 
   @BeforeEach
   void createCorrectHistory() {
@@ -95,6 +96,15 @@ class CheckerTest {
     setFields(outbox, 1, Map.of("type", "GAP", "number", 3));
     assertViolations(Promise.NO_LOSS);
     setFields(outbox, 1, Map.of("receiveMicros", 7 * SECOND_MICROS));
+    assertViolations();
+  }
+
+  @Test
+  void acceptsGapInReplayOnlyAfterRetention() {
+    alarmsReplayed = true;
+    setFields(alarms, 0, Map.of("type", "GAP", "number", 2, "receiveMicros", DeliveryChecker.RETENTION_MICROS));
+    assertViolations(Promise.NO_LOSS);
+    setFields(alarms, 0, Map.of("receiveMicros", DeliveryChecker.RETENTION_MICROS + 2 * SECOND_MICROS));
     assertViolations();
   }
 
@@ -209,9 +219,15 @@ class CheckerTest {
     setFields(
         completions, lastIndex, Map.of("outcome", "NOT_APPLIED", "error", "RejectedException"));
     setFields(calls, 4, Map.of("expiryMicros", 1000 * SECOND_MICROS));
-    assertViolations(Promise.RIGHT_ANSWER); // The first command has expired, so 255 remain.
+    assertViolations(Promise.RIGHT_ANSWER);
     setFields(calls, 3, Map.of("expiryMicros", 1000 * SECOND_MICROS));
+    assertViolations(Promise.RIGHT_ANSWER); // Only the first 2 commands have not expired.
+    for (int index = 7; index < lastIndex; index++) {
+      setFields(calls, index, Map.of("expiryMicros", 1000 * SECOND_MICROS));
+    }
     assertViolations();
+    setFields(calls, 4, Map.of("expiryMicros", 6 * SECOND_MICROS));
+    assertViolations(Promise.RIGHT_ANSWER); // The second command has expired, so 255 remain.
   }
 
   @Test
@@ -348,7 +364,7 @@ class CheckerTest {
         List.of(
             new Subscriber(0, CONSOLE, StreamId.GROUP, false, 1, groupStream, ""),
             new Subscriber(0, "console-1", StreamId.GROUP, false, 1, otherGroupStream, ""),
-            new Subscriber(0, CONSOLE, StreamId.ROLE, false, 1, alarms, ""),
+            new Subscriber(0, CONSOLE, StreamId.ROLE, alarmsReplayed, 1, alarms, ""),
             new Subscriber(0, SUBSTATION, StreamId.OUTBOX, false, 1, outbox, ""),
             new Subscriber(0, "substation-1", StreamId.OUTBOX, false, 1, otherOutbox, ""));
     return new History(
