@@ -179,6 +179,10 @@ public final class ClientCore {
     addReservedMessage(message);
   }
 
+  int getHistoryCount() {
+    return lease.getHistoryCount();
+  }
+
   long getEpochMicros() {
     return lease.getClock().getEpochMicros();
   }

@@ -9,7 +9,7 @@ import io.gridcast.wormhole.api.HistoryId;
 public final class HistoryChangedException extends GridcastException {
   HistoryChangedException(HistoryId historyId) {
     super(
-        "a format or a forced cold start began history="
+        "a restore, a format or a forced cold start began history="
             + historyId
             + ", in which earlier stream positions are invalid");
   }

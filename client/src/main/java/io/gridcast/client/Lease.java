@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
   private static final int MAX_OUTSTANDING_NONCES = 16;
 
-  private record Nonce(Digest value, long createdAtNanos) {}
+  /** {@code view} is the one that the client held at {@code createdAtNanos}. */
+  private record Nonce(Digest value, long createdAtNanos, View view) {}
 
   private final GroupDescriptor descriptor;
   private final Verifier verifier;
@@ -28,10 +29,14 @@ final class Lease {
   private final CellClock clock = new CellClock();
   private final ArrayDeque<Nonce> nonces = new ArrayDeque<>();
   private @Nullable HistoryId historyId;
+  private int historyCount;
   private View view = View.INITIAL;
   private long expiryNanos = Long.MIN_VALUE;
   private long committedIndex;
   private long certifiedMicros;
+
+  /** When a restore was detected, or 0. Earlier certificates may be of the views that it undid. */
+  private long restoredMicros;
 
   Lease(GroupDescriptor descriptor, Verifier verifier, RandomGenerator random) {
     this.descriptor = descriptor;
@@ -46,6 +51,16 @@ final class Lease {
 
   HistoryId getHistoryId() {
     return Objects.requireNonNull(historyId, "no lease was granted yet");
+  }
+
+  /** Returns how many histories were adopted, counting each restore as one. */
+  int getHistoryCount() {
+    return historyCount;
+  }
+
+  /** Returns whether the current history has the id of the one that it replaced. */
+  boolean isRestored() {
+    return restoredMicros != 0;
   }
 
   View getView() {
@@ -80,7 +95,7 @@ final class Lease {
     }
     Digest value =
         new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
-    nonces.addLast(new Nonce(value, nowNanos));
+    nonces.addLast(new Nonce(value, nowNanos, view));
     return value;
   }
 
@@ -111,7 +126,7 @@ final class Lease {
           "the certificate's root does not cover nonce=" + nonce.value);
     }
     verifyCertificate(certificate);
-    if (!certificate.historyId().equals(historyId)) {
+    if (!continuesHistory(certificate, nonce)) {
       beginHistory(certificate);
     }
     adoptCertificate(certificate);
@@ -127,7 +142,9 @@ final class Lease {
    * @throws MalformedDataException if it is forged
    */
   void acceptView(ViewCertificate certificate) {
-    if (certificate.historyId().equals(historyId) && certificate.view().number() > view.number()) {
+    if (certificate.historyId().equals(historyId)
+        && certificate.timestampMicros() >= restoredMicros
+        && certificate.view().number() > view.number()) {
       verifyCertificate(certificate);
       adoptCertificate(certificate);
     }
@@ -151,14 +168,26 @@ final class Lease {
     return null;
   }
 
-  private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
+  /**
+   * A certificate follows a quorum round after its nonce. If its view precedes or contradicts the
+   * nonce's, the cell was restored from backups, which keeps the history id.
+   */
+  private boolean continuesHistory(ViewCertificate certificate, Nonce nonce) {
     return certificate.historyId().equals(historyId)
+        && (certificate.view().number() > nonce.view.number()
+            || certificate.view().equals(nonce.view));
+  }
+
+  private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
+    return continuesHistory(certificate, nonce)
         ? certificate.epochMicros() < clock.getEpochMicros()
         : nowNanos - nonce.createdAtNanos >= Budgets.LEASE_NANOS;
   }
 
   private void beginHistory(ViewCertificate certificate) {
+    restoredMicros = certificate.historyId().equals(historyId) ? certificate.timestampMicros() : 0;
     historyId = certificate.historyId();
+    historyCount++;
     nonces.clear(); // The replaced history may have certified any of them.
     view = View.INITIAL;
     committedIndex = 0;

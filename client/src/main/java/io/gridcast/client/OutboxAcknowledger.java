@@ -9,6 +9,7 @@ import io.gridcast.wormhole.api.HistoryId;
 final class OutboxAcknowledger implements ResultListener {
   private final ClientCore core;
   private final SendOptions options;
+  private final int historyCount;
   private long handledSequence;
   private long sentSequence;
   private boolean isInFlight;
@@ -16,11 +17,12 @@ final class OutboxAcknowledger implements ResultListener {
   OutboxAcknowledger(ClientCore core, HistoryId historyId) {
     this.core = core;
     this.options = SendOptions.DEFAULT.withHistoryId(historyId);
+    this.historyCount = core.getHistoryCount();
   }
 
   void acknowledge(long sequence) {
     handledSequence = Math.max(handledSequence, sequence);
-    if (!isInFlight && handledSequence > sentSequence) {
+    if (!isInFlight && handledSequence > sentSequence && historyCount == core.getHistoryCount()) {
       isInFlight = true;
       sentSequence = handledSequence;
       core.addInternalMessage(

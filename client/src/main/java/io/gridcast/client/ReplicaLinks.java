@@ -15,7 +15,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -157,7 +156,7 @@ final class ReplicaLinks implements LinkListener {
       return;
     }
     View oldView = lease.getView();
-    HistoryId oldHistoryId = lease.findHistoryId();
+    int oldHistoryCount = lease.getHistoryCount();
     ReplicaFrame frame;
     try {
       frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
@@ -170,7 +169,7 @@ final class ReplicaLinks implements LinkListener {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
     }
-    boolean isNewHistory = !Objects.equals(oldHistoryId, lease.findHistoryId());
+    boolean isNewHistory = lease.getHistoryCount() != oldHistoryCount;
     if (isNewHistory) {
       listener.onHistoryAdopted(lease.getHistoryId());
     }

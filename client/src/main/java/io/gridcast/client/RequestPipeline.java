@@ -114,7 +114,11 @@ final class RequestPipeline {
 
   void beginHistory(HistoryId historyId) {
     session.beginHistory(historyId);
-    queue.failMatching(message -> message.checkHistory(historyId));
+    queue.failMatching(
+        message ->
+            lease.isRestored() && message.options.historyId() != null
+                ? new HistoryChangedException(historyId)
+                : message.checkHistory(historyId));
   }
 
   void discardVotes(int slot) {

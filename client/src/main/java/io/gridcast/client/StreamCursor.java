@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.Locale;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param deployment the {@link GroupAccess#getDeploymentId} of the subscriber
  * @param nextSequence the sequence number after that of the last handled event
+ * @param maxPreviousMicros an upper bound on the timestamp of the event before {@code
+ *     nextSequence}, or {@link #NO_TIMESTAMP}. A cell that is restored from backups keeps its
+ *     history id, so only a later timestamp shows that it has reused that sequence number.
  */
 public record StreamCursor(
     String deployment,
@@ -22,9 +26,13 @@ public record StreamCursor(
     int group,
     ClientId client,
     StreamId stream,
-    long nextSequence) {
+    long nextSequence,
+    long maxPreviousMicros) {
+  public static final long NO_TIMESTAMP = 0;
+
   private static final Pattern FORMAT =
-      Pattern.compile("v1/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)");
+      Pattern.compile(
+          "v1/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)");
 
   public static StreamCursor create(
       GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
@@ -34,7 +42,8 @@ public record StreamCursor(
         access.getGroup(),
         access.credential().client(),
         stream,
-        nextSequence);
+        nextSequence,
+        NO_TIMESTAMP);
   }
 
   /**
@@ -55,11 +64,23 @@ public record StreamCursor(
             Role.valueOf(fields.group(4).toUpperCase(Locale.ROOT)),
             Integer.parseInt(fields.group(5))),
         StreamId.valueOf(fields.group(6)),
-        Long.parseLong(fields.group(7)));
+        Long.parseLong(fields.group(7)),
+        Long.parseLong(fields.group(8)));
   }
 
+  /** Returns the position after {@code event}. */
+  public StreamCursor advancePast(Event event) {
+    return withPosition(event.sequence() + 1, event.timestampMicros());
+  }
+
+  /** Returns a position that cannot detect a restore. Prefer {@link #advancePast}. */
   public StreamCursor withNextSequence(long value) {
-    return new StreamCursor(deployment, historyId, group, client, stream, value);
+    return withPosition(value, NO_TIMESTAMP);
+  }
+
+  public StreamCursor withPosition(long sequence, long timestampMicros) {
+    return new StreamCursor(
+        deployment, historyId, group, client, stream, sequence, timestampMicros);
   }
 
   /**
@@ -100,8 +121,8 @@ public record StreamCursor(
 
   @Override
   public String toString() {
-    return "v1/%s/%s/%s/%s/%s/%s"
-        .formatted(deployment, historyId, group, client, stream, nextSequence);
+    return "v1/%s/%s/%s/%s/%s/%s/%s"
+        .formatted(deployment, historyId, group, client, stream, nextSequence, maxPreviousMicros);
   }
 
   private static String describeMismatch(String name, Object actual, Object expected) {

@@ -20,8 +20,16 @@ final class StreamFollower {
   private final EventListener listener;
   private final ReplicaLinks links;
   private final CellClock clock;
-  private final EventTally tally;
 
+  private EventTally tally;
+
+  /** See {@link StreamCursor#maxPreviousMicros}. */
+  private long maxPreviousMicros;
+
+  /** Whether the tally is at the event before the listener's position, to check its timestamp. */
+  private boolean isVerifying;
+
+  private boolean isRolledBack;
   private boolean isPaused;
   private boolean hasNews = true;
   private long statedSequence;
@@ -29,18 +37,34 @@ final class StreamFollower {
   private long stalledRestartNanos = Long.MAX_VALUE;
   private long idleRestartNanos = Long.MIN_VALUE;
 
-  StreamFollower(
-      StreamId stream,
-      long nextSequence,
-      EventListener listener,
-      ReplicaLinks links,
-      CellClock clock) {
-    this.stream = stream;
+  StreamFollower(StreamCursor cursor, EventListener listener, ReplicaLinks links, CellClock clock) {
+    this.stream = cursor.stream();
     this.listener = listener;
     this.links = links;
     this.clock = clock;
-    this.tally = new EventTally(nextSequence);
-    this.statedSequence = nextSequence;
+    this.tally = new EventTally(cursor.nextSequence());
+    this.statedSequence = cursor.nextSequence();
+    this.maxPreviousMicros = cursor.maxPreviousMicros();
+  }
+
+  /** Delivers no further event before the previous one was read again. A restart must follow. */
+  void verifyPosition() {
+    if (!isVerifying
+        && maxPreviousMicros != StreamCursor.NO_TIMESTAMP
+        && tally.getNextSequence() > 1) {
+      isVerifying = true;
+      statedSequence = tally.getNextSequence() - 1;
+      tally = new EventTally(statedSequence);
+    }
+  }
+
+  boolean isVerifying() {
+    return isVerifying;
+  }
+
+  /** Returns whether the stream has reused a sequence number before the listener's position. */
+  boolean isRolledBack() {
+    return isRolledBack;
   }
 
   /** Returns the tally, for a change that the next poll acts on. */
@@ -96,7 +120,7 @@ final class StreamFollower {
   }
 
   private void deliverEvents(long nowNanos) {
-    while (!isPaused) {
+    while (!isPaused && !isRolledBack) {
       long sequence = tally.getNextSequence();
       Event event = tally.takeEvent();
       if (event == null && !tally.skipGap()) {
@@ -108,8 +132,17 @@ final class StreamFollower {
         if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
         }
-        listener.onGap(sequence, tally.getNextSequence());
+        long firstMissing = isVerifying ? sequence + 1 : sequence;
+        isVerifying = false;
+        if (firstMissing < tally.getNextSequence()) {
+          maxPreviousMicros = StreamCursor.NO_TIMESTAMP;
+          listener.onGap(firstMissing, tally.getNextSequence());
+        }
+      } else if (isVerifying) {
+        isVerifying = false;
+        isRolledBack = event.timestampMicros() > maxPreviousMicros;
       } else {
+        maxPreviousMicros = event.timestampMicros();
         if (idleRestartNanos > nowNanos) {
           idleRestartNanos = nowNanos + MAX_RESTART_NANOS;
         }

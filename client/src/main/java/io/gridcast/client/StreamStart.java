@@ -41,12 +41,18 @@ public final class StreamStart {
     return nextSequence == 1;
   }
 
+  boolean isCursor() {
+    return cursor != null;
+  }
+
   /** Chooses the start in the stream that retains {@code firstSequence} and ends at {@code end}. */
   StreamCursor resolveCursor(long firstSequence, StreamCursor end) {
     if (cursor != null) {
       return cursor;
     }
-    return this == NOW ? end : end.withNextSequence(this == OLDEST ? firstSequence : nextSequence);
+    return this == NOW
+        ? end
+        : end.withPosition(this == OLDEST ? firstSequence : nextSequence, end.maxPreviousMicros());
   }
 
   private static long checkSequence(long nextSequence) {

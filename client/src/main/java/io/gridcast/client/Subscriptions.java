@@ -23,6 +23,9 @@ final class Subscriptions {
     /** Whether the listener was started, in this history or an earlier one. */
     boolean hasStarted;
 
+    /** Whether the follower still verifies a saved cursor. */
+    boolean isResuming;
+
     Entry(
         StreamId stream,
         StreamStart start,
@@ -37,16 +40,21 @@ final class Subscriptions {
     /**
      * Starts to follow a stream that has reached {@code endSequence}, unless the start is invalid.
      */
-    void startFollower(long firstSequence, long endSequence) {
-      StreamCursor end = StreamCursor.create(access, lease.getHistoryId(), stream, endSequence);
+    void startFollower(long firstSequence, long endSequence, long endMicros) {
+      StreamCursor end =
+          StreamCursor.create(access, lease.getHistoryId(), stream, endSequence)
+              .withPosition(endSequence, endMicros);
       StreamCursor cursor = start.resolveCursor(firstSequence, end);
       String mismatch = cursor.findMismatch(end);
       if (mismatch != null) {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      follower =
-          new StreamFollower(stream, cursor.nextSequence(), listener, links, lease.getClock());
+      follower = new StreamFollower(cursor, listener, links, lease.getClock());
+      isResuming = start.isCursor();
+      if (isResuming) {
+        follower.verifyPosition();
+      }
       if (hasStarted) {
         listener.onHistoryChange(cursor);
       } else {
@@ -67,7 +75,7 @@ final class Subscriptions {
       }
       Decoder decoder = new Decoder(result.value());
       if (isCurrent()) {
-        startFollower(decoder.getLong(), decoder.getLong());
+        startFollower(decoder.getLong(), decoder.getLong(), result.timestampMicros());
       }
     }
 
@@ -120,16 +128,20 @@ final class Subscriptions {
   void beginHistory() {
     for (Entry entry : entries) {
       if (entry != null) {
-        Entry successor =
-            new Entry(
-                entry.stream,
-                entry.hasStarted ? StreamStart.OLDEST : entry.start,
-                entry.listener,
-                entry.failureListener);
-        successor.hasStarted = entry.hasStarted;
-        entries[entry.stream.ordinal()] = successor;
+        replaceEntry(entry);
       }
     }
+  }
+
+  private void replaceEntry(Entry entry) {
+    Entry successor =
+        new Entry(
+            entry.stream,
+            entry.hasStarted ? StreamStart.OLDEST : entry.start,
+            entry.listener,
+            entry.failureListener);
+    successor.hasStarted = entry.hasStarted;
+    entries[entry.stream.ordinal()] = successor;
   }
 
   void unsubscribe(StreamId stream) {
@@ -164,6 +176,9 @@ final class Subscriptions {
   void restartAll(int slotMask, long nowNanos) {
     for (Entry entry : entries) {
       if (entry != null && entry.follower != null) {
+        if (slotMask == links.getActiveMask()) { // No link has stayed up, as after a restore.
+          entry.follower.verifyPosition();
+        }
         entry.follower.restart(slotMask, nowNanos);
       }
     }
@@ -198,7 +213,7 @@ final class Subscriptions {
     if (entry.needsLocate && lease.findHistoryId() != null) {
       entry.needsLocate = false;
       if (entry.start.isFirstSequence()) {
-        entry.startFollower(1, 1);
+        entry.startFollower(1, 1, StreamCursor.NO_TIMESTAMP);
       } else {
         // Ordered, so neither a hostile nor a lagging member can understate the stream's end.
         submitter.accept(
@@ -213,7 +228,22 @@ final class Subscriptions {
       failEntry(entry, new SubscriptionDeniedException(entry.stream));
       return Long.MAX_VALUE;
     }
-    return entry.follower.poll(nowNanos);
+    long deadlineNanos = entry.follower.poll(nowNanos);
+    if (!entry.follower.isRolledBack()) {
+      entry.isResuming &= entry.follower.isVerifying();
+      return deadlineNanos;
+    }
+    if (entry.isResuming) {
+      failEntry(
+          entry,
+          new InvalidCursorException(
+              "stream="
+                  + entry.stream
+                  + " has reused the cursor's sequence number: the cell was restored from backups"));
+    } else {
+      replaceEntry(entry);
+    }
+    return nowNanos;
   }
 
   private void failEntry(Entry entry, GridcastException failure) {

@@ -40,12 +40,35 @@ class StreamCursorTest {
     "/0/, /1/",
     "console, substation",
     "ROLE, GROUP",
-    "3$, 7"
+    "3/0$, 7/0"
   })
   void refusesCursorThatDiffersInOneField(String pattern, String replacement) {
     subscribe(
         StreamStart.at(StreamCursor.parse(cursor.toString().replaceFirst(pattern, replacement))));
     assertThat(recorder.calls).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void resumesAfterUnchangedEvent() {
+    subscribe(StreamStart.at(cursor.advancePast(fixture.group.events.get(1))));
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(3, 5));
+  }
+
+  @Test
+  void resumesWithoutGapAfterEventThatIsNoLongerRetained() {
+    fixture.group.firstSequence = 3;
+    subscribe(StreamStart.at(cursor.advancePast(fixture.group.events.get(1))));
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(3, 5));
+  }
+
+  @Test
+  void refusesCursorWhoseSequenceWasReusedAfterRestore() {
+    String savedText = cursor.advancePast(fixture.group.events.get(4)).toString();
+    fixture.runFor(SECOND);
+    fixture.group.events.clear();
+    fixture.group.emitEvents(8);
+    subscribe(StreamStart.at(StreamCursor.parse(savedText)));
+    assertThat(recorder.calls).containsExactly("start 6", "InvalidCursorException");
   }
 
   @Test

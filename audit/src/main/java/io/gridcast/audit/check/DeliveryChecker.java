@@ -38,7 +38,8 @@ final class DeliveryChecker {
     this.verdict = verdict;
     this.writes = writes;
     this.numbersByCallId = numbersByCallId;
-    long recordCount = writes.stream().filter(write -> write.call().kind() == Call.Kind.RECORD_WRITE).count();
+    long recordCount =
+        writes.stream().filter(write -> write.call().kind() == Call.Kind.RECORD_WRITE).count();
     maxStreamBytes = (long) writes.size() * MAX_EVENT_BYTES + recordCount * Call.MAX_RECORD_BYTES;
   }
 

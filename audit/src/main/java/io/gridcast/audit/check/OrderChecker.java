@@ -72,7 +72,8 @@ final class OrderChecker {
     if (completion.outcome() == Completion.Outcome.NOT_APPLIED) {
       // Every call of the recorder is valid, so the group may reject only for a full outbox.
       boolean rejected =
-          Set.of("RejectedException", "RevokedException", "HistoryChangedException").contains(completion.error());
+          Set.of("RejectedException", "RevokedException", "HistoryChangedException")
+              .contains(completion.error());
       verdict.checkCondition(
           Promise.RIGHT_ANSWER,
           write == null && (!rejected || mayFindOutboxFull(call, completion)),

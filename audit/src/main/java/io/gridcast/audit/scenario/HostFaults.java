@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /** Faults of a host's processes and disk. */
 final class HostFaults {
-  private static final String DATA_FILE_PATTERN = ".*/(segment-[01]|snapshot|batches-[0-9]+|state\\.dat)";
+  private static final String DATA_FILE_PATTERN =
+      ".*/(segment-[01]|snapshot|batches-[0-9]+|state\\.dat)";
 
   private HostFaults() {}
 
@@ -24,7 +25,8 @@ final class HostFaults {
             .flatMap(wormhole -> Stream.concat(Stream.of(wormhole), wormhole.descendants())));
   }
 
-  private static void sendSignal(String signal, Stream<ProcessHandle> processes) throws IOException, InterruptedException {
+  private static void sendSignal(String signal, Stream<ProcessHandle> processes)
+      throws IOException, InterruptedException {
     // A process that has exited since it was listed is no error.
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\" 2>/dev/null || true", signal));
@@ -32,15 +34,26 @@ final class HostFaults {
     runCommand(command);
   }
 
-  static void signalReplicas(String signal, List<Host> hosts) throws IOException, InterruptedException {
-    sendSignal(signal, hosts.stream().flatMap(host -> host.findWormholeProcess().orElseThrow().descendants()));
+  static void signalReplicas(String signal, List<Host> hosts)
+      throws IOException, InterruptedException {
+    sendSignal(
+        signal,
+        hosts.stream().flatMap(host -> host.findWormholeProcess().orElseThrow().descendants()));
   }
 
   /** Unlinks the cell log, the batch logs and the state files of a running host. */
   static void deleteDataFiles(Host host) throws IOException, InterruptedException {
     for (Path directory : listDataDirectories(host)) {
       runCommand(
-          List.of("find", directory.toString(), "-ignore_readdir_race", "-regextype", "posix-extended", "-regex", DATA_FILE_PATTERN, "-delete"));
+          List.of(
+              "find",
+              directory.toString(),
+              "-ignore_readdir_race",
+              "-regextype",
+              "posix-extended",
+              "-regex",
+              DATA_FILE_PATTERN,
+              "-delete"));
     }
   }
 

@@ -99,7 +99,7 @@ public final class Scenario {
             HostileReplicaMain.class.getName(),
             HostileReplicaMain.class,
             IsolatedWormholeMain.class,
- GridUpdate.class);
+            GridUpdate.class);
     try (LocalCell cell = LocalCell.start(deployment, options, Isolation.createLocal());
         Recorder recorder = new Recorder(deployment, groupRatePerSecond, seed)) {
       cell.waitUntilReady(Duration.ofSeconds(RECOVERY_TIMEOUT_SECONDS));
@@ -173,7 +173,8 @@ public final class Scenario {
             HostFaults.deleteDataFiles(host);
           }
           holdFaults(8);
-          if (cell.getStatus().getAlarms().stream().noneMatch(alarm -> alarm.alarm().type() == AlarmType.FILES_RESTORED)) {
+          if (cell.getStatus().getAlarms().stream()
+              .noneMatch(alarm -> alarm.alarm().type() == AlarmType.FILES_RESTORED)) {
             failures.add("no alarm of type=FILES_RESTORED 8 s after the deletion");
           }
           restartHosts(hosts, () -> {});
@@ -260,7 +261,10 @@ public final class Scenario {
     System.err.println(stallReporter.formatStalls(status));
     // isReady() accepts a halted host, and a hostile replica in a crash loop performs no attack.
     status.getAlarms().stream()
-        .filter(alarm -> Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED).contains(alarm.alarm().type()))
+        .filter(
+            alarm ->
+                Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED)
+                    .contains(alarm.alarm().type()))
         .forEach(alarm -> failures.add("phase=\"" + name + "\" ended with alarm=" + alarm.alarm()));
   }
 

@@ -102,9 +102,13 @@ class CheckerTest {
   @Test
   void acceptsGapInReplayOnlyAfterRetention() {
     alarmsReplayed = true;
-    setFields(alarms, 0, Map.of("type", "GAP", "number", 2, "receiveMicros", DeliveryChecker.RETENTION_MICROS));
+    setFields(
+        alarms,
+        0,
+        Map.of("type", "GAP", "number", 2, "receiveMicros", DeliveryChecker.RETENTION_MICROS));
     assertViolations(Promise.NO_LOSS);
-    setFields(alarms, 0, Map.of("receiveMicros", DeliveryChecker.RETENTION_MICROS + 2 * SECOND_MICROS));
+    setFields(
+        alarms, 0, Map.of("receiveMicros", DeliveryChecker.RETENTION_MICROS + 2 * SECOND_MICROS));
     assertViolations();
   }
 

@@ -26,6 +26,7 @@ final class CursorFile {
   private static final String VERSION_KEY = "version";
   private static final String HISTORY_KEY = "history";
   private static final String SEQUENCE_KEY = "next_sequence";
+  private static final String TIMESTAMP_KEY = "max_previous_us";
 
   private final Path file;
   private final GroupAccess access;
@@ -67,14 +68,16 @@ final class CursorFile {
                 + expected.getValue());
       }
     }
+    long sequence = json.get(SEQUENCE_KEY).longValue();
     return Optional.of(
-        StreamCursor.create(
-            access, parseHistoryId(json), stream, json.get(SEQUENCE_KEY).longValue()));
+        StreamCursor.create(access, parseHistoryId(json), stream, sequence)
+            .withPosition(sequence, json.path(TIMESTAMP_KEY).longValue()));
   }
 
   void writeCursor(StreamCursor cursor) throws IOException {
     ObjectNode json = JsonOutput.createObject().put(VERSION_KEY, VERSION).setAll(identity);
     json.put(HISTORY_KEY, cursor.historyId().toString()).put(SEQUENCE_KEY, cursor.nextSequence());
+    json.put(TIMESTAMP_KEY, cursor.maxPreviousMicros());
     FileTrees.writePrivateFile(file.toAbsolutePath(), json + "\n");
   }
 

@@ -22,8 +22,7 @@ final class EventPrinter implements EventListener {
 
   // Guarded by this.
   private long remainingCount;
-  private @Nullable StreamCursor start;
-  private long nextSequence;
+  private @Nullable StreamCursor position;
   private boolean stopped;
 
   /** Prints only the events of {@code topic}, or all if it is null. */
@@ -35,8 +34,7 @@ final class EventPrinter implements EventListener {
 
   @Override
   public synchronized void onStart(StreamCursor cursor) {
-    start = cursor;
-    nextSequence = cursor.nextSequence();
+    position = cursor;
     notifyAll();
   }
 
@@ -52,13 +50,15 @@ final class EventPrinter implements EventListener {
   }
 
   @Override
-  public void onGap(long firstMissing, long resumeSequence) {
+  public synchronized void onGap(long firstMissing, long resumeSequence) {
     ObjectNode json = JsonOutput.createObject().put("sequence", firstMissing).put("type", "gap");
-    printLine(json.put("missing_count", resumeSequence - firstMissing), resumeSequence);
+    printLine(
+        json.put("missing_count", resumeSequence - firstMissing),
+        getPosition().withNextSequence(resumeSequence));
   }
 
   @Override
-  public void onView(Event event, View view) {
+  public synchronized void onView(Event event, View view) {
     ObjectNode json = describeHeader(event).put("type", "view").put("view", view.number());
     ArrayNode slots = json.putArray("slots");
     for (Member member : view.slots()) {
@@ -67,12 +67,11 @@ final class EventPrinter implements EventListener {
           .put("state", Values.formatEnum(member.state()))
           .put("incarnation", member.incarnation());
     }
-    printLine(json, event.sequence() + 1);
+    printLine(json, getPosition().advancePast(event));
   }
 
-  /** Returns the cursor at {@code sequence}, once the subscription has started. */
-  synchronized StreamCursor getCursor(long sequence) {
-    return Objects.requireNonNull(start).withNextSequence(sequence);
+  private synchronized StreamCursor getPosition() {
+    return Objects.requireNonNull(position);
   }
 
   /** Writes no further line. */
@@ -82,27 +81,28 @@ final class EventPrinter implements EventListener {
   }
 
   /**
-   * Waits until the position differs from {@code knownSequence} or printing has stopped, flushes
-   * the lines before the position, and returns it. It is 0 until the subscription has started.
+   * Waits until the position differs from {@code knownPosition} or printing has stopped, flushes
+   * the lines before the position, and returns it. It is null until the subscription has started.
    */
-  synchronized long awaitProgress(long knownSequence) throws IOException, InterruptedException {
-    while (nextSequence == knownSequence && !stopped) {
+  synchronized @Nullable StreamCursor awaitProgress(@Nullable StreamCursor knownPosition)
+      throws IOException, InterruptedException {
+    while (Objects.equals(position, knownPosition) && !stopped) {
       wait();
     }
     output.flushLines();
-    return nextSequence;
+    return position;
   }
 
   private synchronized void printEvent(ObjectNode json, Event event) {
     if (topic == null || topic.equals(event.topic())) {
-      printLine(json, event.sequence() + 1);
+      printLine(json, getPosition().advancePast(event));
     } else if (!stopped) {
-      nextSequence = event.sequence() + 1;
+      position = getPosition().advancePast(event);
       notifyAll();
     }
   }
 
-  private synchronized void printLine(ObjectNode json, long sequenceAfterLine) {
+  private synchronized void printLine(ObjectNode json, StreamCursor positionAfterLine) {
     if (stopped) {
       return;
     }
@@ -111,7 +111,7 @@ final class EventPrinter implements EventListener {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    nextSequence = sequenceAfterLine;
+    position = positionAfterLine;
     stopped = --remainingCount == 0;
     notifyAll();
   }

@@ -128,24 +128,24 @@ public final class WatchCommand extends GridSubcommand {
     Thread shutdownHook = new Thread(() -> stopOnShutdown(printer, finished), "watch-shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      long savedSequence = 0;
-      for (long next = printer.awaitProgress(0);
-          next != savedSequence;
-          next = printer.awaitProgress(savedSequence)) {
+      StreamCursor saved = null;
+      for (StreamCursor next = printer.awaitProgress(null);
+          next != null && !next.equals(saved);
+          next = printer.awaitProgress(saved)) {
         if (cursor != null) {
-          cursor.writeCursor(printer.getCursor(next));
+          cursor.writeCursor(next);
         }
-        if (acknowledge && next > 1) {
-          connection.awaitResult(connection.getGroupClient().acknowledge(next - 1));
+        if (acknowledge && next.nextSequence() > 1) {
+          connection.awaitResult(connection.getGroupClient().acknowledge(next.nextSequence() - 1));
         }
-        if (savedSequence == 0) {
+        if (saved == null) {
           printNotice(
               "following group "
                   + connection.getAccess().getGroup()
                   + " as "
                   + connection.getGroupClient().getClientId());
         }
-        savedSequence = next;
+        saved = next;
       }
     } finally {
       finished.countDown();
