@@ -22,7 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Changes the application of a {@code gridcast dev} cell through the installed command. */
 class RolloutIT {
-  /** Version N accepts the message types up to N, and logs each message with its own version. */
+  /**
+   * Version N accepts the message types up to N, and logs each message with its own version. Type
+   * -1 loops and type -2 recurses, both without end.
+   */
   private static final String SOURCE =
       """
       import io.gridcast.api.*;
@@ -36,6 +39,8 @@ class RolloutIT {
 
         public byte[] applyUpdate(Message message, Transaction transaction) {
           if (message.payload()[0] > VERSION) throw new RejectedMessageException("unknown type");
+          while (message.payload()[0] == -1) {}
+          if (message.payload()[0] == -2) applyUpdate(message, transaction);
           byte[] log = answerQuery(message, transaction);
           log = java.util.Arrays.copyOf(log, log.length + 1);
           log[log.length - 1] = VERSION;
@@ -63,6 +68,9 @@ class RolloutIT {
     try (Run dev = startDev(firstJar)) {
       Digest firstImage = Deployment.openHostBundles(directory).get(0).image();
       assertThat(sendUpdate(1)).containsExactly(1);
+      // Successors replay these two until the next checkpoint.
+      assertThatThrownBy(() -> sendUpdate(-1)).hasMessageContaining("budget of steps");
+      assertThatThrownBy(() -> sendUpdate(-2)).hasMessageContaining("budget of callDepth");
       Outcome refusal = pinImage(buildImage(0));
       assertThat(refusal.exitCode()).isEqualTo(2);
       assertThat(refusal.errors()).hasLineCount(1).contains("does not start");

@@ -23,7 +23,7 @@ public final class HostileReplicaMain implements ReplicaAssembly {
   }
 
   public static void main(String[] arguments) {
-    ReplicaMain.run(arguments, HostileReplicaMain::new);
+    ReplicaMain.startReplica(arguments, HostileReplicaMain::new);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.process.CallMarker.Call;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -128,13 +129,25 @@ final class CallMonitor {
     }
   }
 
-  private final class MonitoredApplication implements StateMachine {
+  private final class MonitoredApplication implements StateMachine, Metered {
     private final StateMachine application;
+    private final Metered meter;
     private final int versionHash;
 
     MonitoredApplication(StateMachine application, int versionHash) {
       this.versionHash = versionHash;
       this.application = application;
+      this.meter = Metered.getMeter(application);
+    }
+
+    @Override
+    public void setStepLimit(int stepLimit) {
+      meter.setStepLimit(stepLimit);
+    }
+
+    @Override
+    public int getUsedSteps() {
+      return meter.getUsedSteps();
     }
 
     @Override
@@ -142,7 +155,7 @@ final class CallMonitor {
       beginCall(message, versionHash);
       try {
         return application.applyUpdate(message, transaction);
-      } catch (OutOfMemoryError | InternalError fatal) {
+      } catch (VirtualMachineError fatal) {
         throw retainMarker(fatal);
       } finally {
         endCall();
@@ -154,7 +167,7 @@ final class CallMonitor {
       beginCall(message, versionHash);
       try {
         return application.answerQuery(message, state);
-      } catch (OutOfMemoryError | InternalError fatal) {
+      } catch (VirtualMachineError fatal) {
         throw retainMarker(fatal);
       } finally {
         endCall();
@@ -166,7 +179,7 @@ final class CallMonitor {
       beginCall(membership, versionHash);
       try {
         application.applyView(membership, transaction);
-      } catch (OutOfMemoryError | InternalError fatal) {
+      } catch (VirtualMachineError fatal) {
         throw retainMarker(fatal);
       } finally {
         endCall();
@@ -178,7 +191,7 @@ final class CallMonitor {
       beginCall(new Call(0, client), versionHash);
       try {
         return application.mayFollowGroup(client);
-      } catch (OutOfMemoryError | InternalError fatal) {
+      } catch (VirtualMachineError fatal) {
         throw retainMarker(fatal);
       } finally {
         endCall();

@@ -1,6 +1,5 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.budget.CallBudget;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,7 +114,6 @@ public final class JvmProfile {
     // A full collection resizes the young generation, so only a busy replica gets a large one.
     arguments.addAll(
         List.of("-Xms24m", "-Xmx768m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
-    arguments.add("-Xss" + CallBudget.STACK_BYTES); // Only the pages in use are resident.
     arguments.addAll(HANDSHAKE_FLAGS);
     arguments.addAll(PRIORITY_FLAGS);
 

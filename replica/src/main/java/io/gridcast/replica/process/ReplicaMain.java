@@ -2,6 +2,7 @@ package io.gridcast.replica.process;
 
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.replica.ReplicaCore;
+import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.storage.DamagedStateException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,16 +16,25 @@ public final class ReplicaMain {
   private ReplicaMain() {}
 
   public static void main(String[] arguments) {
-    run(arguments, process -> ReplicaCore::new);
+    startReplica(arguments, process -> ReplicaCore::new);
   }
 
   /**
-   * Runs a replica with the assembly that {@code assemblyFactory} returns. A failure on any thread
-   * prints one line and halts the JVM, and the wormhole then starts a new incarnation.
+   * Starts a replica with the assembly that {@code assemblyFactory} returns. A failure on any
+   * thread prints one line and halts the JVM, and the wormhole then starts a new incarnation.
    */
-  public static void run(
+  public static void startReplica(
       String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
+    // Only this thread gets a large stack, since each stack counts against the sandbox's
+    // RLIMIT_DATA.
+    new Thread(
+            null, () -> runReplica(arguments, assemblyFactory), "ordering", CallBudget.STACK_BYTES)
+        .start();
+  }
+
+  private static void runReplica(
+      String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
     try {
       ReplicaLaunch launch = ReplicaLaunch.parse(arguments);
       CryptoProvider.install();
