@@ -37,3 +37,5 @@ power failure.
   clock that it set lives on in the probes. The epoch is now part of the clock, and every term repeats it.
 - Followers first learnt the clock from the regular probe, up to 500 ms after a cold start, and could
   not campaign until then. Five failover tests caught that. A new coordinator now probes at once.
+- A probe that was delayed across a power failure gave the rebooted hosts the old epoch and a stale time. One
+  simulator seed in about 2,000 found it. Only a probe addressed to the receiver's boot now counts.

@@ -216,7 +216,7 @@ public final class CellLog {
       return;
     }
     if (frame.message() instanceof Probe probe) {
-      onProbe(probe, nowNanos);
+      onProbe(probe, frame.receiverBootId() == node.bootId, nowNanos);
     } else if (frame.receiverBootId() == node.bootId && !isFromOtherLog(sender, frame)) {
       dispatchFrame(sender, frame, nowNanos);
     }
@@ -258,10 +258,12 @@ public final class CellLog {
   }
 
   /** Halts once a quorum runs on a log that diverges from this one. One disk halts no other. */
-  private void onProbe(Probe probe, long nowNanos) {
+  private void onProbe(Probe probe, boolean isForThisBoot, long nowNanos) {
     LogPosition last = node.store.getLast();
     if (!last.divergesFrom(probe.last())) {
-      node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+      if (isForThisBoot) { // A reading from before an outage would hide that outage.
+        node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+      }
     } else if (node.peers.getProbesSince(nowNanos - 2 * node.probeNanos).values().stream()
             .filter(peer -> peer.hasCoordinator() && peer.last().isHistoryCommitted())
             .filter(peer -> last.divergesFrom(peer.last()))

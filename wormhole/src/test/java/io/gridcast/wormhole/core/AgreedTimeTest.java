@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import java.util.List;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus;
@@ -93,6 +95,25 @@ class AgreedTimeTest {
     assertThat(getEpochMicros()).isGreaterThan(lastMicros);
     assertThat(cell.getCoordinator().core.getStatus().groups().get(0).slots())
         .allMatch(slot -> slot.ageMillis() < 60_000);
+  }
+
+  @Test
+  void delayedProbeFromBeforeTheRebootDoesNotSetTheClock() {
+    long epochMicros = getEpochMicros();
+    List<byte[]> frames = new ArrayList<>();
+    cell.hosts.get(1).onFrameSent = frames::add;
+    cell.runFor(600);
+    cell.hosts.get(1).onFrameSent = frame -> {};
+    stepAllClocks(-HOUR_MICROS);
+    cell.hosts.forEach(host -> host.machineBootCount++);
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.runFor(20_000);
+    cell.hosts.forEach(SimulatedHost::start);
+
+    frames.forEach(frame -> cell.hosts.get(0).core.onControlFrame(1, frame));
+    cell.runFor(5000);
+
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros);
   }
 
   @Test

@@ -40,6 +40,7 @@ final class SimulatedHost implements WormholePorts {
   long sentBytes;
   int erasedCount;
   String imageError = "";
+  Consumer<byte[]> onFrameSent = frame -> {};
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
 
   private final SimulatedCell cell;
@@ -132,6 +133,7 @@ final class SimulatedHost implements WormholePorts {
   public void sendControl(int host, byte[] frame) {
     assertThat(frame.length).isLessThanOrEqualTo(MAX_FRAME_BYTES);
     sentBytes += frame.length;
+    onFrameSent.accept(frame);
     cell.transmitFrame(index, host, frame);
   }
 
