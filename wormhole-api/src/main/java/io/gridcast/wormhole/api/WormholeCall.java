@@ -118,7 +118,7 @@ public sealed interface WormholeCall extends Encodable {
       encoder
           .putByte(9)
           .putBoolean(diverged)
-          .putBytes(location.getBytes(StandardCharsets.US_ASCII));
+          .putBytes(location.getBytes(StandardCharsets.ISO_8859_1));
     }
   }
 
@@ -154,7 +154,7 @@ public sealed interface WormholeCall extends Encodable {
           new FailureReport(
               decoder.getBoolean(),
               new String(
-                  decoder.getBytes(FailureReport.MAX_LOCATION_BYTES), StandardCharsets.US_ASCII));
+                  decoder.getBytes(FailureReport.MAX_LOCATION_BYTES), StandardCharsets.ISO_8859_1));
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }
