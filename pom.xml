@@ -31,6 +31,7 @@
 
   <properties>
     <quick>false</quick>
+    <integration.forks>1</integration.forks>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Reproducible jars give a replica image the same digest on every build. -->

@@ -101,8 +101,11 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- Each class runs its own cell, which needs about 8 cores while it starts. -->
-          <forkCount>0.125C</forkCount>
+          <forkCount>${integration.forks}</forkCount>
+          <environmentVariables>
+            <!-- No other test may take the ports of a cell that is stopped for a restart. -->
+            <GRIDCAST_BASE_PORTS>2${surefire.forkNumber}000-2${surefire.forkNumber}800</GRIDCAST_BASE_PORTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>
           </systemPropertyVariables>

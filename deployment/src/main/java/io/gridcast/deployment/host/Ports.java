@@ -10,13 +10,14 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Checks and finds ports on this machine. */
 public final class Ports {
   /** The search stays below 16384, where some systems start the ports of outgoing connections. */
-  private static final int FIRST_SEARCHED_PORT = 10_000;
+  private static final String DEFAULT_SEARCH_RANGE = "10000-15999";
 
-  private static final int SEARCHED_PORT_COUNT = 6_000;
   private static final int MAX_ATTEMPTS = 200;
 
   /** The processes of a host that was just killed may still be closing their sockets. */
@@ -26,9 +27,16 @@ public final class Ports {
 
   /** Returns the first of {@code portCount} consecutive ports that are now free on loopback. */
   public static int findFreeRange(int portCount) throws IOException {
+    String rangeText = System.getenv().getOrDefault("GRIDCAST_BASE_PORTS", DEFAULT_SEARCH_RANGE);
+    Matcher range = Pattern.compile("(\\d{1,5})-(\\d{1,5})").matcher(rangeText);
+    if (!range.matches()) {
+      throw new ConfigurationException(
+          "GRIDCAST_BASE_PORTS=" + rangeText + ": expected FIRST-LAST");
+    }
     Random random = new Random();
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      int basePort = FIRST_SEARCHED_PORT + random.nextInt(SEARCHED_PORT_COUNT);
+      int basePort =
+          random.nextInt(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)) + 1);
       if (findBindFailure(InetAddress.getLoopbackAddress(), basePort, portCount, true).isEmpty()
           && findBindFailure(InetAddress.getLoopbackAddress(), basePort, portCount, false)
               .isEmpty()) {

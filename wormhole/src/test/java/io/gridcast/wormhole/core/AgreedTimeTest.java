@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.core;
 
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
