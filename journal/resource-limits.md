@@ -55,7 +55,7 @@ value. The sandbox's `/proc` is now read-only.
 | proportional weights | need BFQ or a calibrated `io.cost`, which are settings of the whole machine |
 | a fixed limit | must be above a joiner's 1,250 MB/s, which protects nothing |
 | throttling while a probe's sync exceeds 40 ms | 7 attackers on one disk still wrote 2 GB/s; p50 37 ms, p99 90 ms, maximum 197 ms in a cell of 4 groups |
-| the same at 10 ms, after a burst allowance | chosen |
+| the same at 10 ms, after a burst allowance | chosen: p99 76 and 51 ms, maximum 173 and 64 ms, in two runs on a busy machine. Syncs settle near 5 ms, against 0.4 ms without the attack. A group that loaded and transferred 1.5 GiB was not seen throttled. |
 
 A throttle delays all of a replica's writes, those of its batch log too, and all members checkpoint at once. The
 allowance of 512 MiB keeps an ordinary checkpoint from ever being throttled.
