@@ -65,6 +65,8 @@ final class HostUpgrade {
     Digest bundleImage = localHost.isArchived() ? localHost.readArchivedImage() : bundle.image();
     ReleasedLog log = readLatestLog(bundleImage);
     Path image = verifyImage(selectImage(log, bundleImage));
+    // First, so that the release can still start if its application is refused.
+    Digest newImage = bundle.getImageStore().buildImage(Upgrade.findApplicationJar(image));
     localHost.archiveLog(bundleImage);
     List<InitialGroup> groups = new ArrayList<>();
     for (ReleasedLog.Group group : log.groups()) {
@@ -73,7 +75,7 @@ final class HostUpgrade {
           "converted group %d (%d of %d)"
               .formatted(group.id(), groups.size(), log.groups().size()));
     }
-    bundle.replaceImage(bundle.getImageStore().buildImage(Upgrade.findApplicationJar(image)));
+    bundle.replaceImage(newImage);
     byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups);
     localHost.deleteLog();
     Wormhole.initializeDataDirectory(

@@ -6,6 +6,7 @@ import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -50,7 +51,7 @@ public final class ImageCaches {
   static void prepareImages(HostBundle bundle, Consumer<String> log) throws IOException {
     Consumer<String> warn = reason -> log.accept(SLOW_START_WARNING + reason);
     prepareImage(bundle, bundle.image(), log, warn);
-    for (Digest image : bundle.getImageStore().listImages()) {
+    for (Digest image : listStartableImages(bundle.getImageStore())) {
       try {
         if (!image.equals(bundle.image())) {
           prepareImage(bundle, image, log, warn);
@@ -99,7 +100,7 @@ public final class ImageCaches {
       return;
     }
     NEXT_CHECK_NANOS.put(store, nowNanos + CHECK_INTERVAL_NANOS);
-    for (Digest image : store.listImages()) {
+    for (Digest image : listStartableImages(store)) {
       Path directory = store.getImageDirectory(image);
       if (!Files.exists(getLockFile(directory))) {
         continue; // It was never prepared, and may still be being copied.
@@ -113,6 +114,14 @@ public final class ImageCaches {
         }
       }
     }
+  }
+
+  /** An upgraded bundle keeps the earlier release's images, which have no manifest. */
+  private static List<Digest> listStartableImages(ImageStore store) throws IOException {
+    return store.listImages().stream()
+        .filter(
+            image -> Files.exists(store.getImageDirectory(image).resolve(ImageManifest.FILE_NAME)))
+        .toList();
   }
 
   /** Builds the cache, unless it is current. The wormhole reads its stamp as proof of the trial. */

@@ -7,6 +7,7 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.replica.process.StartupCache;
+import io.gridcast.wormhole.config.ImageDigest;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,8 +15,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeAll;
@@ -85,6 +88,16 @@ class ImageCachesTest {
       ImageCaches.prepareImage(host.getBundle(), bundle.image());
       assertThat(stamp.lastModified()).as("an intact cache is kept").isEqualTo(rebuiltMillis);
     }
+  }
+
+  @Test
+  void doesNotTrainAnImageOfAnEarlierRelease() throws IOException {
+    Path staging = Files.createDirectory(directory.resolve("released"));
+    Files.createFile(staging.resolve("gridcast-wormhole.jar"));
+    Files.move(staging, bundle.getImageStore().getImageDirectory(ImageDigest.compute(staging)));
+    List<String> warnings = new ArrayList<>();
+    ImageCaches.prepareImages(bundle, warnings::add);
+    assertThat(warnings).isEmpty();
   }
 
   /** Keeps the size and the modification time, as a failing disk does. */
