@@ -113,12 +113,22 @@ public sealed interface WormholeCall extends Encodable {
       location = location.replaceAll("[^a-z0-9=. -]", "?");
     }
 
+    private static FailureReport readFields(Decoder decoder) {
+      boolean diverged = decoder.getBoolean();
+      String text = new String(decoder.getBytes(MAX_LOCATION_BYTES), StandardCharsets.US_ASCII);
+      FailureReport report = new FailureReport(diverged, text);
+      if (!report.location.equals(text)) {
+        throw new MalformedDataException("location=" + report.location + " has invalid characters");
+      }
+      return report;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       encoder
           .putByte(9)
           .putBoolean(diverged)
-          .putBytes(location.getBytes(StandardCharsets.ISO_8859_1));
+          .putBytes(location.getBytes(StandardCharsets.US_ASCII));
     }
   }
 
@@ -150,11 +160,7 @@ public sealed interface WormholeCall extends Encodable {
           new CounterReport(
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
       case 8 -> new Heartbeat(decoder.getBoolean());
-      case 9 ->
-          new FailureReport(
-              decoder.getBoolean(),
-              new String(
-                  decoder.getBytes(FailureReport.MAX_LOCATION_BYTES), StandardCharsets.ISO_8859_1));
+      case 9 -> FailureReport.readFields(decoder);
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }
