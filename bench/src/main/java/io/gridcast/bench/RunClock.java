@@ -10,12 +10,13 @@ import java.util.concurrent.locks.LockSupport;
 public final class RunClock {
   public static final long MICROS_PER_SECOND = 1_000_000;
 
+  /** Shared, or a pause between the two reads would set two clocks of a process apart. */
+  private static final long EPOCH_OFFSET_MICROS = getEpochMicros() - System.nanoTime() / 1000;
+
   private final long originEpochMicros;
-  private final long originNanos;
 
   public RunClock(long originEpochMicros) {
     this.originEpochMicros = originEpochMicros;
-    this.originNanos = System.nanoTime() + (originEpochMicros - getEpochMicros()) * 1000;
   }
 
   public static long getEpochMicros() {
@@ -36,7 +37,7 @@ public final class RunClock {
   }
 
   public long getMicros() {
-    return Math.floorDiv(System.nanoTime() - originNanos, 1000);
+    return System.nanoTime() / 1000 + EPOCH_OFFSET_MICROS - originEpochMicros;
   }
 
   public void sleepUntil(long timeMicros) throws InterruptedException {

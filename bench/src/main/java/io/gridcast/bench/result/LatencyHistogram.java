@@ -43,7 +43,11 @@ public final class LatencyHistogram {
   }
 
   public void recordMicros(long micros) {
-    histogram.recordValue(Math.max(0, micros));
+    if (micros < 0) {
+      throw new IllegalStateException(
+          "durationMicros=" + micros + " is negative: the run's clocks disagree");
+    }
+    histogram.recordValue(micros);
   }
 
   public void addAll(LatencyHistogram other) {
