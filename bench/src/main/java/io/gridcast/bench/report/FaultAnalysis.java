@@ -183,7 +183,8 @@ final class FaultAnalysis {
     for (Strike strike : own) {
       Long timeMicros = exclusionMicros.get(strike.victims().get(0));
       if (timeMicros != null) {
-        delays.recordMicros(timeMicros - strike.startMicros());
+        // The two times come from different clocks.
+        delays.recordMicros(Math.max(0, timeMicros - strike.startMicros()));
       }
     }
     return delays;
