@@ -220,7 +220,7 @@ class ProductionCellIT {
     String classFile = className.replace('.', '/') + ".class";
     try (JarOutputStream output = new JarOutputStream(Files.newOutputStream(jar));
         InputStream input = RegisterApplication.class.getResourceAsStream("/" + classFile)) {
-      output.setComment(version);
+      output.putNextEntry(new ZipEntry("version-" + version));
       output.putNextEntry(new ZipEntry(classFile));
       input.transferTo(output);
       output.putNextEntry(new ZipEntry("META-INF/services/" + StateMachine.class.getName()));

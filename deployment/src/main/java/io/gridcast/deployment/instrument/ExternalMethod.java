@@ -42,7 +42,7 @@ record ExternalMethod(String owner, String name, String descriptor) {
           "java/util/concurrent/(TimeUnit#(sleep|timed)|locks/LockSupport#park)",
           "java/io/(File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile)#<init>",
           "java/io/Print(Stream|Writer)#<init>\\(Ljava/(lang/String|io/File);",
-          "java/io/File#(exists|is(File|Directory)|length|lastModified|list|create|delete|mkdir|rename)",
+          "java/io/File#(exists|is(File|Directory)|length|lastModified|list(?!Roots)|create|delete|mkdir|rename)",
           "java/util/(Scanner#<init>\\(Ljava/(io/File|nio/file/Path);|(zip/Zip|jar/Jar)File#<init>)",
           "java/nio/(file/Files#|channels/\\w+#open)",
           "java/net/(\\w*Socket#<init>|URL#open|http/HttpClient#)",
