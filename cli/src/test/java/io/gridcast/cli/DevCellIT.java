@@ -136,6 +136,19 @@ class DevCellIT {
   }
 
   @Test
+  void answersStatusAndRebuildsAfterRunDirectoryIsDeleted() throws Exception {
+    Path runDirectory = directory.resolve("hosts/host-2/state/run");
+    long replicaPid = listReplicaPids().get(2);
+    FileTrees.deleteTree(runDirectory);
+    for (String name : List.of("admin/socket", "config/group-0.properties")) {
+      Installation.waitUntil("path=" + name, () -> Files.exists(runDirectory.resolve(name)));
+    }
+    assertThat(getStatusJson().at("/wormholes/2").has("commit_index")).isTrue();
+    assertThat(Path.of("/proc/" + replicaPid + "/root/proc/uptime")).exists();
+    assertThat(gridcast.runCommand("rebuild", "--dir", directory, "--group", 0, "--slot", 2).exitCode()).isZero();
+  }
+
+  @Test
   void leavesNoProcessAfterItsOwnSigkill() throws Exception {
     List<ProcessHandle> processes = dev.process().descendants().toList();
     sendSignal(

@@ -73,7 +73,7 @@ final class Containment implements AutoCloseable {
         new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, hostLog);
     DiskGovernor governor =
         new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, hostLog);
-    Path root = Isolation.getSandboxRoot(bundle.getRunDirectory()).toRealPath();
+    Path root = Isolation.getSandboxRoot(bundle).toRealPath();
     repeatTask(
         MONITOR_INTERVAL,
         () -> {

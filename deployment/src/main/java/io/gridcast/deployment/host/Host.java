@@ -39,6 +39,7 @@ public final class Host implements AutoCloseable {
   private final Isolation isolation;
   private final DirectoryLock lock;
   private final WormholeConfig config;
+  private final GeneratedFiles generatedFiles;
   private final AdminClient adminClient;
   private final RosterCollector rosterCollector;
   private final @Nullable Containment containment;
@@ -64,6 +65,7 @@ public final class Host implements AutoCloseable {
     ImageCaches.prepareImages(bundle, options.log());
     this.containment = isolation.createContainment(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
+    this.generatedFiles = new GeneratedFiles(bundle);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
     if (containment != null) {
       containment.startPolling(adminClient, this::findWormholeProcess);
@@ -81,6 +83,7 @@ public final class Host implements AutoCloseable {
       startDaemonThread(
           () -> DirectoryRepair.repairDirectories(host.adminClient, host::isClosed, options.log()));
       startDaemonThread(() -> ImageCaches.repairCaches(bundle, host::isClosed, options.log()));
+      startDaemonThread(() -> host.generatedFiles.restoreFiles(host::isClosed, options.log()));
       return host;
     } catch (IOException | RuntimeException e) {
       lock.close();

@@ -31,6 +31,10 @@ final class HostConfigurator {
     return bundle.getRunDirectory().resolve("wormhole.properties");
   }
 
+  static Path getReplicaConfigDirectory(HostBundle bundle) {
+    return bundle.getRunDirectory().resolve("config");
+  }
+
   static WormholeConfig writeConfiguration(
       HostBundle bundle,
       LaunchOptions options,
@@ -59,7 +63,7 @@ final class HostConfigurator {
   }
 
   private static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
-    Path directory = Files.createDirectories(bundle.getRunDirectory().resolve("config"));
+    Path directory = Files.createDirectories(getReplicaConfigDirectory(bundle));
     for (int group : bundle.getGroups()) {
       new ReplicaConfig(
               bundle.getGroupDescriptor(group),

@@ -133,7 +133,7 @@ public final class Isolation implements AutoCloseable {
       return List.of();
     }
     Inventory inventory = bundle.inventory();
-    List<String> prefix = createSandboxCommand(bundle.getRunDirectory());
+    List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), getSandboxRoot(bundle));
     prefix.add(Integer.toString(getFirstUserId(bundle)));
     prefix.add(Integer.toString(inventory.getCellCount()));
     prefix.add(Long.toString(ResourceLimits.computeDataBytes(inventory.isolation())));
@@ -157,17 +157,21 @@ public final class Isolation implements AutoCloseable {
     return bundle.inventory().isolation().firstUserId() + bundle.host().basePort();
   }
 
-  static Path getSandboxRoot(Path directory) {
-    return directory.resolve("root");
+  /**
+   * Deleting this mount point detaches every replica's file system. It is outside the state directory,
+   * so that the replicas outlive its deletion with their open data files.
+   */
+  static Path getSandboxRoot(HostBundle bundle) {
+    return bundle.directory().resolve("sandbox");
   }
 
-  static List<String> createSandboxCommand(Path directory) throws IOException {
+  static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
     Path script = directory.resolve("sandbox.sh");
     try (InputStream input = Isolation.class.getResourceAsStream("sandbox.sh")) {
       Files.write(script, Objects.requireNonNull(input).readAllBytes());
     }
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
-    Path root = Files.createDirectories(getSandboxRoot(directory));
+    Files.createDirectories(root);
     command.addAll(List.of("bash", script.toString(), root.toString()));
     return command;
   }

@@ -8,8 +8,11 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
@@ -22,20 +25,43 @@ import java.util.function.Function;
 final class AdminServer implements Runnable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
+  private static final long SOCKET_CHECK_MILLIS = 1000;
 
-  private final ServerSocketChannel listener;
+  private final Path socket;
+  private final Selector selector = Selector.open();
   private final Function<AdminRequest, Object> handler;
+  private ServerSocketChannel listener;
 
   AdminServer(Path socket, Function<AdminRequest, Object> handler) throws IOException {
-    PrivateFiles.createDirectory(Objects.requireNonNull(socket.getParent()));
-    listener = ReplicaSupervisor.bindSocket(socket, "rw-------");
+    this.socket = socket;
     this.handler = handler;
+    listener = bindListener();
+  }
+
+  private ServerSocketChannel bindListener() throws IOException {
+    PrivateFiles.createDirectory(Objects.requireNonNull(socket.getParent()));
+    ServerSocketChannel channel = ReplicaSupervisor.bindSocket(socket, "rw-------");
+    channel.configureBlocking(false).register(selector, SelectionKey.OP_ACCEPT);
+    return channel;
+  }
+
+  /** Binds a deleted socket file again, since alarms and rebuild orders depend on it. */
+  private SocketChannel acceptConnection() throws IOException {
+    SocketChannel connection;
+    while ((connection = listener.accept()) == null) {
+      if (selector.select(key -> {}, SOCKET_CHECK_MILLIS) == 0 && Files.notExists(socket)) {
+        ServerSocketChannel previous = listener;
+        listener = bindListener();
+        previous.close();
+      }
+    }
+    return connection;
   }
 
   @Override
   public void run() {
     while (listener.isOpen()) {
-      try (SocketChannel connection = listener.accept()) {
+      try (SocketChannel connection = acceptConnection()) {
         AdminClient.closeAfter(connection, CONNECTION_TIMEOUT);
         answerRequest(connection);
       } catch (IOException ignored) {
