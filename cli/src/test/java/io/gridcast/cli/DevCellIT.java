@@ -145,7 +145,11 @@ class DevCellIT {
     }
     assertThat(getStatusJson().at("/wormholes/2").has("commit_index")).isTrue();
     assertThat(Path.of("/proc/" + replicaPid + "/root/proc/uptime")).exists();
-    assertThat(gridcast.runCommand("rebuild", "--dir", directory, "--group", 0, "--slot", 2).exitCode()).isZero();
+    assertThat(
+            gridcast
+                .runCommand("rebuild", "--dir", directory, "--group", 0, "--slot", 2)
+                .exitCode())
+        .isZero();
   }
 
   @Test

@@ -23,14 +23,16 @@ final class GeneratedFiles {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** {@code content} is null for a directory. */
-  private record Entry(Path path, Set<PosixFilePermission> permissions, byte @Nullable [] content) {}
+  private record Entry(
+      Path path, Set<PosixFilePermission> permissions, byte @Nullable [] content) {}
 
   private final List<Entry> entries = new ArrayList<>();
 
   GeneratedFiles(HostBundle bundle) throws IOException {
     addEntry(bundle.getStateDirectory());
     addEntry(bundle.getLogDirectory());
-    for (Path directory : List.of(bundle.getRunDirectory(), HostConfigurator.getReplicaConfigDirectory(bundle))) {
+    for (Path directory :
+        List.of(bundle.getRunDirectory(), HostConfigurator.getReplicaConfigDirectory(bundle))) {
       addEntry(directory);
       for (Path file : FileTrees.listDirectory(directory)) {
         if (Files.isRegularFile(file) && !file.equals(bundle.getPidFile())) {
@@ -58,7 +60,11 @@ final class GeneratedFiles {
   }
 
   private void addEntry(Path path) throws IOException {
-    entries.add(new Entry(path, Files.getPosixFilePermissions(path), Files.isDirectory(path) ? null : Files.readAllBytes(path)));
+    entries.add(
+        new Entry(
+            path,
+            Files.getPosixFilePermissions(path),
+            Files.isDirectory(path) ? null : Files.readAllBytes(path)));
   }
 
   private static void restoreEntry(Entry entry) throws IOException {

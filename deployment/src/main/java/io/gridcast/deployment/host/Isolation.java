@@ -158,8 +158,8 @@ public final class Isolation implements AutoCloseable {
   }
 
   /**
-   * Deleting this mount point detaches every replica's file system. It is outside the state directory,
-   * so that the replicas outlive its deletion with their open data files.
+   * Deleting this mount point detaches every replica's file system. It is outside the state
+   * directory, so that the replicas outlive its deletion with their open data files.
    */
   static Path getSandboxRoot(HostBundle bundle) {
     return bundle.directory().resolve("sandbox");

@@ -127,7 +127,8 @@ public final class Sandbox implements AutoCloseable {
     // Concurrent commands get different ones, since the limit on threads is per user.
     int userId = spec.firstUserId() + ThreadLocalRandom.current().nextInt(Inventory.MIN_PORT);
     String memoryBytes = Long.toString(ResourceLimits.computeDataBytes(spec));
-    List<String> command = new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
+    List<String> command =
+        new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
     command.addAll(List.of(Integer.toString(userId), "1", memoryBytes, "0", "", ""));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
     command.addAll(Isolation.NO_GROUP_FILES);

@@ -1,0 +1,32 @@
+# A restore of every host, and a deleted state directory
+
+Both faults were found by hand, on 7 `gridcast start` hosts of one machine.
+
+## A restore of every host
+
+All 7 hosts were restored from copies of `state`. They started by themselves, under the same history id. A cursor
+that was saved after 5 alarms skipped the first 5 of 8 new ones, and a running `watch` printed nothing.
+
+No host can detect this, because its disk is what an ordinary restart would find. Only a client has seen later data.
+
+| option | outcome |
+| --- | --- |
+| A new history id at every cold start | Rejected: each power failure would invalidate every cursor. |
+| The cell log records its files' inodes | Rejected: a block snapshot keeps them, and a move to another disk changes them. |
+| The client compares what it has seen | Chosen. It adds one event for each resume, and no message otherwise. |
+
+A cursor holds the timestamp of its last event. The client reads that event again when it resumes, and after it has
+lost all its links. A later timestamp shows that the number was reused. A lease whose view precedes or contradicts
+the view at its nonce's creation also shows a restore.
+
+The checks miss an event that the stream no longer retains, if the view number has also overtaken the client's.
+A claim that a listener submits after the detection, for a command from before it, still carries a valid history id.
+
+## A deleted state directory
+
+`rm -rf state/*` on all running hosts lost all data, although deleting every file in it lost none. The directory
+held the sandbox's mount point. Linux detaches the mounts of other namespaces when their mount point is removed, so
+each replica lost `/proc` and exited with the last descriptor of its files.
+
+Restoring the configuration and the admin socket brought the alarm back, but not the data. With the mount point
+outside `state` as well, the hosts rebuilt all 7 slots within 47 s, under 100 writes a second.
