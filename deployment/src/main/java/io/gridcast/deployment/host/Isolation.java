@@ -136,7 +136,7 @@ public final class Isolation implements AutoCloseable {
     List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), getSandboxRoot(bundle));
     prefix.add(Integer.toString(getFirstUserId(bundle)));
     prefix.add(Integer.toString(inventory.getCellCount()));
-    prefix.add(Long.toString(ResourceLimits.computeDataBytes(inventory.isolation())));
+    prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
     prefix.addAll(List.of("{group}", "{directory}", "{socket}"));
     prefix.add(Integer.toString(ResourceLimits.compute(inventory).descriptorCount()));
     prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());

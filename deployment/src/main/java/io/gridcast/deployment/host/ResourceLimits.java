@@ -1,8 +1,6 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.config.IsolationSpec;
-import io.gridcast.replica.budget.CallBudget;
 import java.util.Optional;
 
 /**
@@ -25,14 +23,6 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   static final int MIN_DESCRIPTOR_COUNT = 8192;
 
   private static final int DESCRIPTORS_PER_CLIENT = 4;
-
-  /** More threads than a correct joiner runs. */
-  private static final long STACK_COUNT = 64;
-
-  /** Returns RLIMIT_DATA for one process. It counts each thread's whole stack, resident or not. */
-  static long computeDataBytes(IsolationSpec spec) {
-    return ((long) spec.replicaMemoryMib() << 20) + STACK_COUNT * CallBudget.STACK_BYTES;
-  }
 
   static ResourceLimits compute(Inventory inventory) {
     int clientCount =

@@ -126,7 +126,7 @@ public final class Sandbox implements AutoCloseable {
     // A replica's user is firstUserId plus a port, so the IDs below the lowest port are free.
     // Concurrent commands get different ones, since the limit on threads is per user.
     int userId = spec.firstUserId() + ThreadLocalRandom.current().nextInt(Inventory.MIN_PORT);
-    String memoryBytes = Long.toString(ResourceLimits.computeDataBytes(spec));
+    String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
     command.addAll(List.of(Integer.toString(userId), "1", memoryBytes, "0", "", ""));

@@ -112,7 +112,7 @@ class IsolationTest {
           .contains("NoNewPrivs:\t1", "CapEff:\t0000000000000000", "CapBnd:\t0000000000000000");
       assertThat(Files.readString(getProcFile(pid, "limits")))
           .containsPattern("Max processes +256 ")
-          .containsPattern("Max data size +8589934592 ")
+          .containsPattern("Max data size +4294967296 ")
           .containsPattern("Max realtime priority +0 ");
       assertThat(getSchedulingPolicy(pid)).isZero();
       assertThat(getProcFile(pid, "oom_score_adj")).hasContent("500");
