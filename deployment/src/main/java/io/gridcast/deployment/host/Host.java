@@ -104,6 +104,14 @@ public final class Host implements AutoCloseable {
         throw new ConfigurationException(
             "directory=" + bundle.getWormholeDataDirectory() + " is not empty");
       }
+      for (int group : bundle.getGroups()) {
+        if (!FileTrees.listDirectory(bundle.getReplicaDirectory(group)).isEmpty()) {
+          throw new ConfigurationException(
+              "directory="
+                  + bundle.getReplicaDirectory(group)
+                  + " is not empty, and a new cell would erase it; move it away first");
+        }
+      }
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));

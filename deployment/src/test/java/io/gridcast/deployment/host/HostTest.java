@@ -83,4 +83,13 @@ class HostTest {
     assertThat(Host.hasCellLog(bundle)).isTrue();
     assertThatThrownBy(() -> Host.formatHost(bundle)).hasMessageContaining("is not empty");
   }
+
+  @Test
+  void refusesToFormatBesideAReplicasData() throws IOException {
+    Files.writeString(
+        Files.createDirectories(bundle.getReplicaDirectory(0)).resolve("state.dat"), "data");
+
+    assertThatThrownBy(() -> Host.formatHost(bundle)).hasMessageContaining("would erase it");
+    assertThat(Host.hasCellLog(bundle)).isFalse();
+  }
 }
