@@ -7,6 +7,8 @@ import io.gridcast.wormhole.admin.RefusedException;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +46,7 @@ class AdminServerTest {
                   request -> {
                     throw new RefusedException("the handler ran");
                   }));
+      SocketChannel pendingConnection = SocketChannel.open(UnixDomainSocketAddress.of(socket));
       List<FileInputStream> files = openAllDescriptors();
       thread.start();
       Thread.State state = thread.getState();
@@ -55,6 +58,7 @@ class AdminServerTest {
       for (FileInputStream file : files) {
         file.close();
       }
+      pendingConnection.close();
       try {
         new AdminClient(socket, Duration.ofMinutes(1)).getStatus();
       } catch (RefusedException e) {
