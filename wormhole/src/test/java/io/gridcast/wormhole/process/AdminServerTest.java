@@ -24,6 +24,8 @@ class AdminServerTest {
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "ulimit -n 128 && exec \"$@\"", "sh"));
     command.addAll(ProcessCell.getJavaCommand(ExhaustedServerMain.class));
+    // The compiler briefly opens the control group's files, which would leave a descriptor free.
+    command.addAll(command.indexOf("-cp"), List.of("-XX:-UseContainerSupport", "-Xint"));
     command.add(directory.resolve("admin/socket").toString());
 
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
