@@ -39,3 +39,5 @@ power failure.
   not campaign until then. Five failover tests caught that. A new coordinator now probes at once.
 - A probe that was delayed across a power failure gave the rebooted hosts the old epoch and a stale time. One
   simulator seed in about 2,000 found it. Only a probe addressed to the receiver's boot now counts.
+- A host that resumed from a pause and then led a cold start took the median wall clock from the probes in its socket
+  buffer, and began the epoch seconds in the past: 3 seeds in 28,000. It now discards those probes.

@@ -48,6 +48,7 @@ public final class CellLog {
   private long probedAtNanos;
   private long pollDeadlineNanos;
   private long graceUntilNanos;
+  private long queuedUntilNanos = Long.MIN_VALUE;
   private long runningSinceNanos;
 
   public CellLog(
@@ -206,6 +207,9 @@ public final class CellLog {
       node.peers.get(sender).failure = "runs another release: " + e.getMessage();
       return;
     }
+    if (frame.message() instanceof Probe && node.forkEvidence.isEmpty() && mayBeQueued(nowNanos)) {
+      return;
+    }
     if (node.peers.recordFrame(sender, frame, nowNanos)) {
       node.sendMessage(sender, election.createProbe(nowNanos));
       if (coordinator != null) {
@@ -362,6 +366,14 @@ public final class CellLog {
       reportTerm = node.store.getTerm();
       node.application.onCoordinatorChanged();
     }
+  }
+
+  /** A probe that waited through a local pause has clock readings that lag by that pause. */
+  private boolean mayBeQueued(long nowNanos) {
+    if (nowNanos - pollDeadlineNanos > node.settings.maxClockSkew().toNanos()) {
+      queuedUntilNanos = nowNanos + node.heartbeatNanos;
+    }
+    return nowNanos < queuedUntilNanos;
   }
 
   /** Time in which this process did not run says nothing about its peers. */

@@ -117,6 +117,23 @@ class AgreedTimeTest {
   }
 
   @Test
+  void probesThatWaitedThroughAPauseDoNotSetTheEpoch() {
+    cell.hosts.forEach(host -> host.machineBootCount++);
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.hosts.forEach(SimulatedHost::start);
+    cell.runFor(60);
+    cell.hosts.get(0).pausedUntilNanos = cell.nowNanos + TimeUnit.SECONDS.toNanos(10);
+    cell.runFor(1000);
+    cell.linkFilter = (sender, receiver) -> receiver != 0; // Its socket buffer is full.
+    cell.runFor(9000);
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.runFor(5000);
+    cell.runTraffic(0, 100);
+
+    assertThat(getLeadMicros()).isBetween(-100_000L, 100_000L);
+  }
+
+  @Test
   void coldStartAdoptsWallClocksThatWereCorrectedForward() {
     long epochMicros = getEpochMicros();
     stepAllClocks(HOUR_MICROS);
