@@ -207,8 +207,10 @@ public final class CellLog {
       node.peers.get(sender).failure = "runs another release: " + e.getMessage();
       return;
     }
-    if (frame.message() instanceof Probe && node.forkEvidence.isEmpty() && mayBeQueued(nowNanos)) {
-      return;
+    if (frame.message() instanceof Probe
+        && node.forkEvidence.isEmpty()
+        && (hasPausedBeyondClockSkew(nowNanos) || nowNanos < queuedUntilNanos)) {
+      return; // It may have waited through the pause, and its clock readings would lag by that.
     }
     if (node.peers.recordFrame(sender, frame, nowNanos)) {
       node.sendMessage(sender, election.createProbe(nowNanos));
@@ -368,14 +370,6 @@ public final class CellLog {
     }
   }
 
-  /** A probe that waited through a local pause has clock readings that lag by that pause. */
-  private boolean mayBeQueued(long nowNanos) {
-    if (nowNanos - pollDeadlineNanos > node.settings.maxClockSkew().toNanos()) {
-      queuedUntilNanos = nowNanos + node.heartbeatNanos;
-    }
-    return nowNanos < queuedUntilNanos;
-  }
-
   /** Time in which this process did not run says nothing about its peers. */
   private void allowForLocalPause(long nowNanos) {
     long latenessNanos = nowNanos - pollDeadlineNanos;
@@ -383,9 +377,16 @@ public final class CellLog {
       graceUntilNanos = nowNanos + 2 * node.heartbeatNanos;
       election.postponeCampaign(graceUntilNanos);
     }
+    if (hasPausedBeyondClockSkew(nowNanos)) {
+      queuedUntilNanos = nowNanos + node.heartbeatNanos;
+    }
     if (latenessNanos > node.settings.hostTimeout().toNanos() / 4) {
       runningSinceNanos = nowNanos;
     }
+  }
+
+  private boolean hasPausedBeyondClockSkew(long nowNanos) {
+    return nowNanos - pollDeadlineNanos > node.settings.maxClockSkew().toNanos();
   }
 
   private boolean shouldStepDown(Coordinator current, long nowNanos) {

@@ -117,20 +117,18 @@ class AgreedTimeTest {
   }
 
   @Test
-  void probesThatWaitedThroughAPauseDoNotSetTheEpoch() {
-    cell.hosts.forEach(host -> host.machineBootCount++);
-    cell.hosts.forEach(SimulatedHost::crash);
-    cell.hosts.forEach(SimulatedHost::start);
-    cell.runFor(60);
-    cell.hosts.get(0).pausedUntilNanos = cell.nowNanos + TimeUnit.SECONDS.toNanos(10);
+  void probesThatWaitedThroughAPauseDoNotSetTheClock() {
+    SimulatedHost host = cell.hosts.get(6);
+    host.machineBootCount++;
+    host.crash();
+    host.start();
+    host.core.poll();
+    host.pausedUntilNanos = cell.nowNanos + TimeUnit.SECONDS.toNanos(10);
     cell.runFor(1000);
-    cell.linkFilter = (sender, receiver) -> receiver != 0; // Its socket buffer is full.
-    cell.runFor(9000);
-    cell.linkFilter = (sender, receiver) -> true;
-    cell.runFor(5000);
-    cell.runTraffic(0, 100);
+    cell.linkFilter = (sender, receiver) -> receiver != 6; // Its socket buffer is full.
+    cell.runFor(9100);
 
-    assertThat(getLeadMicros()).isBetween(-100_000L, 100_000L);
+    assertThat(host.getLogStatus().clockOffsetMicros()).isBetween(-100_000L, 100_000L);
   }
 
   @Test
