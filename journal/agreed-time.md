@@ -41,3 +41,6 @@ power failure.
   simulator seed in about 2,000 found it. Only a probe addressed to the receiver's boot now counts.
 - A host that resumed from a pause and then led a cold start took the median wall clock from the probes in its socket
   buffer, and began the epoch seconds in the past: 3 seeds in 28,000. It now discards those probes.
+  Its first test passed without the fix, and the next one showed that a poll before the first probe hid the pause.
+- Open: seed 8721 at `8e58f0d` reports an epoch that leads by 96 s, while the entry's timestamp is right within 2 ms. The checker
+  probably reads a host with a skewed wall clock that has not learnt the agreed time yet.

@@ -25,3 +25,8 @@ New tree nodes go to the free space of `state.dat`. The old committed checkpoint
 starts, so the upgrade can be repeated, and it needs no second copy of a large state.
 
 The fixture was written by the release and killed with SIGKILL, so that it has such a tail.
+
+## What failed
+
+The fixture's cell logs are too short to have a snapshot, and the first version failed on every log that had one.
+An independent trial on a cell under load found it; `ReleasedLogTest` now covers it.
