@@ -44,3 +44,6 @@ power failure.
   Its first test passed without the fix, and the next one showed that a poll before the first probe hid the pause.
 - Open: seed 8721 at `8e58f0d` reports an epoch that leads by 96 s, while the entry's timestamp is right within 2 ms. The checker
   probably reads a host with a skewed wall clock that has not learnt the agreed time yet.
+- Discarding them at every host also dropped probes after each suspension, and `heapAndDiskStopGrowingUnderSteadyLoad` then
+  exceeded its disk limit by 1%. Only a host that does not know the time discards them now. That test samples a retention
+  of two or three rounds against a limit of 3/2, so it probably has no margin.

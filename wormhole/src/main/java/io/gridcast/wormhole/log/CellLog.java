@@ -209,8 +209,10 @@ public final class CellLog {
     }
     if (frame.message() instanceof Probe
         && node.forkEvidence.isEmpty()
+        && !node.clock.isKnown()
         && (hasPausedBeyondClockSkew(nowNanos) || nowNanos < queuedUntilNanos)) {
-      return; // It may have waited through the pause, and its clock readings would lag by that.
+      // Its readings may lag by the pause, and this host has no later one to outweigh them.
+      return;
     }
     if (node.peers.recordFrame(sender, frame, nowNanos)) {
       node.sendMessage(sender, election.createProbe(nowNanos));
