@@ -104,7 +104,7 @@
           <forkCount>${integration.forks}</forkCount>
           <environmentVariables>
             <!-- No other test may take the ports of a cell that is stopped for a restart. -->
-            <GRIDCAST_BASE_PORTS>2${surefire.forkNumber}000-2${surefire.forkNumber}800</GRIDCAST_BASE_PORTS>
+            <GRIDCAST_BASE_PORTS>2${surefire.forkNumber}000-2${surefire.forkNumber}700</GRIDCAST_BASE_PORTS>
           </environmentVariables>
           <systemPropertyVariables>
             <gridcast.archive>${project.build.directory}/gridcast-${project.version}.tar.gz</gridcast.archive>

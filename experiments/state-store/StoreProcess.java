@@ -40,6 +40,7 @@ final class StoreProcess implements AutoCloseable {
         StateRuntime.start(
             new StateRuntime.Settings(
                 slot,
+                slot,
                 addresses,
                 new TlsContext(identity),
                 FileSystemDisk.openWritable(directory),

@@ -55,7 +55,9 @@ final class CoreDriver {
     long nowNanos = BootClock.getNanos();
     this.callbackExecutor = callbackExecutor;
     handle = loop.createHandle();
-    network = new TlsNetwork(handle, new TlsContext(identity), access.descriptor().addresses());
+    network =
+        new TlsNetwork(
+            handle, new TlsContext(identity), access.descriptor().listEndpointAddresses());
     try {
       core =
           new ClientCore(

@@ -1,7 +1,9 @@
 package io.gridcast.hostile;
 
+import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaLaunch;
+import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -145,17 +147,20 @@ final class HostExhaustion {
     }
   }
 
-  /** Returns both addresses of each other replica of this host, from their configuration. */
+  /** Returns the addresses of this host's other endpoints, its own successor's included. */
   private List<InetSocketAddress> listNeighbourAddresses() throws IOException {
     List<InetSocketAddress> addresses = new ArrayList<>();
     String glob = ReplicaConfig.getFileName(0).replace("0", "*");
     try (DirectoryStream<Path> files = Files.newDirectoryStream(launch.config(), glob)) {
       for (Path file : files) {
-        if (!file.endsWith(ReplicaConfig.getFileName(launch.group()))) {
-          InetSocketAddress first =
-              ReplicaConfig.read(file).descriptor().addresses().get(launch.slot());
-          addresses.add(new InetSocketAddress(first.getHostString(), first.getPort()));
-          addresses.add(new InetSocketAddress(first.getHostString(), first.getPort() + 1));
+        GroupDescriptor descriptor = ReplicaConfig.read(file).descriptor();
+        InetSocketAddress first = descriptor.addresses().get(launch.slot());
+        for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+          if (descriptor.group() != launch.group() || endpoint != launch.endpoint()) {
+            int port = GroupDescriptor.getEndpointPort(first.getPort(), endpoint);
+            addresses.add(new InetSocketAddress(first.getHostString(), port));
+            addresses.add(new InetSocketAddress(first.getHostString(), port + 1));
+          }
         }
       }
     }

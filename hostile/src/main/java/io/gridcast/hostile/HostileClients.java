@@ -26,7 +26,8 @@ public final class HostileClients implements ClientAttack {
       Identity identity = Identity.parsePrivateKey(bundle.privateKey());
       CoreHandle handle = result.loop.createHandle();
       TlsNetwork network =
-          new TlsNetwork(handle, new TlsContext(identity), access.descriptor().addresses());
+          new TlsNetwork(
+              handle, new TlsContext(identity), access.descriptor().listEndpointAddresses());
       HostileClient client = new HostileClient(access.credential(), identity, network, seed);
       result.networks.add(network);
       result.clients.add(client);

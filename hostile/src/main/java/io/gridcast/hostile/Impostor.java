@@ -38,17 +38,11 @@ public final class Impostor implements AutoCloseable {
     ownSlot = keys.slot();
     CoreHandle handle = loop.createHandle();
     TlsContext tls = new TlsContext(Identity.parsePrivateKey(keys.privateKey()));
-    networks.add(new TlsNetwork(handle, tls, descriptor.addresses()));
+    List<InetSocketAddress> addresses = descriptor.listEndpointAddresses();
+    networks.add(new TlsNetwork(handle, tls, addresses));
     networks.add(
         new TlsNetwork(
-            handle,
-            tls,
-            descriptor.addresses().stream()
-                .map(
-                    address ->
-                        InetSocketAddress.createUnresolved(
-                            address.getHostString(), address.getPort() + 1))
-                .toList()));
+            handle, tls, addresses.stream().map(GroupDescriptor::getTransferAddress).toList()));
     peerProbes = new Probes(networks.get(0));
     transferProbes = new Probes(networks.get(1));
     handle.start(this::poll);

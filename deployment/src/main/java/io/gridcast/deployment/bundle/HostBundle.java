@@ -14,6 +14,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The directory that one host is given: the inventory, its own wormhole's keys and the replica
@@ -143,6 +145,18 @@ public record HostBundle(
 
   public Path getReplicaDirectory(int group) {
     return getReplicasDirectory().resolve("group-" + group);
+  }
+
+  public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
+    return getReplicasDirectory().resolve(endpoint.getDirectoryName());
+  }
+
+  /** Returns endpoint 0 of each group, and then endpoint 1 of each. */
+  public List<ReplicaEndpoint> listEndpoints() {
+    return IntStream.range(0, Thresholds.ENDPOINT_COUNT)
+        .boxed()
+        .flatMap(index -> getGroups().stream().map(group -> new ReplicaEndpoint(group, index)))
+        .toList();
   }
 
   public Path getLogDirectory() {

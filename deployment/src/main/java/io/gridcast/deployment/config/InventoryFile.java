@@ -5,8 +5,11 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.tomlj.Toml;
@@ -233,8 +236,7 @@ public final class InventoryFile {
         throw section.createError("name", "another host has the name " + other.name());
       }
       if (other.address().equals(host.address())
-          && other.basePort() <= lastPort
-          && host.basePort() <= getLastPort(inventory, other)) {
+          && !Collections.disjoint(collectPorts(inventory, host), collectPorts(inventory, other))) {
         throw section.createError(
             "address", other.name() + " has the same address and overlapping ports");
       }
@@ -244,6 +246,13 @@ public final class InventoryFile {
             "control_address", other.name() + " has the same control address and port");
       }
     }
+  }
+
+  private static Set<Integer> collectPorts(Inventory inventory, HostSpec host) {
+    Set<Integer> ports =
+        new HashSet<>(host.listReplicaPorts(inventory.getCellGroups(host.cell()).size()));
+    ports.add(host.basePort());
+    return ports;
   }
 
   private static int getLastPort(Inventory inventory, HostSpec host) {

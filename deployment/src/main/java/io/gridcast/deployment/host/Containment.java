@@ -5,6 +5,7 @@ import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Containment implements AutoCloseable {
   /** The sandbox's argument for a control group that does not exist. */
   static final String NO_GROUP_FILE = "/dev/null";
+
+  /** The wormhole replaces it with {@link ReplicaEndpoint#toString}. */
+  static final String ENDPOINT_PLACEHOLDER = "{group}_{endpoint}";
 
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
   private static final Duration GOVERNOR_INTERVAL = Duration.ofMillis(250);
@@ -50,7 +54,8 @@ final class Containment implements AutoCloseable {
     this.log = log;
     reservePorts();
     cpuGroups =
-        createOrWarn("CPU", () -> CpuGroups.create(bundle.host().basePort(), bundle.getGroups()));
+        createOrWarn(
+            "CPU", () -> CpuGroups.create(bundle.host().basePort(), bundle.listEndpoints()));
     cpuShares = cpuGroups == null ? null : new CpuShares(cpuGroups::setShare);
     memoryGroups = createOrWarn("memory", this::createMemoryGroups);
     ioController = createOrWarn("I/O", this::createIoController);
@@ -107,11 +112,12 @@ final class Containment implements AutoCloseable {
   private void reservePorts() throws IOException {
     HostSpec host = bundle.host();
     try {
-      for (int index = 0; index < bundle.getGroups().size(); index++) {
-        int endOffset = HostSpec.getPortCount(index + 1);
-        for (int offset = HostSpec.getPortCount(index); offset < endOffset; offset++) {
+      List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
+      int groupCount = bundle.getGroups().size();
+      for (int index = 0; index < endpoints.size(); index++) {
+        for (int port : host.listEndpointPorts(index % groupCount, endpoints.get(index).index())) {
           ports.reservePort(
-              new InetSocketAddress(host.address(), host.basePort() + offset),
+              new InetSocketAddress(host.address(), port),
               Isolation.getFirstUserId(bundle) + index);
         }
       }
@@ -123,7 +129,7 @@ final class Containment implements AutoCloseable {
 
   private ControlGroups createGroups(String controller) throws IOException {
     ControlGroups groups =
-        ControlGroups.create(controller, bundle.host().basePort(), bundle.getGroups());
+        ControlGroups.create(controller, bundle.host().basePort(), bundle.listEndpoints());
     createdGroups.add(groups);
     return groups;
   }
@@ -133,8 +139,8 @@ final class Containment implements AutoCloseable {
     ControlGroups groups = createGroups("memory");
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
     String fileName = groups.isVersion2() ? "memory.max" : "memory.limit_in_bytes";
-    for (int group : bundle.getGroups()) {
-      groups.writeSetting(group, fileName, limits.memoryBytes() + limits.stateBytes());
+    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
+      groups.writeSetting(endpoint, fileName, limits.memoryBytes() + limits.stateBytes());
     }
     return groups;
   }
@@ -143,19 +149,19 @@ final class Containment implements AutoCloseable {
     String device =
         IoController.findDevice(FileTrees.createPrivateDirectory(bundle.getReplicasDirectory()));
     IoController controller = new IoController(createGroups("io"), device);
-    for (int group : bundle.getGroups()) {
+    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       // Recent kernels count a disk's operations only once a limit has been written for it.
-      controller.setLimit(group, IoMetric.WRITE_BYTES, IoLimit.UNLIMITED);
+      controller.setLimit(endpoint, IoMetric.WRITE_BYTES, IoLimit.UNLIMITED);
     }
     return controller;
   }
 
   /** Unlike procfs, the controller also sees shared memory that no process has mapped. */
-  private long readChargedMemoryBytes(int group) {
+  private long readChargedMemoryBytes(ReplicaEndpoint endpoint) {
     if (memoryGroups == null) {
       return 0;
     }
-    Path file = memoryGroups.getDirectory(group).resolve("memory.stat");
+    Path file = memoryGroups.getDirectory(endpoint).resolve("memory.stat");
     return KernelFiles.sumFields(file, memoryGroups.isVersion2() ? "anon " : "rss ", "shmem ");
   }
 
@@ -171,7 +177,7 @@ final class Containment implements AutoCloseable {
   }
 
   private static String getEntryFile(@Nullable ControlGroups groups) {
-    return groups == null ? NO_GROUP_FILE : groups.getEntryFile("{group}").toString();
+    return groups == null ? NO_GROUP_FILE : groups.getEntryFile(ENDPOINT_PLACEHOLDER).toString();
   }
 
   private void repeatTask(Duration interval, Task task) {

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,8 +23,8 @@ final class CpuGroups implements AutoCloseable {
   }
 
   /** See {@link ControlGroups#create}. */
-  static CpuGroups create(int hostId, List<Integer> groups) throws IOException {
-    List<Object> names = new ArrayList<>(groups);
+  static CpuGroups create(int hostId, List<ReplicaEndpoint> endpoints) throws IOException {
+    List<Object> names = new ArrayList<>(endpoints);
     names.add(BACKGROUND);
     CpuGroups cpuGroups = new CpuGroups(ControlGroups.create("cpu", hostId, names));
     try {
@@ -35,9 +36,9 @@ final class CpuGroups implements AutoCloseable {
     }
   }
 
-  /** Returns the file that moves a process, with the wormhole's placeholder for the group. */
+  /** Returns the file that moves a process, with the wormhole's placeholders. */
   Path getForegroundFile() {
-    return getDirectory("{group}").resolve("cgroup.procs");
+    return getDirectory(Containment.ENDPOINT_PLACEHOLDER).resolve("cgroup.procs");
   }
 
   Path getBackgroundFile() {
@@ -48,9 +49,9 @@ final class CpuGroups implements AutoCloseable {
     return controlGroups.getDirectory(name);
   }
 
-  /** Gives the replica of {@code group} a fraction of one share. */
-  void setShare(int group, double fraction) throws IOException {
-    writeShare(Integer.toString(group), fraction);
+  /** Gives the replica on {@code endpoint} a fraction of one share. */
+  void setShare(ReplicaEndpoint endpoint, double fraction) throws IOException {
+    writeShare(endpoint.toString(), fraction);
   }
 
   @Override

@@ -6,6 +6,8 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -44,18 +46,19 @@ final class CpuShares implements AutoCloseable {
   /** A smaller relative change is not worth a write, which takes every run queue's lock. */
   private static final double MIN_CHANGE = 0.2;
 
-  /** Gives the replica of {@code group} a multiple of one share. */
+  /** Gives the replica on {@code endpoint} a multiple of one share. */
   interface ShareSetter {
-    void setShare(int group, double share) throws IOException;
+    void setShare(ReplicaEndpoint endpoint, double share) throws IOException;
   }
 
   /** What the host's wormhole reports about one group and its local replica. */
-  record Observation(int group, long lastIndex, Member.State state, String suspicion) {}
+  record Observation(
+      int group, long lastIndex, int endpoint, Member.State state, String suspicion) {}
 
   private static final class Account {
     long lastIndex;
     double load = BASE_LOAD;
-    double share = 1;
+    final double[] sharesByEndpoint = {1, 1};
 
     Account(long lastIndex) {
       this.lastIndex = lastIndex;
@@ -100,11 +103,14 @@ final class CpuShares implements AutoCloseable {
       boolean isSuspect =
           observation.state == Member.State.MEMBER
               && THROTTLED_REASONS.contains(observation.suspicion);
-      double share =
-          isSuspect ? SUSPECT_SHARE : Math.max(1, account.load * observations.size() / totalLoad);
-      if (Math.abs(share - account.share) > MIN_CHANGE * account.share) {
-        setter.setShare(observation.group, share);
-        account.share = share;
+      double loadShare = Math.max(1, account.load * observations.size() / totalLoad);
+      for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+        double share = isSuspect && endpoint == observation.endpoint ? SUSPECT_SHARE : loadShare;
+        double oldShare = account.sharesByEndpoint[endpoint];
+        if (Math.abs(share - oldShare) > MIN_CHANGE * oldShare) {
+          setter.setShare(new ReplicaEndpoint(observation.group, endpoint), share);
+          account.sharesByEndpoint[endpoint] = share;
+        }
       }
     }
   }
@@ -131,6 +137,6 @@ final class CpuShares implements AutoCloseable {
   }
 
   private static Observation createObservation(GroupStatus group, GroupStatus.Slot slot) {
-    return new Observation(group.group(), group.lastIndex(), slot.state(), slot.suspicion());
+    return new Observation(group.group(), group.lastIndex(), 0, slot.state(), slot.suspicion());
   }
 }

@@ -4,6 +4,7 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ final class DiskGovernor {
   private final @Nullable IoController controller;
   private final SyncProbe syncProbe;
   private final Consumer<String> log;
-  private final Map<Integer, Account> accounts = new HashMap<>();
+  private final Map<ReplicaEndpoint, Account> accounts = new HashMap<>();
   private long lastPollNanos = System.nanoTime();
 
   interface SyncProbe {
@@ -71,7 +72,8 @@ final class DiskGovernor {
 
   void adjustLimits(List<SandboxProcesses> sandboxes) throws IOException {
     measureRates(sandboxes);
-    List<Account> running = sandboxes.stream().map(sandbox -> getAccount(sandbox.group())).toList();
+    List<Account> running =
+        sandboxes.stream().map(sandbox -> getAccount(sandbox.endpoint())).toList();
     Duration syncTime = Duration.ZERO;
     if (running.stream().anyMatch(Account::isHeavy)) {
       findJoiners();
@@ -80,7 +82,7 @@ final class DiskGovernor {
       }
     }
     for (SandboxProcesses sandbox : sandboxes) {
-      Account account = getAccount(sandbox.group());
+      Account account = getAccount(sandbox.endpoint());
       boolean isOverrun =
           syncTime.compareTo(OVERRUN_SYNC) > 0
               && account.limits.values().stream().anyMatch(IoLimit::isExceeded);
@@ -88,7 +90,7 @@ final class DiskGovernor {
       if (account.overrunCount >= MAX_OVERRUN_COUNT) {
         sandbox.kill("its disk traffic causes syncMillis=" + syncTime.toMillis(), log);
       }
-      updateLimits(sandbox.group(), account, syncTime.compareTo(CONGESTED_SYNC) > 0);
+      updateLimits(sandbox.endpoint(), account, syncTime.compareTo(CONGESTED_SYNC) > 0);
     }
   }
 
@@ -96,7 +98,7 @@ final class DiskGovernor {
     long nowNanos = System.nanoTime();
     for (SandboxProcesses sandbox : sandboxes) {
       for (IoMetric metric : IoMetric.values()) {
-        getAccount(sandbox.group())
+        getAccount(sandbox.endpoint())
             .limits
             .computeIfAbsent(metric, key -> new IoLimit())
             .recordTotal(readTotal(sandbox, metric), (nowNanos - lastPollNanos) / 1e9);
@@ -111,11 +113,12 @@ final class DiskGovernor {
       case READ_BYTES -> sandbox.sumFields("io", "read_bytes:");
       case WRITE_BYTES -> sandbox.sumFields("io", "write_bytes:");
       case READ_OPERATIONS, WRITE_OPERATIONS ->
-          controller == null ? 0 : controller.countOperations(sandbox.group(), metric.isRead());
+          controller == null ? 0 : controller.countOperations(sandbox.endpoint(), metric.isRead());
     };
   }
 
-  private void updateLimits(int group, Account account, boolean isCongested) throws IOException {
+  private void updateLimits(ReplicaEndpoint endpoint, Account account, boolean isCongested)
+      throws IOException {
     double linkBytesPerSecond = bundle.inventory().recovery().linkMbitPerSecond() * 1e6 / 8;
     double transferFactor = Math.max(1, linkBytesPerSecond / IoMetric.WRITE_BYTES.guaranteedRate);
     for (Map.Entry<IoMetric, IoLimit> entry : account.limits.entrySet()) {
@@ -124,14 +127,14 @@ final class DiskGovernor {
       boolean isTransfer = metric.isRead() ? account.hasJoiner : account.isJoiner;
       long guaranteedRate = Math.round(metric.guaranteedRate * (isTransfer ? transferFactor : 1));
       if (entry.getValue().updateLimit(isCongested, guaranteedRate) && controller != null) {
-        controller.setLimit(group, metric, entry.getValue().getLimit());
+        controller.setLimit(endpoint, metric, entry.getValue().getLimit());
       }
     }
   }
 
   private void findJoiners() throws IOException {
     for (GroupStatus group : adminClient.getStatus().cell().groups()) {
-      Account account = getAccount(group.group());
+      Account account = getAccount(new ReplicaEndpoint(group.group(), 0));
       account.isJoiner = !group.view().isMember(bundle.getSlot());
       account.hasJoiner =
           account.isJoiner
@@ -151,7 +154,7 @@ final class DiskGovernor {
     return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  private Account getAccount(int group) {
-    return accounts.computeIfAbsent(group, key -> new Account());
+  private Account getAccount(ReplicaEndpoint endpoint) {
+    return accounts.computeIfAbsent(endpoint, key -> new Account());
   }
 }

@@ -6,6 +6,7 @@ import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.process.Wormhole;
@@ -104,11 +105,11 @@ public final class Host implements AutoCloseable {
         throw new ConfigurationException(
             "directory=" + bundle.getWormholeDataDirectory() + " is not empty");
       }
-      for (int group : bundle.getGroups()) {
-        if (!FileTrees.listDirectory(bundle.getReplicaDirectory(group)).isEmpty()) {
+      for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
+        if (!FileTrees.listDirectory(bundle.getReplicaDirectory(endpoint)).isEmpty()) {
           throw new ConfigurationException(
               "directory="
-                  + bundle.getReplicaDirectory(group)
+                  + bundle.getReplicaDirectory(endpoint)
                   + " is not empty, and a new cell would erase it; move it away first");
         }
       }

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,8 +20,8 @@ record IoController(ControlGroups groups, String device) {
     return Files.readString(device.resolve(isPartition ? "../dev" : "dev")).strip();
   }
 
-  long countOperations(int group, boolean isRead) {
-    Path directory = groups.getDirectory(group);
+  long countOperations(ReplicaEndpoint endpoint, boolean isRead) {
+    Path directory = groups.getDirectory(endpoint);
     if (!groups.isVersion2()) {
       return KernelFiles.sumFields(
           directory.resolve("blkio.throttle.io_serviced"), device + (isRead ? " Read" : " Write"));
@@ -32,13 +33,13 @@ record IoController(ControlGroups groups, String device) {
         .sum();
   }
 
-  void setLimit(int group, IoMetric metric, long limit) throws IOException {
+  void setLimit(ReplicaEndpoint endpoint, IoMetric metric, long limit) throws IOException {
     boolean isUnlimited = limit == IoLimit.UNLIMITED;
     if (groups.isVersion2()) {
       String value = isUnlimited ? "max" : Long.toString(limit);
-      groups.writeSetting(group, "io.max", device + " " + metric.version2Key + "=" + value);
+      groups.writeSetting(endpoint, "io.max", device + " " + metric.version2Key + "=" + value);
     } else {
-      groups.writeSetting(group, metric.version1File, device + " " + (isUnlimited ? 0 : limit));
+      groups.writeSetting(endpoint, metric.version1File, device + " " + (isUnlimited ? 0 : limit));
     }
   }
 }

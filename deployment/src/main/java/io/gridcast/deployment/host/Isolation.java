@@ -134,10 +134,13 @@ public final class Isolation implements AutoCloseable {
     }
     Inventory inventory = bundle.inventory();
     List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), getSandboxRoot(bundle));
-    prefix.add(Integer.toString(getFirstUserId(bundle)));
-    prefix.add(Integer.toString(inventory.getCellCount()));
+    // The first user ID plus the index in HostBundle.listEndpoints.
+    prefix.add(
+        "%s+{group}/%s+{endpoint}*%s"
+            .formatted(
+                getFirstUserId(bundle), inventory.getCellCount(), bundle.getGroups().size()));
     prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
-    prefix.addAll(List.of("{group}", "{directory}", "{socket}"));
+    prefix.addAll(List.of("{directory}", "{socket}"));
     prefix.add(Integer.toString(ResourceLimits.compute(inventory).descriptorCount()));
     prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
     prefix.addAll(readOnlyPaths);

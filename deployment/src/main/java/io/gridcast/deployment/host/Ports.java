@@ -3,20 +3,26 @@ package io.gridcast.deployment.host;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
+import io.gridcast.protocol.GroupDescriptor;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Checks and finds ports on this machine. */
 public final class Ports {
-  /** The search stays below 16384, where some systems start the ports of outgoing connections. */
-  private static final String DEFAULT_SEARCH_RANGE = "10000-15999";
+  /**
+   * Both endpoints of 60 groups stay below 16384, where some systems start the ports of outgoing
+   * connections.
+   */
+  private static final String DEFAULT_SEARCH_RANGE = "2000-7499";
 
   private static final int MAX_ATTEMPTS = 200;
 
@@ -25,7 +31,10 @@ public final class Ports {
 
   private Ports() {}
 
-  /** Returns the first of {@code portCount} consecutive ports that are now free on loopback. */
+  /**
+   * Returns the first of {@code portCount} consecutive ports that are now free on loopback, as are
+   * the ports of endpoint 1 that derive from them.
+   */
   public static int findFreeRange(int portCount) throws IOException {
     String rangeText = System.getenv().getOrDefault("GRIDCAST_BASE_PORTS", DEFAULT_SEARCH_RANGE);
     Matcher range = Pattern.compile("(\\d{1,5})-(\\d{1,5})").matcher(rangeText);
@@ -37,9 +46,13 @@ public final class Ports {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int basePort =
           random.nextInt(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2)) + 1);
-      if (findBindFailure(InetAddress.getLoopbackAddress(), basePort, portCount, true).isEmpty()
-          && findBindFailure(InetAddress.getLoopbackAddress(), basePort, portCount, false)
-              .isEmpty()) {
+      List<Integer> ports = IntStream.range(basePort, basePort + portCount).boxed().toList();
+      List<Integer> derivedPorts =
+          ports.stream().map(port -> GroupDescriptor.getEndpointPort(port, 1)).toList();
+      InetAddress loopback = InetAddress.getLoopbackAddress();
+      if (findBindFailure(loopback, ports, true).isEmpty()
+          && findBindFailure(loopback, derivedPorts, true).isEmpty()
+          && findBindFailure(loopback, ports, false).isEmpty()) {
         return basePort;
       }
     }
@@ -49,28 +62,25 @@ public final class Ports {
   /** Throws {@link ConfigurationException} with the first port that the host cannot bind. */
   static void checkHostPorts(HostBundle bundle, boolean includeControlPort) throws IOException {
     HostSpec host = bundle.host();
-    int replicaPortCount = HostSpec.getPortCount(bundle.getGroups().size()) - 1;
-    checkRange(host, host.address(), host.basePort() + 1, replicaPortCount, true);
+    checkPorts(host, host.address(), host.listReplicaPorts(bundle.getGroups().size()), true);
     if (includeControlPort) {
-      checkRange(host, host.controlAddress(), host.basePort(), 1, false);
+      checkPorts(host, host.controlAddress(), List.of(host.basePort()), false);
     }
   }
 
-  private static void checkRange(
-      HostSpec host, String addressText, int firstPort, int portCount, boolean tcp)
-      throws IOException {
+  private static void checkPorts(
+      HostSpec host, String addressText, List<Integer> ports, boolean tcp) throws IOException {
     InetAddress address = InetAddress.getByName(addressText);
-    ChildProcesses.waitUntil(
-        () -> findBindFailure(address, firstPort, portCount, tcp).isEmpty(), RELEASE_TIMEOUT);
-    Optional<String> failure = findBindFailure(address, firstPort, portCount, tcp);
+    ChildProcesses.waitUntil(() -> findBindFailure(address, ports, tcp).isEmpty(), RELEASE_TIMEOUT);
+    Optional<String> failure = findBindFailure(address, ports, tcp);
     if (failure.isPresent()) {
       throw new ConfigurationException(host.name() + " cannot bind " + failure.get());
     }
   }
 
   private static Optional<String> findBindFailure(
-      InetAddress address, int firstPort, int portCount, boolean tcp) {
-    for (int port = firstPort; port < firstPort + portCount; port++) {
+      InetAddress address, List<Integer> ports, boolean tcp) {
+    for (int port : ports) {
       try {
         (tcp ? new ServerSocket(port, 1, address) : new DatagramSocket(port, address)).close();
       } catch (IOException e) {

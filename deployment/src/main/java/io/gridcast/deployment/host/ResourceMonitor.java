@@ -2,6 +2,7 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntToLongFunction;
+import java.util.function.ToLongFunction;
 
 /** Kills each replica that exceeds its {@link ResourceLimits}, and orders its rebuild. */
 final class ResourceMonitor {
@@ -27,17 +28,17 @@ final class ResourceMonitor {
 
   private final HostBundle bundle;
   private final AdminClient adminClient;
-  private final IntToLongFunction chargedMemoryBytes;
+  private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
   private final Consumer<String> log;
   private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
   private final Set<Integer> pendingRebuilds = new HashSet<>();
   private long pollCount;
 
-  /** Call it before the replicas start. {@code chargedMemoryBytes} is by group, or 0 if unknown. */
+  /** Call it before the replicas start. {@code chargedMemoryBytes} returns 0 if unknown. */
   ResourceMonitor(
       HostBundle bundle,
       AdminClient adminClient,
-      IntToLongFunction chargedMemoryBytes,
+      ToLongFunction<ReplicaEndpoint> chargedMemoryBytes,
       Consumer<String> log)
       throws IOException {
     this.bundle = bundle;
@@ -46,12 +47,14 @@ final class ResourceMonitor {
     this.log = log;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
     List<Path> previousDirectories = listPreviousDirectories();
-    for (int group : bundle.getGroups()) {
-      long storedBytes = DiskUsage.measureTree(bundle.getReplicaDirectory(group)).getByteCount();
+    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
+      int group = endpoint.group();
+      long storedBytes = DiskUsage.measureTree(bundle.getReplicaDirectory(endpoint)).getByteCount();
       for (Path directory : selectDirectories(previousDirectories, group)) {
         storedBytes = Math.max(storedBytes, DiskUsage.measureTree(directory).getByteCount());
       }
-      limitsByGroup.put(group, limits.withStoredBytes(storedBytes));
+      limitsByGroup.put(
+          group, limitsByGroup.getOrDefault(group, limits).withStoredBytes(storedBytes));
     }
   }
 
@@ -61,11 +64,11 @@ final class ResourceMonitor {
         KernelFiles.sumFields(MEMORY_INFO, "MemAvailable:")
             < KernelFiles.sumFields(MEMORY_INFO, "MemTotal:") / SCARCITY_DIVISOR;
     for (SandboxProcesses sandbox : sandboxes) {
-      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.group()));
+      ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().group()));
       Optional<String> violation =
           findViolation(sandbox, isMemoryScarce ? limits.withScarceMemory() : limits);
       if (violation.isPresent() && sandbox.kill(violation.get(), log)) {
-        pendingRebuilds.add(sandbox.group());
+        pendingRebuilds.add(sandbox.endpoint().group());
       }
     }
     eraseOversizedPredecessors();
@@ -77,10 +80,10 @@ final class ResourceMonitor {
 
   private Optional<String> findViolation(SandboxProcesses sandbox, ResourceLimits limits)
       throws IOException {
-    DiskUsage disk = DiskUsage.measureTree(bundle.getReplicaDirectory(sandbox.group()));
+    DiskUsage disk = DiskUsage.measureTree(bundle.getReplicaDirectory(sandbox.endpoint()));
     long processBytes = sandbox.measureMemoryBytes();
     List<Path> descriptors = List.of();
-    if ((pollCount + sandbox.group()) % POLLS_PER_SCAN == 0) {
+    if ((pollCount + sandbox.endpoint().group()) % POLLS_PER_SCAN == 0) {
       descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
       Object device = Files.getAttribute(bundle.getReplicasDirectory(), "unix:dev");
       for (SandboxProcesses.UnlinkedFile file : sandbox.listUnlinkedFiles(descriptors)) {
@@ -91,7 +94,7 @@ final class ResourceMonitor {
         }
       }
     }
-    long memoryBytes = Math.max(processBytes, chargedMemoryBytes.applyAsLong(sandbox.group()));
+    long memoryBytes = Math.max(processBytes, chargedMemoryBytes.applyAsLong(sandbox.endpoint()));
     return ResourceLimits.findViolation(
             "descriptorCount", descriptors.size(), limits.descriptorCount())
         .or(() -> ResourceLimits.findViolation("memoryBytes", memoryBytes, limits.memoryBytes()))

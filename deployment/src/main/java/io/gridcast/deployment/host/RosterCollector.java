@@ -5,6 +5,7 @@ import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.replica.process.RosterFile;
 import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -40,7 +41,7 @@ final class RosterCollector implements AutoCloseable {
           });
 
   // Guarded by this.
-  private final Map<Integer, FileVersion> collectedVersions = new HashMap<>();
+  private final Map<ReplicaEndpoint, FileVersion> collectedVersions = new HashMap<>();
   private final Set<Integer> failingGroups = new HashSet<>();
 
   private record FileVersion(FileTime modifiedTime, long size) {}
@@ -57,9 +58,10 @@ final class RosterCollector implements AutoCloseable {
   }
 
   synchronized void collectUpdates() {
-    for (int group : bundle.getGroups()) {
+    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
+      int group = endpoint.group();
       try {
-        collectGroup(group);
+        collectEndpoint(endpoint);
       } catch (IOException | MalformedDataException e) {
         if (failingGroups.add(group)) { // Once, so that a replica cannot fill the log.
           log.accept("warning: cannot keep the roster updates of group=" + group + ": " + e);
@@ -74,15 +76,16 @@ final class RosterCollector implements AutoCloseable {
     collectUpdates();
   }
 
-  private void collectGroup(int group) throws IOException {
-    Path file = bundle.getReplicaDirectory(group).resolve(RosterExporter.FILE_NAME);
+  private void collectEndpoint(ReplicaEndpoint endpoint) throws IOException {
+    Path file = bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.FILE_NAME);
     if (!Files.isRegularFile(file)) {
       return;
     }
     FileVersion version = new FileVersion(Files.getLastModifiedTime(file), Files.size(file));
-    if (!version.equals(collectedVersions.get(group))) {
-      RosterStore.open(bundle, group).addUpdates(RosterFile.decodeUpdates(readUntrustedFile(file)));
-      collectedVersions.put(group, version);
+    if (!version.equals(collectedVersions.get(endpoint))) {
+      RosterStore.open(bundle, endpoint.group())
+          .addUpdates(RosterFile.decodeUpdates(readUntrustedFile(file)));
+      collectedVersions.put(endpoint, version);
     }
   }
 

@@ -129,7 +129,7 @@ public final class Sandbox implements AutoCloseable {
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
-    command.addAll(List.of(Integer.toString(userId), "1", memoryBytes, "0", "", ""));
+    command.addAll(List.of(Integer.toString(userId), memoryBytes, "", ""));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
     command.addAll(Isolation.NO_GROUP_FILES);
     command.add(JavaCommands.JAVA_HOME.toString());

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.process.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
  * @param wrapper the wormhole's child, with which the sandbox dies
  * @param processes their directories in that procfs
  */
-record SandboxProcesses(int group, ProcessHandle wrapper, List<Path> processes) {
+record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Path> processes) {
   /** An unlinked file that a process keeps open or mapped. */
   record UnlinkedFile(Object device, BasicFileAttributes attributes) {}
 
@@ -29,10 +30,13 @@ record SandboxProcesses(int group, ProcessHandle wrapper, List<Path> processes) 
       List<String> arguments =
           List.of(KernelFiles.readText(Path.of(directory, "cmdline")).split("\0", -1));
       int index = arguments.lastIndexOf("--group");
-      if (index >= 0 && index + 2 < arguments.size()) {
+      int endpointIndex = arguments.lastIndexOf("--endpoint");
+      if (index >= 0 && endpointIndex > index && endpointIndex + 2 < arguments.size()) {
         sandboxes.add(
             new SandboxProcesses(
-                Integer.parseInt(arguments.get(index + 1)),
+                new ReplicaEndpoint(
+                    Integer.parseInt(arguments.get(index + 1)),
+                    Integer.parseInt(arguments.get(endpointIndex + 1))),
                 child,
                 listProcesses(Path.of(directory, "root", root.toString(), "proc"))));
       }
@@ -44,7 +48,7 @@ record SandboxProcesses(int group, ProcessHandle wrapper, List<Path> processes) 
   boolean kill(String reason, Consumer<String> log) {
     boolean wasAlive = wrapper.destroyForcibly();
     if (wasAlive) {
-      log.accept("killed the replica of group=" + group + ": " + reason);
+      log.accept("killed the replica of group=" + endpoint.group() + ": " + reason);
     }
     return wasAlive;
   }

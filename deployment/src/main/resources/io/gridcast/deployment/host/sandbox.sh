@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: sandbox.sh ROOT FIRST_USER_ID CELL_COUNT MEMORY_BYTES GROUP DIRECTORY SOCKET \
+# Usage: sandbox.sh ROOT USER_ID_EXPRESSION MEMORY_BYTES DIRECTORY SOCKET \
 #          DESCRIPTOR_COUNT FOREGROUND_PROCESSES BACKGROUND_THREADS MEMORY_THREADS IO_THREADS \
 #          [READ_ONLY_PATH...] -- COMMAND...
 #
@@ -17,10 +17,10 @@ set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 
-root=$1 user_id=$(($2 + $5 / $3)) memory_bytes=$4 directory=$6 socket=$7
-descriptor_count=$8 foreground_processes=$9 background_threads=${10}
-memory_threads=${11} io_threads=${12}
-shift 12
+root=$1 user_id=$(($2)) memory_bytes=$3 directory=$4 socket=$5
+descriptor_count=$6 foreground_processes=$7 background_threads=$8
+memory_threads=$9 io_threads=${10}
+shift 10
 tmp_size=64m
 [ -n "$directory" ] || tmp_size=512m
 

@@ -9,7 +9,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +46,18 @@ class InventoryFileTest {
         .isEqualTo(InetSocketAddress.createUnresolved("h9", 9003));
     assertThat(inventory.getClientGroups(ClientId.ofSubstation(12))).containsExactly(2);
     assertThat(inventory.getClientGroups(ClientId.ofConsole(2))).containsExactly(4, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60, 7400, 16383", "500, 1024, 16383", "500, 55000, 65535", "500, 58529, 65535"})
+  void givesEveryEndpointOfALocalCellItsOwnPorts(int groupCount, int basePort, int maxPort) {
+    List<Integer> ports = new ArrayList<>();
+    for (HostSpec host : Inventory.createLocal(groupCount, basePort).hosts()) {
+      ports.add(host.basePort());
+      ports.addAll(host.listReplicaPorts(groupCount));
+    }
+    assertThat(Set.copyOf(ports)).hasSize(7 + 28 * groupCount);
+    assertThat(Collections.max(ports)).isLessThanOrEqualTo(maxPort);
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.ReplicaReport;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,13 +64,15 @@ class ContainmentTest {
   }
 
   @Test
-  void replicaBindsNoPortOfAStoppedNeighbour() throws Exception {
+  void replicaBindsNoPortOfItsSuccessorOrOfAStoppedNeighbour() throws Exception {
     Host neighbour = cell.getHosts().get(1);
     String ownPort = "bind 127.0.0.1 " + (getBundle().host().basePort() + 1) + " true true";
     List<String> operations = new ArrayList<>(List.of(ownPort));
-    for (int offset = 1; offset <= 2; offset++) {
+    List<Integer> ports = new ArrayList<>(neighbour.getBundle().host().listReplicaPorts(1));
+    ports.addAll(getBundle().host().listEndpointPorts(0, 1));
+    for (int port : ports) {
       for (String options : List.of("false false", "true false", "false true", "true true")) {
-        int port = neighbour.getBundle().host().basePort() + offset;
+
         operations.add("bind 127.0.0.1 " + port + " " + options);
         operations.add("bind 0.0.0.0 " + port + " " + options);
       }
@@ -143,7 +146,7 @@ class ContainmentTest {
     assumeTrue(hasIoController, "this machine lacks the I/O controller");
     Process heavy = new ProcessBuilder("cat").start();
     Process light = new ProcessBuilder("cat").start();
-    try (ControlGroups groups = ControlGroups.create("io", 1, List.of(0, 1))) {
+    try (ControlGroups groups = ControlGroups.create("io", 1, List.of("0_0", "1_0"))) {
       IoController controller = new IoController(groups, IoController.findDevice(directory));
       AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
       DiskGovernor governor =
@@ -156,14 +159,14 @@ class ContainmentTest {
       String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
 
       simulateWrites(governor, heavy, light);
-      assertThat(Files.readString(groups.getDirectory(0).resolve(limitFile))).isEmpty();
+      assertThat(Files.readString(groups.getDirectory("0_0").resolve(limitFile))).isEmpty();
       assertThat(LOG_LINES).isEmpty();
 
       syncTime.set(Duration.ofMillis(200));
       simulateWrites(governor, heavy, light);
-      assertThat(Files.readString(groups.getDirectory(0).resolve(limitFile)))
+      assertThat(Files.readString(groups.getDirectory("0_0").resolve(limitFile)))
           .contains(Long.toString(IoMetric.WRITE_BYTES.guaranteedRate));
-      assertThat(Files.readString(groups.getDirectory(1).resolve(limitFile))).isEmpty();
+      assertThat(Files.readString(groups.getDirectory("1_0").resolve(limitFile))).isEmpty();
       assertThat(heavy.onExit()).succeedsWithin(TIMEOUT);
       assertThat(light.isAlive()).isTrue();
     } finally {
@@ -180,7 +183,9 @@ class ContainmentTest {
         Path process = Files.createDirectories(directory.resolve("process-" + group));
         Files.writeString(
             process.resolve("io"), "write_bytes: " + (group == 0 ? poll << 40 : poll));
-        sandboxes.add(new SandboxProcesses(group, writers[group].toHandle(), List.of(process)));
+        sandboxes.add(
+            new SandboxProcesses(
+                new ReplicaEndpoint(group, 0), writers[group].toHandle(), List.of(process)));
       }
       governor.adjustLimits(sandboxes);
     }

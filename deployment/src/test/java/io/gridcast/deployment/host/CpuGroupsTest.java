@@ -3,6 +3,7 @@ package io.gridcast.deployment.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,11 +20,11 @@ class CpuGroupsTest {
   @Test
   void setsTheWeightOfOneReplica() throws IOException {
     try (CpuGroups groups = createGroups(1)) {
-      double fullWeight = readWeight(groups, "7");
-      groups.setShare(3, 0.25);
+      double fullWeight = readWeight(groups, "3_0");
+      groups.setShare(new ReplicaEndpoint(3, 1), 0.25);
 
-      assertThat(readWeight(groups, "3")).isEqualTo(fullWeight / 4);
-      assertThat(readWeight(groups, "7")).isEqualTo(fullWeight);
+      assertThat(readWeight(groups, "3_1")).isEqualTo(fullWeight / 4);
+      assertThat(readWeight(groups, "3_0")).isEqualTo(fullWeight);
       assertThat(readWeight(groups, "background")).isEqualTo(fullWeight / 2);
     }
   }
@@ -34,17 +35,17 @@ class CpuGroupsTest {
     Process process = new ProcessBuilder("cat").start();
     try {
       Files.writeString(
-          groups.getDirectory("3").resolve("cgroup.procs"), Long.toString(process.pid()));
+          groups.getDirectory("3_1").resolve("cgroup.procs"), Long.toString(process.pid()));
       CompletableFuture<Void> removal = CompletableFuture.runAsync(groups::close);
       ChildProcesses.waitUntil(
-          () -> !Files.exists(groups.getDirectory("7")), Duration.ofMinutes(1));
+          () -> !Files.exists(groups.getDirectory("3_0")), Duration.ofMinutes(1));
       process.destroyForcibly();
       removal.join();
     } finally {
       process.destroyForcibly();
     }
 
-    for (String suffix : List.of("3", "7", "background")) {
+    for (String suffix : List.of("3_1", "3_0", "background")) {
       assertThat(groups.getDirectory(suffix)).doesNotExist();
     }
   }
@@ -54,17 +55,18 @@ class CpuGroupsTest {
     try (CpuGroups running = createGroups(1)) {
       Path staleGroup =
           Files.createDirectories(
-              running.getDirectory("3").resolveSibling("gridcast-" + UNUSED_PID + "-7400-3"));
+              running.getDirectory("3_1").resolveSibling("gridcast-" + UNUSED_PID + "-7400-3"));
       createGroups(2).close();
 
       assertThat(staleGroup).doesNotExist();
-      assertThat(running.getDirectory("3")).exists();
+      assertThat(running.getDirectory("3_1")).exists();
     }
   }
 
   private static CpuGroups createGroups(int hostId) {
     try {
-      return CpuGroups.create(hostId, List.of(3, 7));
+      return CpuGroups.create(
+          hostId, List.of(new ReplicaEndpoint(3, 0), new ReplicaEndpoint(3, 1)));
     } catch (IOException e) {
       return abort("this machine denies the CPU controller: " + e.getMessage());
     }

@@ -5,6 +5,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,7 +53,10 @@ public final class TlsNetwork implements Network, AutoCloseable {
   private volatile @Nullable InetAddress sourceAddress;
   private boolean closed;
 
-  /** Creates a network in which {@link #connect} reaches {@code addresses}, by slot. */
+  /**
+   * Creates a network in which {@link #connect} reaches {@code addresses}, which are indexed by
+   * {@code endpoint * SLOT_COUNT + slot}.
+   */
   public TlsNetwork(CoreHandle core, TlsContext tls, List<InetSocketAddress> addresses) {
     this(core, tls, addresses, TransportLimits.DEFAULT);
   }
@@ -111,7 +115,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public Link connect(int slot, LinkListener listener) {
+  public Link connect(int addressIndex, LinkListener listener) {
     TlsLink link = new TlsLink(this, scheduler, listener);
     if (closed) {
       link.close();
@@ -121,7 +125,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
           .getHandshaker()
           .dial(
               new Handshaker.Dial(
-                  addresses.get(slot),
+                  addresses.get(addressIndex),
                   sourceAddress,
                   tls,
                   limits.handshakeTimeout(),
@@ -134,7 +138,11 @@ public final class TlsNetwork implements Network, AutoCloseable {
   /** An address that several slots share does not identify a host, and stays unrestricted. */
   @Override
   public void restrictHosts(int slotMask) {
-    List<String> hosts = addresses.stream().map(InetSocketAddress::getHostString).toList();
+    List<String> hosts =
+        addresses.stream()
+            .limit(Thresholds.SLOT_COUNT)
+            .map(InetSocketAddress::getHostString)
+            .toList();
     List<InetSocketAddress> restricted = new ArrayList<>();
     for (int slot = 0; slot < hosts.size(); slot++) {
       if ((slotMask & 1 << slot) != 0 && Collections.frequency(hosts, hosts.get(slot)) == 1) {

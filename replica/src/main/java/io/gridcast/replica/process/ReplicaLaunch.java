@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The command line of a replica process.
  *
  * @param config a {@link ReplicaConfig} file, or a directory with one for each group
+ * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
  * @param previousDirectory the read-only data directory that a rebuild replaced, if any
  */
@@ -21,6 +22,7 @@ public record ReplicaLaunch(
     Path config,
     int group,
     int slot,
+    int endpoint,
     long incarnation,
     Path socket,
     Path directory,
@@ -48,6 +50,7 @@ public record ReplicaLaunch(
             options.take("--config", Path::of),
             (int) options.takeNumber("--group", 0, Integer.MAX_VALUE),
             (int) options.takeNumber("--slot", 0, Thresholds.SLOT_COUNT - 1),
+            (int) options.takeNumber("--endpoint", 0, Thresholds.ENDPOINT_COUNT - 1),
             options.takeNumber("--incarnation", 0, Long.MAX_VALUE),
             options.take("--socket", Path::of),
             options.take("--directory", Path::of),

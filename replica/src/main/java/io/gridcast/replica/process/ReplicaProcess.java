@@ -20,6 +20,7 @@ import io.gridcast.replica.transfer.StateRuntime;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
@@ -89,10 +90,17 @@ public final class ReplicaProcess {
         launch.previousDirectory() == null
             ? null
             : FileSystemDisk.openReadOnly(launch.previousDirectory());
-    List<InetSocketAddress> addresses = config.descriptor().addresses();
+    List<InetSocketAddress> addresses = config.descriptor().listEndpointAddresses();
+    int addressIndex = launch.endpoint() * Thresholds.SLOT_COUNT + launch.slot();
     StateRuntime.Settings stateSettings =
         new StateRuntime.Settings(
-            launch.slot(), addresses, tls, disk, predecessorDisk, orderingHandle::wake);
+            launch.slot(),
+            addressIndex,
+            addresses,
+            tls,
+            disk,
+            predecessorDisk,
+            orderingHandle::wake);
     StateStore stateStore = StateRuntime.start(stateSettings, assembly).getStore();
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
@@ -124,7 +132,7 @@ public final class ReplicaProcess {
             ports,
             version -> monitor.wrapApplication(version, applications.getApplication(version)));
     handler = core;
-    network.listen(addresses.get(launch.slot()), core);
+    network.listen(addresses.get(addressIndex), core);
     orderingHandle.start(
         nowNanos -> {
           long deadlineNanos = core.poll(nowNanos);

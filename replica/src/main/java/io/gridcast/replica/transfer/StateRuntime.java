@@ -1,5 +1,6 @@
 package io.gridcast.replica.transfer;
 
+import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
@@ -26,11 +27,13 @@ public final class StateRuntime implements AutoCloseable {
   /**
    * What a process supplies.
    *
-   * @param replicaAddresses for each slot, its replica's address; transfer uses the next port
+   * @param addressIndex this replica's index in {@code replicaAddresses}
+   * @param replicaAddresses the address of each endpoint; transfer uses the next port
    * @param wakeOrdering makes the ordering thread poll soon; called from any thread
    */
   public record Settings(
       int slot,
+      int addressIndex,
       List<InetSocketAddress> replicaAddresses,
       TlsContext tls,
       Disk disk,
@@ -42,12 +45,7 @@ public final class StateRuntime implements AutoCloseable {
       throws IOException {
     this.loop = loop;
     List<InetSocketAddress> addresses =
-        settings.replicaAddresses().stream()
-            .map(
-                address ->
-                    InetSocketAddress.createUnresolved(
-                        address.getHostString(), address.getPort() + 1))
-            .toList();
+        settings.replicaAddresses().stream().map(GroupDescriptor::getTransferAddress).toList();
     CoreHandle handle = loop.createHandle();
     outgoing = new ThreadPerLinkNetwork(handle, settings.tls(), addresses);
     StatePorts ports =
@@ -62,7 +60,7 @@ public final class StateRuntime implements AutoCloseable {
     service = new StateService(settings.slot(), StoreOptions.DEFAULT, ports);
     TransferHandler handler = decorator.decorateHandler(service);
     new TlsNetwork(handle, settings.tls(), addresses)
-        .listen(addresses.get(settings.slot()), handler);
+        .listen(addresses.get(settings.addressIndex()), handler);
     handle.start(handler::poll);
     loop.getTermination()
         .exceptionally(

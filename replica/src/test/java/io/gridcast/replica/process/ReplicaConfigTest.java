@@ -85,6 +85,7 @@ class ReplicaConfigTest {
     List<String> arguments = new ArrayList<>(List.of("--config", directory.toString()));
     arguments.addAll(
         List.of(("--incarnation 1 --socket s --directory d --image i " + options).split(" ", -1)));
+    arguments.addAll(0, List.of("--endpoint", "1"));
     return ReplicaLaunch.parse(arguments.toArray(String[]::new));
   }
 }

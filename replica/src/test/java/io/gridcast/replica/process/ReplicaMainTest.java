@@ -97,6 +97,8 @@ class ReplicaMainTest {
         path,
         "--group",
         "0",
+        "--endpoint",
+        "0",
         "--slot",
         "0",
         "--incarnation",

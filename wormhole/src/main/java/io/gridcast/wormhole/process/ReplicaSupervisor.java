@@ -208,6 +208,7 @@ final class ReplicaSupervisor {
     Map<String, Object> options = new LinkedHashMap<>();
     options.put("group", launch.group());
     options.put("slot", config.core().host());
+    options.put("endpoint", 0);
     options.put("incarnation", launch.incarnation());
     options.put("socket", config.getReplicaSocket(launch.group()));
     options.put("directory", config.getReplicaDirectory(launch.group()));

@@ -102,6 +102,8 @@ public final class TrainingRun {
       directory.toString(),
       "--group",
       "0",
+      "--endpoint",
+      "0",
       "--slot",
       Integer.toString(slot),
       "--incarnation",
