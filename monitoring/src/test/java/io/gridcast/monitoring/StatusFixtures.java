@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Statuses of hosts that do not run. */
@@ -123,7 +124,9 @@ final class StatusFixtures {
               false,
               Digest.ZERO,
               Digest.ZERO,
-              group == SUSPECT_GROUP && slot == 2 ? Progress.SILENT : Progress.ACTIVE));
+              group == SUSPECT_GROUP && slot == 2 ? Progress.SILENT : Progress.ACTIVE,
+              0,
+              Optional.empty()));
     }
     List<Long> counters = Collections.nCopies(ReplicaCounter.values().length, counterValue);
     return new GroupStatus(
@@ -137,6 +140,7 @@ final class StatusFixtures {
         -1,
         0,
         slots,
-        new GroupStatus.Local(1, 0, Digest.ZERO, counters, 0, 0));
+        new GroupStatus.Local(1, 0, Digest.ZERO, counters, 0, 0),
+        Optional.empty());
   }
 }

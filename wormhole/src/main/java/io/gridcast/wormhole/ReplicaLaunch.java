@@ -3,11 +3,18 @@ package io.gridcast.wormhole;
 import io.gridcast.wormhole.api.Digest;
 
 /**
- * The order to start one incarnation.
+ * The order to start one incarnation. A group has one directory and at most one process on each
+ * endpoint.
  *
- * @param wipeId 0 to keep the data directory. Otherwise the replica starts on an empty one, and the
- *     present one becomes the previous directory. If the previous directory already stems from this
- *     {@code wipeId} it is kept instead, because no member has used the present one.
+ * @param wipesDirectory whether the endpoint's directory is first replaced by an empty one
+ * @param readsKeptDirectory whether the replica gets the other endpoint's directory, read-only. Its
+ *     predecessor may still run there.
  * @param image the digest of the image to verify and run
  */
-public record ReplicaLaunch(int group, long incarnation, long wipeId, Digest image) {}
+public record ReplicaLaunch(
+    int group,
+    long incarnation,
+    int endpoint,
+    boolean wipesDirectory,
+    boolean readsKeptDirectory,
+    Digest image) {}

@@ -27,16 +27,16 @@ public interface WormholePorts {
   void sendControl(int host, byte[] frame);
 
   /**
-   * Passes a notice to the group's current replica, reliably and in order.
+   * Passes a notice to the group's replica on {@code endpoint}, reliably and in order.
    *
    * @return false if the notice was not taken; {@code WormholeCore#onReplicaWritable} must follow
    */
-  boolean trySendNotice(int group, WormholeNotice notice);
+  boolean trySendNotice(int group, int endpoint, WormholeNotice notice);
 
   /**
    * Signs {@code unsigned}, and passes it to the replica if that incarnation is still connected.
    */
-  void sendCertificate(long incarnation, ViewCertificate unsigned);
+  void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned);
 
   /** Returns the image that a new cell pins. */
   Image getConfiguredImage();
@@ -47,14 +47,16 @@ public interface WormholePorts {
    */
   void checkImage(Digest image, Consumer<String> onChecked);
 
-  /** Starts a replica, after every earlier {@link #killReplica} of its group has taken effect. */
+  /** Starts a replica, after every earlier kill and erasure on its endpoint has taken effect. */
   void startReplica(ReplicaLaunch launch);
 
-  /** Disconnects the group's replica and kills its process tree, if there is one. */
-  void killReplica(int group);
+  /** Disconnects the replica on {@code endpoint} and kills its process tree, if there is one. */
+  void killReplica(int group, int endpoint);
 
-  /** Erases the directory that the last wipe moved away, if there is one. */
-  void erasePreviousDirectory(int group);
+  /**
+   * Erases the directory of {@code endpoint}, if any, after every earlier kill on that endpoint.
+   */
+  void eraseDirectory(int group, int endpoint);
 
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);

@@ -145,7 +145,7 @@ final class MembershipHistory {
                   occupant.incarnation()));
         }
       }
-      case REBUILD_SKIPPED, OVERDUE, DIVERGED -> {}
+      case REBUILD_SKIPPED, OVERDUE, DIVERGED, SUCCESSOR -> {}
     }
   }
 }

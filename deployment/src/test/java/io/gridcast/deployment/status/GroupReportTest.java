@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,7 +97,9 @@ class GroupReportTest {
               code == 'O',
               Digest.ZERO,
               Digest.ZERO,
-              code == 'B' ? Progress.BLOCKED : Progress.ACTIVE));
+              code == 'B' ? Progress.BLOCKED : Progress.ACTIVE,
+              0,
+              Optional.empty()));
     }
     return new GroupReport(
         0,
@@ -111,7 +114,8 @@ class GroupReportTest {
             -1,
             0,
             slots,
-            null),
+            null,
+            Optional.empty()),
         current,
         slots.stream().map(slot -> new ReplicaReport(slot, null, null, null)).toList(),
         List.of());

@@ -110,7 +110,7 @@ public final class MembershipChecker {
         record.wipedIncarnation = event.incarnation();
       }
       case REBUILD_FINISHED -> record.finishedRebuildCount++;
-      case REBUILD_SKIPPED, OVERDUE, DIVERGED -> {}
+      case REBUILD_SKIPPED, OVERDUE, DIVERGED, SUCCESSOR -> {}
     }
     return true;
   }

@@ -33,7 +33,7 @@ public final class ReplicaDirectories {
     return wasDamaged;
   }
 
-  /** Follows the contract of {@link ReplicaLaunch#wipeId}. */
+  /** Follows the contract of {@link ReplicaLaunch#wipesDirectory}. */
   void prepareLaunch(long wipeId) {
     if (wipeId != 0) {
       if (previous == null || previousWipeId != wipeId) {

@@ -56,7 +56,8 @@ public final class SimulatedWormhole implements WormholePorts {
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
     process.setPoller(nowNanos -> core.poll());
 
-    process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
+    process.addExitAction(
+        () -> List.copyOf(sockets.keySet()).forEach(group -> killReplica(group, 0)));
     environment.getControlChannel().bindReceiver(process, core::onControlFrame);
     environment.getTrace().recordEvent(process, "started");
   }
@@ -128,13 +129,13 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, WormholeNotice notice) {
+  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
     WormholeSocket socket = sockets.get(group);
     return socket != null && socket.trySendNotice(notice);
   }
 
   @Override
-  public void sendCertificate(long incarnation, ViewCertificate unsigned) {
+  public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
     WormholeSocket socket = sockets.get(unsigned.group());
     if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
@@ -157,7 +158,7 @@ public final class SimulatedWormhole implements WormholePorts {
       throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
     }
     SimulatedGroup group = cell.getGroup(launch.group());
-    host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipeId());
+    host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipesDirectory() ? 1 : 0);
     SimulatedReplica replica =
         new SimulatedReplica(
             environment,
@@ -170,7 +171,7 @@ public final class SimulatedWormhole implements WormholePorts {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
           "%s was started while its predecessor was not killed", replica);
     }
-    environment.getTrace().recordEvent(replica, "starting, wipeId=" + launch.wipeId());
+    environment.getTrace().recordEvent(replica, "starting, " + launch);
     group.addReplica(replica);
     replica.scheduleStart(socket, cell.getImages().isFaulty(launch.image()));
   }
@@ -181,7 +182,7 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public void killReplica(int group) {
+  public void killReplica(int group, int endpoint) {
     WormholeSocket socket = sockets.remove(group);
     if (socket != null) {
       socket.disconnect();
@@ -190,7 +191,7 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
-  public void erasePreviousDirectory(int group) {
+  public void eraseDirectory(int group, int endpoint) {
     host.getReplicaDirectories(group).erasePrevious();
   }
 

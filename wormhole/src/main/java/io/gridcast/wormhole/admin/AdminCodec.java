@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The admin socket's encoding: a version, a length, and a value whose record components follow each
@@ -68,6 +69,8 @@ public final class AdminCodec {
     } else if (value instanceof Collection<?> elements) {
       encoder.putInt(elements.size());
       elements.forEach(element -> writeValue(encoder, element));
+    } else if (value instanceof Optional<?> optional) {
+      writeValue(encoder, optional.stream().toList());
     } else if (value instanceof Map<?, ?> map) {
       writeValue(encoder, map.keySet());
       writeValue(encoder, map.values());
@@ -84,7 +87,10 @@ public final class AdminCodec {
 
   private static Object readValue(Decoder decoder, Type type) {
     if (type instanceof ParameterizedType generic) {
-      return readCollection(decoder, generic.getActualTypeArguments());
+      Object collection = readCollection(decoder, generic.getActualTypeArguments());
+      return generic.getRawType().equals(Optional.class)
+          ? ((List<?>) collection).stream().findFirst()
+          : collection;
     }
     Class<?> rawType = (Class<?>) type;
     if (rawType == long.class || rawType == Long.class) {

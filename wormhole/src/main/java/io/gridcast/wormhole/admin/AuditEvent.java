@@ -39,7 +39,9 @@ public record AuditEvent(
     /** A rebuild, or a restart if the kind is {@code NONE}, missed its deadline. */
     OVERDUE,
     /** Correct members voted for different checkpoints. The slot is -1. */
-    DIVERGED
+    DIVERGED,
+    /** A view that names or drops the slot's successor. Its fields are those of {@code VIEW}. */
+    SUCCESSOR
   }
 
   public String formatLine() {

@@ -4,6 +4,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One group, as committed in the cell log. Times are microseconds since the Unix epoch.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param rebuildingSlot the slot that holds the group's rebuild position, or -1
  * @param nextTurnMicros when the next planned rebuild is due, or 0 without a schedule
  * @param local what this host alone knows about its replica
+ * @param localSuccessor the same for the successor in its slot, while that runs
  */
 public record GroupStatus(
     int group,
@@ -26,11 +28,13 @@ public record GroupStatus(
     int rebuildingSlot,
     long nextTurnMicros,
     List<Slot> slots,
-    Local local) {
+    Local local,
+    Optional<Local> localSuccessor) {
   /**
    * One slot.
    *
-   * @param incarnation the last incarnation that was started
+   * @param incarnation the last incarnation that was started, other than as the present successor
+   * @param endpoint the endpoint of that incarnation
    * @param ageMillis the time since the slot's last rebuild began
    * @param rebuildCount how many rebuilds of the slot have begun
    * @param rebuildKind the kind of its unfinished rebuild, or {@code NONE}
@@ -52,7 +56,17 @@ public record GroupStatus(
       boolean overdue,
       Digest image,
       Digest fallbackImage,
-      Progress progress) {}
+      Progress progress,
+      int endpoint,
+      Optional<Successor> successor) {}
+
+  /**
+   * The replica that is being built beside a slot's occupant, on the other endpoint.
+   *
+   * @param incarnation its last incarnation that was started, or 0
+   * @param ageMillis the time since the first start on its directory
+   */
+  public record Successor(long incarnation, long ageMillis, Digest image, Progress progress) {}
 
   /**
    * This host's replica. {@code appliedIndex}, {@code historyDigest} and {@code counters} are the

@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.Admit;
@@ -46,6 +47,9 @@ final class CellState {
   final Map<Integer, GroupState> groups = new TreeMap<>();
   Rollout rollout = new Rollout();
 
+  /** Each host's measured transfer rate in bytes per second, or 0. */
+  final long[] transferRates = new long[Thresholds.SLOT_COUNT];
+
   /** When the cell's budget for reactive rebuilds is full again. */
   long reactiveRefillMicros;
 
@@ -83,6 +87,8 @@ final class CellState {
     } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
       epochMicros = epoch.epochMicros();
       groups.values().forEach(group -> group.postponeSchedule(nowMicros - previousMicros));
+    } else if (command instanceof Command.SetTransferRate rate) {
+      transferRates[rate.host()] = rate.bytesPerSecond();
     } else {
       rollout.applyCommand(command, groups.values());
     }
@@ -93,6 +99,7 @@ final class CellState {
   }
 
   void writeSnapshot(Encoder encoder) {
+    Arrays.stream(transferRates).forEach(encoder::putLong);
     encoder
         .putLong(nowMicros)
         .putLong(epochMicros)
@@ -102,6 +109,7 @@ final class CellState {
   }
 
   void restoreSnapshot(Decoder decoder) {
+    Arrays.setAll(transferRates, host -> decoder.getLong());
     nowMicros = decoder.getLong();
     epochMicros = decoder.getLong();
     rollout = Rollout.readFrom(decoder);

@@ -252,6 +252,14 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /** The measured rate at which {@code host} can receive and store state. */
+  record SetTransferRate(int host, long bytesPerSecond) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(26).putByte(host).putLong(bytesPerSecond);
+    }
+  }
+
   /** Reads commands that follow each other without a count. */
   static List<Command> decodeAll(byte[] bytes) {
     Decoder decoder = new Decoder(bytes);
@@ -313,6 +321,7 @@ sealed interface Command extends Encodable {
           new SetProgress(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()));
       case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
+      case 26 -> new SetTransferRate(in.getSlot(), in.getLong());
       case 32 -> new BeginEpoch(in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };

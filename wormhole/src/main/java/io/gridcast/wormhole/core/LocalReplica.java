@@ -82,7 +82,7 @@ final class LocalReplica {
   void killProcess() {
     if (session != null) {
       session = null;
-      context.ports().killReplica(groupId);
+      context.ports().killReplica(groupId, 0);
     }
   }
 
@@ -102,10 +102,12 @@ final class LocalReplica {
       startedIncarnation = slot.incarnation;
       startedAtNanos = nowNanos;
       session = new ReplicaSession(context, slot.incarnation, nowNanos);
-      long wipeId = slot.wipePending ? slot.lastMemberIncarnation + 1 : 0;
+
       context
           .ports()
-          .startReplica(new ReplicaLaunch(groupId, slot.incarnation, wipeId, slot.image.digest()));
+          .startReplica(
+              new ReplicaLaunch(
+                  groupId, slot.incarnation, 0, slot.wipePending, true, slot.image.digest()));
     }
     if (session != null) {
       return session.poll(group, nowNanos);

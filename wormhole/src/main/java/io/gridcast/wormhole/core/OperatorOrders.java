@@ -6,13 +6,17 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The operator's commands, and this host's answer to a pin, repeated until they are committed. */
+/**
+ * The operator's commands, and this host's reports about itself, repeated until they are committed.
+ */
 final class OperatorOrders {
   private final HostContext context;
   private final Set<Command> pending = new LinkedHashSet<>();
   private long repeatAtNanos;
   private long checkedPinCount;
+  private Command.@Nullable SetTransferRate transferRate;
 
   OperatorOrders(HostContext context) {
     this.context = context;
@@ -59,6 +63,10 @@ final class OperatorOrders {
     addOrder(replay);
   }
 
+  void reportTransferRate(long bytesPerSecond) {
+    transferRate = new Command.SetTransferRate(context.host(), bytesPerSecond);
+  }
+
   boolean isRebuildPending(GroupState group, int slot) {
     return pending.contains(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
   }
@@ -66,6 +74,9 @@ final class OperatorOrders {
   /** Returns when to call again. */
   long sendIfDue(long nowNanos) {
     checkProposedImage();
+    if (transferRate != null && !isCommitted(transferRate)) {
+      pending.add(transferRate);
+    }
     if (pending.isEmpty()) {
       return Long.MAX_VALUE;
     }
@@ -99,6 +110,9 @@ final class OperatorOrders {
     Rollout rollout = context.state().rollout;
     if (command instanceof Command.ImageChecked check) {
       return rollout.pinCount != check.pinCount() || !rollout.awaitsHost(check.host());
+    } else if (command instanceof Command.SetTransferRate rate) {
+      return !rate.equals(transferRate)
+          || context.state().transferRates[rate.host()] == rate.bytesPerSecond();
     } else if (command instanceof Command.Replay replay) {
       return !rollout.canReplay(context.state().getGroup(replay.group()), replay);
     }

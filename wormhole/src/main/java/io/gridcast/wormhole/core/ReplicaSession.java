@@ -148,7 +148,7 @@ final class ReplicaSession {
     if (!admitted) {
       admitted = true;
       heartbeatAtNanos = nowNanos;
-      context.ports().erasePreviousDirectory(group.id);
+      context.ports().eraseDirectory(group.id, 1);
     }
     return Math.min(
         deadlineNanos,
@@ -178,6 +178,7 @@ final class ReplicaSession {
               .ports()
               .trySendNotice(
                   group.id,
+                  0,
                   new WormholeNotice.Welcome(
                       historyId,
                       view,
@@ -195,7 +196,7 @@ final class ReplicaSession {
             new LogEntry.ApplicationActivated(
                 nextIndex, entry.timestampMicros(), group.getApplicationAfter(nextIndex));
       }
-      writable = context.ports().trySendNotice(group.id, entry);
+      writable = context.ports().trySendNotice(group.id, 0, entry);
       nextIndex += writable ? 1 : 0;
     }
   }
@@ -220,6 +221,7 @@ final class ReplicaSession {
       context
           .ports()
           .sendCertificate(
+              0,
               incarnation,
               new ViewCertificate(
                   historyId,

@@ -15,6 +15,7 @@ import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -136,7 +137,8 @@ final class StatusBuilder {
         group.rebuild == null ? -1 : group.rebuild.slot(),
         group.getNextTurnMicros(settings),
         slots,
-        replica.getStatus());
+        replica.getStatus(),
+        Optional.empty());
   }
 
   private void addApplicationAlarms(GroupState group, LocalReplica replica) {
@@ -234,6 +236,8 @@ final class StatusBuilder {
         slot.overdue,
         slot.image.digest(),
         slot.provenImage.digest(),
-        slot.progress);
+        slot.progress,
+        0,
+        Optional.empty());
   }
 }

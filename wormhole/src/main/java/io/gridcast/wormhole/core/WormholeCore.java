@@ -155,6 +155,11 @@ public final class WormholeCore {
     log.forceColdStart();
   }
 
+  /** Takes the measured rate at which this host can receive and store state. */
+  public void setTransferRate(long bytesPerSecond) {
+    orders.reportTransferRate(bytesPerSecond);
+  }
+
   public CellStatus getStatus() {
     return new StatusBuilder(settings, log, state, orders).buildStatus(replicas.values());
   }

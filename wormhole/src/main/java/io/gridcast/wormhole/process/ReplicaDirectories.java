@@ -56,9 +56,9 @@ final class ReplicaDirectories {
   Optional<Path> prepareDirectory(ReplicaLaunch launch) throws IOException {
     PrivateFiles.createDirectory(retiredDirectory);
     Path directory = Files.createDirectories(config.getReplicaDirectory(launch.group()));
-    if (launch.wipeId() != 0) {
+    if (launch.wipesDirectory()) {
       TreeEraser.grantOwnerAccess(directory);
-      Path previous = retiredDirectory.resolve("group-" + launch.group() + "-" + launch.wipeId());
+      Path previous = retiredDirectory.resolve("group-" + launch.group() + "-1");
       if (Files.exists(previous)) {
         discardTree(directory);
       } else {

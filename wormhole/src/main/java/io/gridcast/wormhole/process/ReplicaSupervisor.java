@@ -189,7 +189,7 @@ final class ReplicaSupervisor {
     ProcessBuilder builder =
         new ProcessBuilder(buildCommand(launch, imageDirectory, previousDirectory));
     builder.redirectInput(new File("/dev/null")).redirectErrorStream(true);
-    builder.environment().put("GRIDCAST_WIPED", launch.wipeId() == 0 ? "0" : "1");
+    builder.environment().put("GRIDCAST_WIPED", launch.wipesDirectory() ? "1" : "0");
     ProcessTree process = new ProcessTree(launch.incarnation(), builder.start());
     processes.put(launch.group(), process);
     return process;

@@ -121,7 +121,7 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, WormholeNotice notice) {
+  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
     ReplicaSocket socket = Objects.requireNonNull(sockets.get(group));
     if (unflushedSockets.isEmpty() || unflushedSockets.get(unflushedSockets.size() - 1) != socket) {
       unflushedSockets.add(socket);
@@ -130,7 +130,7 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
-  public void sendCertificate(long incarnation, ViewCertificate unsigned) {
+  public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
     if (signingPermits.tryAcquire()) {
       signingWorker.execute(
           () -> {
@@ -165,13 +165,13 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
-  public void killReplica(int group) {
+  public void killReplica(int group, int endpoint) {
     Optional.ofNullable(sockets.remove(group)).ifPresent(ReplicaSocket::close);
     supervisor.killReplica(group);
   }
 
   @Override
-  public void erasePreviousDirectory(int group) {
+  public void eraseDirectory(int group, int endpoint) {
     supervisor.erasePreviousDirectory(group);
   }
 
@@ -183,7 +183,7 @@ final class SystemPorts implements WormholePorts {
   private void deliverCertificate(long incarnation, ViewCertificate certificate) {
     ReplicaSocket socket = sockets.get(certificate.group());
     if (socket != null && socket.incarnation == incarnation) {
-      trySendNotice(certificate.group(), new WormholeNotice.Certificate(certificate));
+      trySendNotice(certificate.group(), 0, new WormholeNotice.Certificate(certificate));
     }
   }
 

@@ -30,7 +30,8 @@ class RebuildTest {
     cell.runFor(1000);
     assertThat(cell.hosts.get(3).launches)
         .last()
-        .isEqualTo(new ReplicaLaunch(0, 2, 0, SimulatedHost.CONFIGURED_IMAGE.digest()));
+        .isEqualTo(
+            new ReplicaLaunch(0, 2, 0, false, true, SimulatedHost.CONFIGURED_IMAGE.digest()));
     assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
     assertThat(cell.getGroup(0).slots().get(3).ageMillis()).isGreaterThan(6000);
   }
@@ -58,7 +59,7 @@ class RebuildTest {
     assertThat(cell.getEvents(EXCLUDED)).isEmpty();
     sendAccusations(cell, 0, 6, 0);
     cell.waitUntil(1000, () -> cell.getEvents(REBUILD_FINISHED).size() == 1);
-    assertThat(cell.hosts.get(6).launches.get(1).wipeId()).isPositive();
+    assertThat(cell.hosts.get(6).launches.get(1).wipesDirectory()).isTrue();
     cell.runFor(10);
     assertThat(cell.hosts.get(6).erasedCount).isEqualTo(2);
   }
@@ -96,7 +97,7 @@ class RebuildTest {
         .contains(AlarmType.HOST_UNREACHABLE, AlarmType.OVERDUE);
     dead.launches.clear();
     cell.startAllHosts();
-    assertThat(dead.launches).hasSize(2).allMatch(launch -> launch.wipeId() > 0);
+    assertThat(dead.launches).hasSize(2).allMatch(ReplicaLaunch::wipesDirectory);
   }
 
   @Test
@@ -106,8 +107,8 @@ class RebuildTest {
     assertAgesStayBounded(cell, 90, 6, 6);
     assertThat(cell.getEvents(OVERDUE)).isNotEmpty().allMatch(event -> event.slot() == 6);
     assertThat(cell.hosts.get(6).launches.subList(1, 3))
-        .extracting(ReplicaLaunch::wipeId)
-        .containsExactly(2L, 0L);
+        .extracting(launch -> launch.wipesDirectory() ? 1L : 0L)
+        .containsExactly(1L, 0L);
   }
 
   @Test
@@ -130,7 +131,9 @@ class RebuildTest {
     assertThat(cell.getGroup(1).view().isMember(paused.index)).isFalse();
     cell.runFor(2000);
     assertThat(cell.isComplete()).isTrue();
-    assertThat(paused.launches).extracting(ReplicaLaunch::wipeId).containsExactly(0L, 0L, 0L, 0L);
+    assertThat(paused.launches)
+        .extracting(launch -> launch.wipesDirectory() ? 1L : 0L)
+        .containsExactly(0L, 0L, 0L, 0L);
     assertThat(cell.getFollower(1).launches.size() + cell.getFollower(2).launches.size())
         .isLessThanOrEqualTo(6);
   }

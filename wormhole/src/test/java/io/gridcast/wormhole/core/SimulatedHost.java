@@ -138,7 +138,7 @@ final class SimulatedHost implements WormholePorts {
   }
 
   @Override
-  public boolean trySendNotice(int group, WormholeNotice notice) {
+  public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
     ScriptedReplica replica = replicas.get(group);
     if (replica.reading) {
       cell.checkAgreement(group, notice);
@@ -148,7 +148,7 @@ final class SimulatedHost implements WormholePorts {
   }
 
   @Override
-  public void sendCertificate(long incarnation, ViewCertificate unsigned) {
+  public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
     replicas.get(unsigned.group()).certificates.add(unsigned);
   }
 
@@ -190,12 +190,12 @@ final class SimulatedHost implements WormholePorts {
   }
 
   @Override
-  public void killReplica(int group) {
+  public void killReplica(int group, int endpoint) {
     replicas.remove(group);
   }
 
   @Override
-  public void erasePreviousDirectory(int group) {
+  public void eraseDirectory(int group, int endpoint) {
     erasedCount++;
   }
 

@@ -47,7 +47,7 @@ class ReplicaSupervisorTest {
 
   private void startReplica(int group, long incarnation) {
     supervisor.startReplica(
-        new ReplicaLaunch(group, incarnation, 0, config.imageDigest()),
+        new ReplicaLaunch(group, incarnation, 0, false, false, config.imageDigest()),
         new ReplicaSocket(group, incarnation, null, socket -> {}),
         () -> {},
         reason -> {});
