@@ -30,3 +30,15 @@ each replica lost `/proc` and exited with the last descriptor of its files.
 
 Restoring the configuration and the admin socket brought the alarm back, but not the data. With the mount point
 outside `state` as well, the hosts rebuilt all 7 slots within 47 s, under 100 writes a second.
+
+## Old cell logs beside new replica data
+
+With only `state/wormhole` restored on all 7 hosts, the cell started, and the replicas discarded their newer data.
+
+| option | outcome |
+| --- | --- |
+| A replica reports that its data is ahead | Rejected: replicas are untrusted, and it is running, and overwriting, by then. |
+| A host whose log is behind its replicas counts as a lost disk | Rejected: 2 lost disks and 1 rolled back, which the promise covers, would need a forced start. |
+| Probes carry a watermark, which the starting log must cover | Chosen. It blocks only where a commit is really missing. |
+
+The wormhole writes the watermark beside the replicas' directories, off the commit path. That leaves the last 0.2 s before a crash uncovered.

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Gives hosts of a real cell the disks of another deployment. */
+/** Gives hosts of a real cell the disks of another deployment, or older ones. */
 class ForeignDiskIT {
   @TempDir Path scratch;
 
@@ -54,6 +54,52 @@ class ForeignDiskIT {
           .contains("host=0 halted", "host=1 halted", "cellId=" + otherHosts.get(0).getCellId());
     }
     assertThat(hashFiles(foreignTrees)).isNotEmpty().isEqualTo(foreignFiles);
+  }
+
+  @Test
+  void keepsTheReplicasDataIfEveryCellLogIsAnOlderCopy() throws Exception {
+    Installation gridcast = Installation.unpack(scratch);
+    Path cell = scratch.resolve("cell");
+    for (int value = 1; value <= 2; value++) {
+      try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
+        dev.waitUntilReady();
+        gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", value);
+      }
+      for (HostBundle host : Deployment.openHostBundles(cell)) {
+        FileTrees.copyTree(host.getWormholeDataDirectory(), getLogCopy(host, value));
+      }
+    }
+    List<HostBundle> hosts = Deployment.openHostBundles(cell);
+    List<Path> replicaTrees = hosts.stream().map(HostBundle::getReplicasDirectory).toList();
+    Map<Path, Digest> replicaFiles = hashFiles(replicaTrees);
+    for (HostBundle host : hosts) {
+      replaceTree(host.getWormholeDataDirectory(), getLogCopy(host, 1));
+    }
+
+    Run waitingDev = gridcast.startCommand("dev", "--dir", cell);
+    try (waitingDev) {
+      Installation.waitUntil(
+          "the alarm",
+          () ->
+              gridcast
+                  .runCommand("status", "--dir", cell)
+                  .output()
+                  .contains("newerReplicaHosts=[0, 1, 2, 3, 4, 5, 6]"));
+    }
+
+    assertThat(hashFiles(replicaTrees)).isEqualTo(replicaFiles);
+    for (HostBundle host : hosts) {
+      replaceTree(host.getWormholeDataDirectory(), getLogCopy(host, 2));
+    }
+    try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
+      dev.waitUntilReady();
+      assertThat(gridcast.getOutput("read", "--dir", cell, "--substation", 1, "point"))
+          .startsWith("2");
+    }
+  }
+
+  private Path getLogCopy(HostBundle host, int value) {
+    return scratch.resolve("log-" + host.getSlot() + "-" + value);
   }
 
   private static void replaceTree(Path target, Path source) throws IOException {

@@ -2,6 +2,7 @@ package io.gridcast.upgrade;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.replica.storage.StateStore;
@@ -20,10 +21,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -42,7 +42,8 @@ final class HostUpgrade {
     this.progress = line -> progress.accept(bundle.host().name() + ": " + line);
     localHost =
         new ReleasedHost(FileTrees.createPrivateDirectory(bundle.getStateDirectory()).toRealPath());
-    Set<ReleasedHost> distinctHosts = new LinkedHashSet<>(List.of(localHost));
+    Map<String, ReleasedHost> hostsByName =
+        new LinkedHashMap<>(Map.of(bundle.host().name(), localHost));
     for (Path directory : stateDirectories) {
       if (!Files.isDirectory(directory.resolve("wormhole"))
           && !FileTrees.listDirectory(directory).isEmpty()) {
@@ -51,9 +52,34 @@ final class HostUpgrade {
                 + directory
                 + " is not a host's state directory: it has no subdirectory wormhole");
       }
-      distinctHosts.add(new ReleasedHost(directory.toRealPath()));
+      ReleasedHost copy = new ReleasedHost(directory.toRealPath());
+      if (!hostsByName.containsValue(copy)) {
+        String name = findHostName(bundle, directory);
+        ReleasedHost earlier = hostsByName.putIfAbsent(name, copy);
+        if (earlier != null && !earlier.equals(localHost)) {
+          throw new ConfigurationException(
+              "directory=%s and directory=%s are both copies of host=%s; name only the latest"
+                  .formatted(earlier.stateDirectory(), directory, name));
+        }
+      }
     }
-    hosts = List.copyOf(distinctHosts);
+    hosts = List.copyOf(hostsByName.values());
+  }
+
+  /**
+   * The release's files name no host, and can be equal on all, so only the path tells them apart.
+   */
+  private static String findHostName(HostBundle bundle, Path directory) {
+    Path path = directory.toAbsolutePath().normalize();
+    for (int index = path.getNameCount() - 1; index >= 0; index--) {
+      for (HostSpec host : bundle.inventory().getCellHosts(bundle.host().cell())) {
+        if (path.getName(index).toString().equals(host.name())) {
+          return host.name();
+        }
+      }
+    }
+    throw new ConfigurationException(
+        "directory=" + directory + " names no host of this cell; give each copy its host's name");
   }
 
   boolean isComplete() throws IOException {

@@ -11,6 +11,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,5 +38,25 @@ class HostUpgradeTest {
     assertThatThrownBy(() -> Upgrade.upgradeDeployment(Deployment.open(cell), line -> {}))
         .hasMessageContaining("cannot instrument");
     assertThat(FileTrees.listTree(bundle.getStateDirectory())).hasSameElementsAs(expectedPaths);
+  }
+
+  @Test
+  void countsEachHostOnce() throws Exception {
+    Path hosts = ReleaseFixture.unpackInto(directory).resolve("permits/hosts");
+    HostBundle bundle = HostBundle.open(hosts.resolve("host-0"));
+    List<Path> copies = new ArrayList<>();
+    for (int host = 0; host < 5; host++) {
+      copies.add(directory.resolve("host-" + host));
+      FileTrees.copyTree(hosts.resolve("host-" + host + "/state"), copies.get(host));
+    }
+
+    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}).convertHost())
+        .hasMessageContaining("intactLogCount=5 in hostCount=5");
+    copies.add(hosts.resolve("host-1/state"));
+    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
+        .hasMessageContaining("are both copies of host=host-1");
+    copies.set(5, Files.move(copies.get(5), directory.resolve("unnamed")));
+    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
+        .hasMessageContaining("names no host");
   }
 }

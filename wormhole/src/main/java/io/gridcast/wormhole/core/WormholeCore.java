@@ -15,6 +15,7 @@ import io.gridcast.wormhole.core.Command.StopCause;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.LogApplication;
 import io.gridcast.wormhole.log.LogRecord;
+import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -67,6 +68,16 @@ public final class WormholeCore {
   /** See {@link CellLog#refuseDisk}. */
   public void refuseDisk(String reason) {
     log.refuseDisk(reason);
+  }
+
+  /** Thread-safe. */
+  public Watermark getWatermark() {
+    return log.getWatermark();
+  }
+
+  /** Takes the watermark of an earlier boot. Call it before the first poll. */
+  public void restoreWatermark(Watermark watermark) {
+    log.restoreWatermark(watermark);
   }
 
   /** Takes an authenticated frame from another wormhole of the cell. */

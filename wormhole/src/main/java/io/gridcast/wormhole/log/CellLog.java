@@ -111,6 +111,16 @@ public final class CellLog {
     node.forkEvidence = reason;
   }
 
+  /** Thread-safe. */
+  public Watermark getWatermark() {
+    return node.watermark;
+  }
+
+  /** Takes the watermark of an earlier boot. Call it before the first poll. */
+  public void restoreWatermark(Watermark watermark) {
+    node.watermark = watermark;
+  }
+
   /** Returns why this wormhole halted, or an empty string. */
   public String getForkEvidence() {
     return node.forkEvidence;

@@ -24,6 +24,10 @@ final class ColdStart {
   private final List<Integer> newerLogHosts = new ArrayList<>();
   private final List<Integer> divergedHosts = new ArrayList<>();
   private final List<Integer> haltedHosts = new ArrayList<>();
+
+  /** Their replicas hold commits that no participant's log does, and a start would erase them. */
+  private final List<Integer> newerReplicaHosts = new ArrayList<>();
+
   private int replacedCount;
   private int logCount;
 
@@ -38,14 +42,18 @@ final class ColdStart {
               probe.coldCandidate()
                   && !probe.halted()
                   && (covered == covering ? host < localHost : covering);
-          if (!covered && last.replaces(probe.last())) {
+          if (!covered && last.replaces(probe.last().getHistoryId())) {
             replacedCount++; // An operator gave up what this host has in excess.
           } else if (probe.halted()) {
             haltedHosts.add(host);
           } else if (!covered) {
-            (covering || probe.last().replaces(last) ? newerLogHosts : divergedHosts).add(host);
+            (covering || probe.last().replaces(last.getHistoryId()) ? newerLogHosts : divergedHosts)
+                .add(host);
           } else if (!probe.syncingPromise()) {
             participants.add(host);
+            if (probe.watermark().isBeyond(last)) {
+              newerReplicaHosts.add(host);
+            }
             logCount += probe.last().index() > 0 ? 1 : 0;
             if (probe.diskEmpty() || (probe.last().index() == 0 && last.wasSyncedBy(host))) {
               lostDiskHosts.add(host);
@@ -66,11 +74,14 @@ final class ColdStart {
         || probes.stream().filter(Probe::voter).count() >= Thresholds.QUORUM
         || probes.stream().anyMatch(Probe::hasCoordinator)) {
       return Optional.empty();
-    } else if (intactCount + lostCount + replacedCount == Thresholds.SLOT_COUNT
+    } else if (newerReplicaHosts.isEmpty()
+        && intactCount + lostCount + replacedCount == Thresholds.SLOT_COUNT
         && lostCount <= MAX_LOST_DISKS) {
       return Optional.of(
           lostCount == 0 ? Event.COLD_START_ALL_HOSTS : Event.COLD_START_WITH_EMPTY_DISKS);
-    } else if (timeoutElapsed && intactCount >= Thresholds.SLOT_COUNT - 1) {
+    } else if (newerReplicaHosts.isEmpty()
+        && timeoutElapsed
+        && intactCount >= Thresholds.SLOT_COUNT - 1) {
       return Optional.of(Event.COLD_START_SIX_HOSTS);
     } else if (probes.stream().anyMatch(Probe::forced)
         && newerLogHosts.isEmpty()
@@ -82,7 +93,7 @@ final class ColdStart {
 
   @Override
   public String toString() {
-    return "lostDiskHosts=%s newerLogHosts=%s divergedHosts=%s"
-        .formatted(lostDiskHosts, newerLogHosts, divergedHosts);
+    return "lostDiskHosts=%s newerLogHosts=%s divergedHosts=%s newerReplicaHosts=%s"
+        .formatted(lostDiskHosts, newerLogHosts, divergedHosts, newerReplicaHosts);
   }
 }

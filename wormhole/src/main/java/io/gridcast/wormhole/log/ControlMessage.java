@@ -32,6 +32,7 @@ sealed interface ControlMessage extends Encodable {
       boolean coldCandidate,
       boolean halted,
       int heardHostMask,
+      Watermark watermark,
       LogPosition last)
       implements ControlMessage {
     @Override
@@ -40,7 +41,7 @@ sealed interface ControlMessage extends Encodable {
       encoder.putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
-      encoder.putByte(heardHostMask).put(last);
+      encoder.putByte(heardHostMask).put(watermark).put(last);
     }
   }
 
@@ -139,6 +140,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getByte(),
+              Watermark.readFrom(decoder),
               LogPosition.readFrom(decoder));
       case 1 ->
           new VoteRequest(

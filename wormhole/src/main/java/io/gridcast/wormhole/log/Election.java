@@ -91,6 +91,7 @@ final class Election {
         coldCandidateSinceNanos != NEVER,
         !node.forkEvidence.isEmpty(),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
+        node.watermark,
         node.store.getLast());
   }
 

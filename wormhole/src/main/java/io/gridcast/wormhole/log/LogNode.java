@@ -46,6 +46,7 @@ final class LogNode {
   int candidateHost = NO_HOST;
 
   long commitIndex;
+  volatile Watermark watermark = Watermark.NONE;
 
   /** Why this wormhole halted, in this boot or an earlier one, or empty. */
   String forkEvidence;
@@ -153,6 +154,11 @@ final class LogNode {
   void commitThrough(long index) {
     while (commitIndex < index) {
       application.applyRecord(store.getRecord(++commitIndex));
+    }
+    LogPosition committed = store.getPosition(commitIndex);
+    if (voter
+        || !watermark.isBeyond(committed)) { // An old log does not lower it while catching up.
+      watermark = new Watermark(committed.getHistoryId(), commitIndex);
     }
   }
 

@@ -89,9 +89,9 @@ record LogPosition(
     return !covers(other) && !other.covers(this);
   }
 
-  /** Returns whether a forced start led from the history of {@code other} to this one. */
-  boolean replaces(LogPosition other) {
-    return !findSuccessor(other.getHistoryId()).equals(Branch.NONE);
+  /** Returns whether a forced start led from the history {@code other} to this one. */
+  boolean replaces(HistoryId other) {
+    return !findSuccessor(other).equals(Branch.NONE);
   }
 
   /** Orders the logs of one history: a later one holds all that an earlier one has committed. */

@@ -73,6 +73,11 @@ public final class Wormhole {
     if (!core.getStatus().log().halted()) {
       ReplicaDirectories.claimForCell(config).ifPresent(core::refuseDisk);
     }
+    if (!core.getStatus().log().halted()) {
+      WatermarkFile watermarkFile = new WatermarkFile(config);
+      core.restoreWatermark(watermarkFile.readWatermark());
+      watermarkFile.startWriting(core::getWatermark);
+    }
   }
 
   /**
@@ -81,6 +86,7 @@ public final class Wormhole {
    */
   public static void initializeDataDirectory(WormholeConfig config) throws IOException {
     initializeDataDirectory(config.dataDirectory(), config.cellId(), config.core().host(), null);
+    new WatermarkFile(config).deleteFile();
   }
 
   /** The same for a cell that starts from {@code genesis}, unless that is null. */
