@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Decides which values at alarm addresses raise an alarm, on one connection. It has no clock. */
+/**
+ * Decides which values at alarm addresses raise an alarm. It has no clock, and outlives a
+ * connection, since a report may follow its inferred alarm on the next one.
+ */
 final class AlarmDetector {
   /** How long after an interrogated value the buffered report of the same change may arrive. */
   static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -28,7 +31,30 @@ final class AlarmDetector {
   /** The points of which no change report can have been missed since their last reading. */
   private final Set<PointId> monitoredPoints = new HashSet<>();
 
+  /** The times exclude {@code backlogNanos}. */
   private final Map<PointId, Long> inferredAlarmTimes = new HashMap<>();
+
+  private long backlogNanos;
+
+  /** Forgets the readings, which {@link #addStoredPoint} then replaces with the group's. */
+  void beginConnection() {
+    lastReadings.clear();
+    monitoredPoints.clear();
+  }
+
+  /**
+   * Records a period in which unacknowledged frames may have kept the outstation from reporting.
+   */
+  void addBacklog(long durationNanos) {
+    backlogNanos += durationNanos;
+  }
+
+  /**
+   * Records that the alarm of the next report of {@code point} is raised, unless its value is new.
+   */
+  void expectReport(PointId point, long nowNanos) {
+    inferredAlarmTimes.put(point, nowNanos - backlogNanos);
+  }
 
   void addStoredPoint(PointState state) {
     lastReadings.put(state.point(), new Reading(state.value(), state.quality()));
@@ -43,7 +69,9 @@ final class AlarmDetector {
   boolean evaluateChangeReport(PointUpdate update, long nowNanos) {
     boolean changed = recordReading(update);
     Long inferredNanos = inferredAlarmTimes.remove(update.point());
-    return changed || inferredNanos == null || nowNanos - inferredNanos > REPORT_DELAY_NANOS;
+    return changed
+        || inferredNanos == null
+        || nowNanos - backlogNanos - inferredNanos > REPORT_DELAY_NANOS;
   }
 
   /** Returns whether an interrogated or cyclic value reveals a change that was not reported. */
@@ -52,7 +80,7 @@ final class AlarmDetector {
     boolean mayDrift = update.type().isMeasurement() && monitoredPoints.contains(update.point());
     boolean alarm = recordReading(update) && !mayDrift;
     if (alarm) {
-      inferredAlarmTimes.put(update.point(), nowNanos);
+      expectReport(update.point(), nowNanos);
     }
     return alarm;
   }

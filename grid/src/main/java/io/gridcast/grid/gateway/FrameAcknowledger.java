@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  * outstation has received the acknowledgement of its reports.
  */
 final class FrameAcknowledger {
-  /** Bounds the updates in flight, at 127 a frame, for an outstation with a large window. */
+  /** Bounds the queued updates, at 127 a frame, for an outstation with a large window. */
   private static final int MAX_PENDING_COMMITS = 64;
 
   /** What a commit is for. */
@@ -38,6 +38,10 @@ final class FrameAcknowledger {
 
   boolean hasCapacity() {
     return pendingCommits.size() < MAX_PENDING_COMMITS;
+  }
+
+  boolean hasPendingCommits() {
+    return !pendingCommits.isEmpty();
   }
 
   void addCommit(Source source, CompletableFuture<?> commit) {

@@ -44,6 +44,7 @@ public final class Gateway implements AutoCloseable {
   private final String address;
   private final BlockingQueue<QueuedEvent> events =
       new ArrayBlockingQueue<>(Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
+  private final AlarmDetector alarms = new AlarmDetector();
   private final Set<PointId> rejectedPoints = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread outstationThread =
@@ -191,7 +192,7 @@ public final class Gateway implements AutoCloseable {
       lease = LeaseHolder.acquireLease(group);
       if (lease != null) {
         role.setLease(lease);
-        publisher = new TelemetryPublisher(settings, group, lease, rejectedPoints, log);
+        publisher = new TelemetryPublisher(settings, group, lease, alarms, rejectedPoints, log);
         connection = new OutstationConnection(settings, lease, publisher, log, channel, selector);
         serveConnection(connection);
       }

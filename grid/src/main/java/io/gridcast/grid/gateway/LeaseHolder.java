@@ -2,7 +2,6 @@ package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
-import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
@@ -66,11 +65,9 @@ final class LeaseHolder {
   }
 
   /** An update extends the lease, so only an idle gateway sends periodic renewals. */
-  CompletableFuture<PointUpdate.Receipt> submitPointUpdate(
-      PointUpdate update, long reportNumber, long fingerprint) {
+  CompletableFuture<PointUpdate.Receipt> submitPointUpdate(PointUpdate update) {
     lastMessageNanos = BootClock.getNanos();
-    GatewayOrigin origin = new GatewayOrigin(getLeaseId(), reportNumber, fingerprint);
-    return group.getPort().submitUpdate(update.withOrigin(origin));
+    return group.getPort().submitUpdate(update);
   }
 
   /** Sends a renewal that is due, without blocking. Throws if the previous one has failed. */

@@ -140,6 +140,7 @@ final class OutstationConnection {
     int byteCount = channel.read(input.compact());
     input.flip();
     receiveFrames(stopping);
+    publisher.submitUpdates(acknowledger.hasPendingCommits(), BootClock.getNanos());
     if (byteCount < 0) {
       acknowledger.releaseCommittedFrames(); // Takes a last confirmation of a test frame.
       throw new EOFException("the outstation closed the connection");

@@ -6,27 +6,27 @@ import io.gridcast.grid.iec104.Asdu;
 import io.gridcast.grid.iec104.MalformedAsduException;
 import io.gridcast.grid.iec104.MonitorObject;
 import io.gridcast.grid.iec104.MonitorType;
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the points of one connection, and marks them not topical when it ends. */
 final class TelemetryPublisher {
-  private static final int MAX_PENDING_INVALIDATIONS = 1024;
 
   private final GatewaySettings settings;
   private final LeaseHolder lease;
@@ -34,8 +34,11 @@ final class TelemetryPublisher {
   private final Consumer<String> log;
   private final ReplayFilter replayFilter;
   private final PointMapper mapper;
-  private final AlarmDetector alarms = new AlarmDetector();
-  private final Map<PointId, PointUpdate> lastUpdates = new LinkedHashMap<>();
+  private final AlarmDetector alarms;
+  private final UpdateQueue queue = new UpdateQueue(this::submitUpdate);
+
+  /** The commit of each point's last report whose alarm an interrogated value had raised. */
+  private final Map<PointId, CompletableFuture<?>> overtakenReports = new HashMap<>();
 
   /** Completes when the reports that the filter held are committed or known to be replays. */
   private final CompletableFuture<CompletableFuture<Void>> heldReportsCommit =
@@ -43,6 +46,7 @@ final class TelemetryPublisher {
 
   private long reportCount;
   private long lastAmbiguousReportNumber;
+  private long polledAtNanos = BootClock.getNanos();
 
   /**
    * Reads what earlier connections have published.
@@ -54,14 +58,17 @@ final class TelemetryPublisher {
       GatewaySettings settings,
       GroupCalls group,
       LeaseHolder lease,
+      AlarmDetector alarms,
       Set<PointId> rejectedPoints,
       Consumer<String> log)
       throws IOException, InterruptedException {
     this.settings = settings;
     this.lease = lease;
+    this.alarms = alarms;
     this.rejectedPoints = rejectedPoints;
     this.log = log;
     mapper = new PointMapper(log);
+    alarms.beginConnection();
     PublishedState published = new PublishedState(group, lease);
     replayFilter = published.loadReplayFilter();
     published.loadNumberedPoints(settings.alarmAddresses()).forEach(alarms::addStoredPoint);
@@ -90,6 +97,13 @@ final class TelemetryPublisher {
       }
     }
     return combineCommits(commits);
+  }
+
+  /** Submits waiting updates. {@code hasBacklog} is whether a received frame awaits its commit. */
+  void submitUpdates(boolean hasBacklog, long nowNanos) {
+    alarms.addBacklog(hasBacklog ? nowNanos - polledAtNanos : 0);
+    polledAtNanos = nowNanos;
+    queue.submitUpdates(nowNanos);
   }
 
   boolean isAwaitingReplay() {
@@ -125,24 +139,26 @@ final class TelemetryPublisher {
   }
 
   /**
-   * Publishes each point's last value as not topical, for the followers of the group stream. Reads
-   * derive the same from the lease, so this gives up at the first failure.
+   * Publishes each point's committed value as not topical, for the followers of the group stream.
+   * Reads derive the same from the lease, so this gives up at the first failure.
    */
   void invalidatePoints() throws InterruptedException {
-    List<PointUpdate> updates = List.copyOf(lastUpdates.values());
-    for (int index = 0; index < updates.size(); index += MAX_PENDING_INVALIDATIONS) {
-      List<CompletableFuture<?>> commits = new ArrayList<>();
-      for (PointUpdate update :
-          updates.subList(index, Math.min(index + MAX_PENDING_INVALIDATIONS, updates.size()))) {
-        Quality quality = update.quality().withFlag(Quality.Flag.NOT_TOPICAL);
-        commits.add(publishUpdate(update.withAlarm(false).withQuality(quality), 0, 0));
-      }
-      try {
-        combineCommits(commits).get();
-      } catch (ExecutionException e) {
-        log.accept("cannot publish points as not topical: " + e.getMessage());
-        return;
-      }
+    queue.drainUpdates();
+    overtakenReports.forEach(
+        (point, commit) -> {
+          if (!commit.isDone() || commit.isCompletedExceptionally()) {
+            alarms.expectReport(point, BootClock.getNanos()); // The outstation will replay it.
+          }
+        });
+    UpdateQueue invalidations = new UpdateQueue(this::submitUpdate);
+    GatewayOrigin origin = new GatewayOrigin(lease.getLeaseId());
+    for (PointUpdate update : queue.getCommittedUpdates()) {
+      Quality quality = update.quality().withFlag(Quality.Flag.NOT_TOPICAL);
+      CompletableFuture<?> unused =
+          invalidations.addUpdate(update.withAlarm(false).withQuality(quality).withOrigin(origin));
+    }
+    if (!invalidations.drainUpdates()) {
+      log.accept("cannot publish points as not topical: the group did not commit an update");
     }
   }
 
@@ -158,7 +174,12 @@ final class TelemetryPublisher {
         lastAmbiguousReportNumber = reportCount;
       }
       boolean alarm = alarms.evaluateChangeReport(update, nowNanos);
-      commits.add(publishUpdate(update.withAlarm(alarm), number, report.fingerprint()));
+      CompletableFuture<?> commit =
+          publishUpdate(update.withAlarm(alarm), number, report.fingerprint());
+      commits.add(commit);
+      if (!alarm) {
+        overtakenReports.put(update.point(), commit);
+      }
     }
     CompletableFuture<Void> commit = combineCommits(commits);
     if (!replayFilter.isMatching()) {
@@ -167,15 +188,18 @@ final class TelemetryPublisher {
     return commit;
   }
 
-  /** A rejection of the point itself is final, so it is logged and does not fail the connection. */
   private CompletableFuture<?> publishUpdate(
       PointUpdate update, long reportNumber, long fingerprint) {
+    return queue.addUpdate(
+        update.withOrigin(new GatewayOrigin(lease.getLeaseId(), reportNumber, fingerprint)));
+  }
+
+  /** A rejection of the point itself is final, so it is logged and does not fail the connection. */
+  private CompletableFuture<Void> submitUpdate(PointUpdate update) {
     PointId point = update.point();
-    if (lastUpdates.size() < Quotas.MAX_POINTS_PER_SUBSTATION || lastUpdates.containsKey(point)) {
-      lastUpdates.put(point, update);
-    }
+    long reportNumber = Objects.requireNonNull(update.origin()).reportNumber();
     return lease
-        .submitPointUpdate(update, reportNumber, fingerprint)
+        .submitPointUpdate(update)
         .thenAccept(receipt -> handleReceipt(update, receipt))
         .exceptionally(
             failure -> {

@@ -39,6 +39,13 @@ class AlarmDetectorTest {
   }
 
   @Test
+  void raisesOneAlarmWhenBacklogDelaysReport() {
+    detector.evaluatePolledValue(ON, 0);
+    detector.addBacklog(AlarmDetector.REPORT_DELAY_NANOS);
+    assertThat(detector.evaluateChangeReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isFalse();
+  }
+
+  @Test
   void raisesAlarmForPolledMeasurementOnlyIfReportsMayHaveBeenMissed() {
     assertThat(evaluateMeasurement(5)).isTrue();
     assertThat(evaluateMeasurement(5.1)).isFalse();

@@ -17,6 +17,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,6 +110,15 @@ abstract class ScriptedGatewayFixture {
     final Gateway gateway;
     volatile Predicate<GridUpdate<?>> failingUpdates = update -> false;
     volatile Predicate<GridUpdate<?>> rejectedUpdates = update -> false;
+
+    /** Updates that are applied, but whose futures fail as after a timeout. */
+    volatile Predicate<GridUpdate<?>> unansweredUpdates = update -> false;
+
+    /** While it is incomplete, point updates are applied and their results wait. */
+    volatile CompletableFuture<Void> pointResultGate = CompletableFuture.completedFuture(null);
+
+    final AtomicInteger pointUpdateCount = new AtomicInteger();
+
     private volatile boolean killed;
     private int deliveredCount;
 
@@ -157,7 +168,15 @@ abstract class ScriptedGatewayFixture {
         if (rejectedUpdates.test(update)) {
           throw new RejectedMessageException("injected rejection");
         }
-        return CompletableFuture.completedFuture(applyUpdate(SUBSTATION, update));
+        R receipt = applyUpdate(SUBSTATION, update);
+        if (unansweredUpdates.test(update)) {
+          return CompletableFuture.failedFuture(new IOException("injected timeout"));
+        }
+        if (update instanceof PointUpdate) {
+          pointUpdateCount.incrementAndGet();
+          return pointResultGate.thenApply(unused -> receipt);
+        }
+        return CompletableFuture.completedFuture(receipt);
       } catch (RejectedMessageException e) {
         return CompletableFuture.failedFuture(Rejections.createRejection(e.getMessage()));
       }
