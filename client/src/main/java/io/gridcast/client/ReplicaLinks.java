@@ -140,6 +140,7 @@ final class ReplicaLinks implements LinkListener {
   public void onOpen(Link link, long nowNanos) {
     int slot = findSlot(link);
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+    link.useSparseHeartbeats();
     link.send(helloFrame);
     links[slot].onOpen(link.getRemoteKey(), nowNanos);
     updateLinkMasks();

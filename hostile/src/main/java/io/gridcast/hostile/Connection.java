@@ -65,6 +65,11 @@ final class Connection implements Link {
   }
 
   @Override
+  public void useSparseHeartbeats() {
+    wire.useSparseHeartbeats();
+  }
+
+  @Override
   public void close() {
     interceptor.closeConnection(this);
   }

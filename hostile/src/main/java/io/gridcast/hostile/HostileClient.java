@@ -133,6 +133,7 @@ public final class HostileClient implements LinkListener {
       Link link = links[slot];
       if (link == null && nowNanos >= dialNanos[slot]) {
         link = network.connect(slot, this);
+        link.useSparseHeartbeats();
         link.send(new ClientFrame.Hello(credential).encode());
         links[slot] = link;
         dialNanos[slot] = nowNanos + REDIAL_NANOS;

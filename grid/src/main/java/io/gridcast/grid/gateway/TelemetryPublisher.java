@@ -142,6 +142,7 @@ final class TelemetryPublisher {
    * Publishes each point's committed value as not topical, for the followers of the group stream.
    * Reads derive the same from the lease, so this gives up at the first failure.
    */
+  @SuppressWarnings("FutureReturnValueIgnored") // drainUpdates reports a failure.
   void invalidatePoints() throws InterruptedException {
     queue.drainUpdates();
     overtakenReports.forEach(
@@ -154,8 +155,8 @@ final class TelemetryPublisher {
     GatewayOrigin origin = new GatewayOrigin(lease.getLeaseId());
     for (PointUpdate update : queue.getCommittedUpdates()) {
       Quality quality = update.quality().withFlag(Quality.Flag.NOT_TOPICAL);
-      CompletableFuture<?> unused =
-          invalidations.addUpdate(update.withAlarm(false).withQuality(quality).withOrigin(origin));
+
+      invalidations.addUpdate(update.withAlarm(false).withQuality(quality).withOrigin(origin));
     }
     if (!invalidations.drainUpdates()) {
       log.accept("cannot publish points as not topical: the group did not commit an update");

@@ -4,6 +4,9 @@ import io.gridcast.wormhole.api.VerificationKey;
 
 /** An ordered, authenticated stream of frames. Only the thread that owns its core may use it. */
 public interface Link {
+  /** One heartbeat a second on 7 links would take 16 kbit/s. */
+  int SPARSE_HEARTBEAT_FACTOR = 10;
+
   /** Returns the key that the other end proved. Valid from {@link LinkListener#onOpen}. */
   VerificationKey getRemoteKey();
 
@@ -23,6 +26,17 @@ public interface Link {
 
   /** Stops or resumes the delivery of frames. Stopping applies backpressure and loses nothing. */
   void setReading(boolean reading);
+
+  /** Returns whether a frame has begun to arrive. A link that moves whole frames never has one. */
+  default boolean hasPartialFrame() {
+    return false;
+  }
+
+  /**
+   * Makes heartbeats, if the link has any, {@link #SPARSE_HEARTBEAT_FACTOR} times rarer, and
+   * extends the silence timeout by two of them. Both ends of a client's link call it.
+   */
+  default void useSparseHeartbeats() {}
 
   /** Closes the link. Its listener gets no further call, not even {@code onClose}. */
   void close();

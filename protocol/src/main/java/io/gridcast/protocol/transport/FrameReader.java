@@ -13,6 +13,10 @@ final class FrameReader {
   private byte @Nullable [] body;
   private int bodyOffset;
 
+  boolean hasPartialFrame() {
+    return body != null;
+  }
+
   int getMaxFrameBytes() {
     return maxFrameBytes;
   }

@@ -107,4 +107,8 @@ final class TlsChannel {
   int getUnsentBytes() {
     return unsent.remaining();
   }
+
+  boolean hasInput() {
+    return input.hasRemaining();
+  }
 }

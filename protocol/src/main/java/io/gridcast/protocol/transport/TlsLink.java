@@ -45,7 +45,8 @@ final class TlsLink implements Link, ChannelHandler {
   private boolean awaitingWritable;
   private boolean writeFailed;
   private boolean closed;
-  private boolean sentInInterval;
+  private int heartbeatIntervalCount = 1;
+  private int idleIntervalCount = 1;
   private int silentIntervalCount;
   private int controlRecordCount;
 
@@ -90,6 +91,16 @@ final class TlsLink implements Link, ChannelHandler {
         scheduleRead();
       }
     }
+  }
+
+  @Override
+  public boolean hasPartialFrame() {
+    return reader.hasPartialFrame() || (connection != null && connection.channel().hasInput());
+  }
+
+  @Override
+  public void useSparseHeartbeats() {
+    heartbeatIntervalCount = SPARSE_HEARTBEAT_FACTOR;
   }
 
   @Override
@@ -153,15 +164,15 @@ final class TlsLink implements Link, ChannelHandler {
     if (connection == null || closed) {
       return;
     }
-    if (reading && ++silentIntervalCount > maxSilentIntervals) {
+    if (reading && ++silentIntervalCount > maxSilentIntervals + 2 * (heartbeatIntervalCount - 1)) {
       fail();
       return;
     }
-    if (!sentInInterval) {
+    if (idleIntervalCount >= heartbeatIntervalCount) {
       writer.addHeartbeat();
       flush();
     }
-    sentInInterval = false;
+    idleIntervalCount++;
     controlRecordCount = 0;
   }
 
@@ -272,7 +283,7 @@ final class TlsLink implements Link, ChannelHandler {
           while (frames.hasRemaining()) {
             channel.wrapRecord(frames, records);
           }
-          sentInInterval = true;
+          idleIntervalCount = 0;
         }
         network.countSentBytes(channel.finishWrite(scratch));
       } while (!writer.isEmpty() && channel.getUnsentBytes() == 0);

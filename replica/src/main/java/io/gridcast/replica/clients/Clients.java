@@ -102,6 +102,7 @@ public final class Clients {
     account.links.add(clientLink);
     links.put(link, clientLink);
     link.setMaxFrameBytes(MAX_CLIENT_FRAME_BYTES);
+    link.useSparseHeartbeats();
     link.setReading(!pausedAccounts.contains(account));
     if (viewUpdate != null) {
       link.send(viewUpdate);

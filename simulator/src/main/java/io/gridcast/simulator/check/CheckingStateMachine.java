@@ -11,6 +11,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 
@@ -21,6 +22,11 @@ import java.util.Objects;
 public final class CheckingStateMachine implements StateMachine {
   /** Events go to the substations with an index below this. */
   public static final int RECIPIENT_COUNT = 2;
+
+  /** The result of a query of this key is padded to {@link #LARGE_RESULT_BYTES}. */
+  public static final int LARGE_RESULT_KEY = TestMessage.KEY_COUNT - 1;
+
+  public static final int LARGE_RESULT_BYTES = 64 * 1024;
 
   private static final byte[] CHAIN_KEY = {(byte) 0xff};
   private static final long EVENT_LIFETIME_MICROS = 500_000;
@@ -69,12 +75,14 @@ public final class CheckingStateMachine implements StateMachine {
   /** Returns a digest of the chain and of a range of entries. */
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
-    byte[] fromKey = {(byte) TestMessage.decode(message.payload()).key()};
+    int key = TestMessage.decode(message.payload()).key();
+    byte[] fromKey = {(byte) key};
     Encoder encoder = new Encoder(1024).putBytes(readValue(state, CHAIN_KEY));
     for (Map.Entry<byte[], byte[]> entry : state.scan(fromKey, CHAIN_KEY, SCAN_LENGTH)) {
       encoder.putBytes(entry.getKey()).putBytes(entry.getValue());
     }
-    return Digest.compute(encoder.toBytes()).encode();
+    byte[] result = Digest.compute(encoder.toBytes()).encode();
+    return key == LARGE_RESULT_KEY ? Arrays.copyOf(result, LARGE_RESULT_BYTES) : result;
   }
 
   @Override

@@ -115,6 +115,7 @@ public final class RawClient {
                 links.remove(slot, closed);
               }
             });
+    link.useSparseHeartbeats();
     link.send(new ClientFrame.Hello(credential).encode());
     return link;
   }

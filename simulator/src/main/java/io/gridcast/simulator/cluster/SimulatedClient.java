@@ -61,11 +61,19 @@ public final class SimulatedClient {
 
   /** Starts the client. A substation follows its outbox, and a console the other two streams. */
   public SimulatedClient(Environment environment, SimulatedGroup group, ClientId id) {
+    this(
+        environment,
+        group,
+        id,
+        environment.getMachine(
+            Thresholds.SLOT_COUNT + id.index() % Environment.CLIENT_MACHINE_COUNT));
+  }
+
+  public SimulatedClient(
+      Environment environment, SimulatedGroup group, ClientId id, Machine machine) {
     this.environment = environment;
     this.group = group;
-    machine =
-        environment.getMachine(
-            Thresholds.SLOT_COUNT + id.index() % Environment.CLIENT_MACHINE_COUNT);
+    this.machine = machine;
     signer = environment.getKeys().createSigner();
     credential = group.issueCredential(id, signer.getKey());
     addresses = group::getAddress;

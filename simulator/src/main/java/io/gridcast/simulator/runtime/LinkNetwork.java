@@ -22,6 +22,7 @@ public final class LinkNetwork {
   private final int socketBufferBytes;
   private final Map<Address, Endpoint> listeners = new HashMap<>();
   private final Set<SimulatedLink> openLinks = new LinkedHashSet<>();
+  private final Map<Machine, AccessLink> accessLinks = new HashMap<>();
   private Observer observer = (link, frame) -> {};
 
   /** A listening socket. */
@@ -44,6 +45,11 @@ public final class LinkNetwork {
 
   public NetworkConditions getConditions() {
     return conditions;
+  }
+
+  /** Sends all later traffic of {@code machine} through {@code accessLink}. */
+  public void setAccessLink(Machine machine, AccessLink accessLink) {
+    accessLinks.put(machine, accessLink);
   }
 
   public void setObserver(Observer observer) {
@@ -84,6 +90,15 @@ public final class LinkNetwork {
   /** Returns the links that {@code process} has not closed. */
   public List<SimulatedLink> getLinks(SimulatedProcess process) {
     return openLinks.stream().filter(link -> link.getProcess() == process).toList();
+  }
+
+  /** Returns when a frame has passed the access link of either machine, if there is one. */
+  AccessLink.Arrival passAccessLink(
+      Machine source, Machine destination, int frameBytes, long nowNanos) {
+    AccessLink link = accessLinks.getOrDefault(source, accessLinks.get(destination));
+    return link == null
+        ? new AccessLink.Arrival(nowNanos, nowNanos)
+        : link.transmitFrame(accessLinks.containsKey(source), frameBytes, nowNanos);
   }
 
   Scheduler getScheduler() {

@@ -18,6 +18,10 @@ public final class SimulatedLink implements Link {
   private static final byte[] OPEN = new byte[0];
   private static final byte[] CLOSE = new byte[0];
   private static final long SILENCE_TIMEOUT_NANOS = 8 * Nanos.SECOND;
+
+  /** What each end sends in a TLS handshake. */
+  private static final int HANDSHAKE_BYTES = 1400;
+
   private static final int FRAMES_PER_ROUND = 16;
   private static final long MIN_RETRANSMIT_NANOS = 20 * Nanos.MILLISECOND;
   private static final long MAX_RETRANSMIT_NANOS = Nanos.SECOND;
@@ -31,6 +35,8 @@ public final class SimulatedLink implements Link {
   private final List<byte[]> unsent = new ArrayList<>();
   private @Nullable SimulatedLink peer;
   private long silentNanos;
+  private int heartbeatIntervalCount = 1;
+  private int idleIntervalCount;
   private long retransmitNanos = MIN_RETRANSMIT_NANOS;
   private int unreadBytes;
   private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
@@ -39,7 +45,7 @@ public final class SimulatedLink implements Link {
   private boolean isReading = true;
   private boolean isReadQueued;
 
-  private record Segment(long arrivalNanos, byte[] frame) {}
+  private record Segment(long firstPacketNanos, long arrivalNanos, byte[] frame) {}
 
   SimulatedLink(LinkNetwork network, LinkNetwork.Endpoint owner, LinkNetwork.Address address) {
     this.network = network;
@@ -99,6 +105,19 @@ public final class SimulatedLink implements Link {
   }
 
   @Override
+  public boolean hasPartialFrame() {
+    Segment next = peer == null ? null : peer.inFlight.peek();
+    return next != null
+        && next.firstPacketNanos < next.arrivalNanos
+        && next.firstPacketNanos <= network.getScheduler().getNowNanos();
+  }
+
+  @Override
+  public void useSparseHeartbeats() {
+    heartbeatIntervalCount = SPARSE_HEARTBEAT_FACTOR;
+  }
+
+  @Override
   public void close() {
     if (!isClosed) {
       isClosed = true;
@@ -151,7 +170,10 @@ public final class SimulatedLink implements Link {
                   .getConditions()
                   .isReachable(getRemoteProcess().getMachine(), getProcess().getMachine());
       silentNanos = isHeard ? 0 : silentNanos + elapsedNanos;
-      if (silentNanos >= SILENCE_TIMEOUT_NANOS) {
+      if (++idleIntervalCount >= heartbeatIntervalCount) {
+        passAccessLink(0, network.getScheduler().getNowNanos());
+      }
+      if (silentNanos >= SILENCE_TIMEOUT_NANOS + 2 * elapsedNanos * (heartbeatIntervalCount - 1)) {
         receiveFrame(CLOSE);
       }
     }
@@ -174,15 +196,24 @@ public final class SimulatedLink implements Link {
   }
 
   private void enqueueSegment(byte[] frame) {
-    long arrivalNanos =
-        getProcess().getSimulatedNanos()
-            + network
-                .getConditions()
-                .drawDelayNanos(getProcess().getMachine(), getRemoteProcess().getMachine());
+    AccessLink.Arrival arrival =
+        passAccessLink(
+            frame == OPEN ? HANDSHAKE_BYTES : frame.length, getProcess().getSimulatedNanos());
+    long delayNanos =
+        network
+            .getConditions()
+            .drawDelayNanos(getProcess().getMachine(), getRemoteProcess().getMachine());
+    long arrivalNanos = arrival.lastNanos() + delayNanos;
     if (inFlight.isEmpty()) {
       transmitTimer.scheduleAt(arrivalNanos);
     }
-    inFlight.add(new Segment(arrivalNanos, frame));
+    inFlight.add(new Segment(arrival.firstNanos() + delayNanos, arrivalNanos, frame));
+  }
+
+  private AccessLink.Arrival passAccessLink(int frameBytes, long nowNanos) {
+    idleIntervalCount = 0;
+    return network.passAccessLink(
+        getProcess().getMachine(), getRemoteProcess().getMachine(), frameBytes, nowNanos);
   }
 
   private void transmitSegments() {

@@ -50,6 +50,7 @@ final class TrainingClient implements LinkListener {
           Link link = network.connect(slot, this);
           links.add(link);
           link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
+          link.useSparseHeartbeats();
           link.send(new ClientFrame.Hello(credential).encode());
           link.send(
               new ClientFrame.LeaseRequest(Digest.compute(credential.encode()), true).encode());
