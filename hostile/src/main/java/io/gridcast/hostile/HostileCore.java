@@ -61,6 +61,11 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return core.getAppliedIndex();
+  }
+
+  @Override
   public void onOpen(Link link, long nowNanos) {
     acceptedLinkListener.onOpen(link, nowNanos);
   }

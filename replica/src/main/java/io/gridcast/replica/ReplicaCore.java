@@ -104,6 +104,7 @@ public final class ReplicaCore implements ReplicaHandler {
     return context.getView();
   }
 
+  @Override
   public long getAppliedIndex() {
     return executor.getAppliedIndex();
   }

@@ -18,4 +18,7 @@ public interface ReplicaHandler extends LinkListener {
    * @return when to poll again if nothing happens before
    */
   long poll(long nowNanos);
+
+  /** Returns the index of the last applied entry. */
+  long getAppliedIndex();
 }

@@ -32,4 +32,20 @@ public record ReplicaPorts(
     LongSupplier clock,
     LongSupplier random,
     List<RosterUpdate> hostRoster,
-    Consumer<RosterUpdate> rosterSink) {}
+    Consumer<RosterUpdate> rosterSink) {
+
+  public ReplicaPorts withWormhole(WormholePort port) {
+    return new ReplicaPorts(
+        key,
+        network,
+        port,
+        batchLog,
+        stateStore,
+        verifier,
+        spareThread,
+        clock,
+        random,
+        hostRoster,
+        rosterSink);
+  }
+}

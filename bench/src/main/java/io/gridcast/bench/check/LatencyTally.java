@@ -8,6 +8,7 @@ import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.GroupSummary.LateMessage;
 import io.gridcast.bench.result.LatencyHistogram;
 import io.gridcast.bench.result.MessageCounts;
+import io.gridcast.bench.result.SlowMessage;
 import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.Command;
@@ -29,6 +30,7 @@ final class LatencyTally {
   private final LatencyHistogram commandLatency = new LatencyHistogram();
   private final Map<Long, LatencyHistogram> latencyByIncompleteView = new TreeMap<>();
   private final List<LateMessage> lateMessages = new ArrayList<>();
+  private final SlowMessages slowMessages;
   private final LatencyHistogram claimLatency = new LatencyHistogram();
 
   /** The scheduled time of each measured command, and the time of each grant. */
@@ -42,6 +44,8 @@ final class LatencyTally {
   LatencyTally(
       Workload workload, Map<Long, LatencyHistogram> timeline, LatencyHistogram scheduleLateness) {
     this.deadlineMicros = Math.round(workload.expectations().deadlineMillis() * 1000);
+    slowMessages =
+        new SlowMessages(SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis()));
     this.timeline = timeline;
     this.scheduleLateness = scheduleLateness;
   }
@@ -64,6 +68,9 @@ final class LatencyTally {
     }
     scheduleLateness.recordMicros(invocation.sentMicros() - invocation.scheduledMicros());
     latency.recordMicros(latencyMicros);
+    if (isCompleted) {
+      slowMessages.addCall(call, latencyMicros);
+    }
     if (invocation.kind() == Invocation.Kind.COMMAND) {
       commandLatency.recordMicros(latencyMicros);
       lateCommandCount += latencyMicros > deadlineMicros ? 1 : 0;
@@ -114,6 +121,7 @@ final class LatencyTally {
         claimLatency,
         latencyByIncompleteView,
         lateMessages,
+        slowMessages.listMessages(),
         lastLogIndex,
         streamViews,
         coverage);

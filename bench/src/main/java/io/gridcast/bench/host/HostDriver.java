@@ -4,6 +4,7 @@ import io.gridcast.bench.RunClock;
 import io.gridcast.bench.Tasks;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.SlowMessage;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
@@ -12,6 +13,7 @@ import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.hostile.HostileReplicaMain;
+import io.gridcast.replica.process.CommitTracer;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -48,11 +50,12 @@ public final class HostDriver {
               PartitionedWormholeMain.class,
               GridUpdate.class);
     }
+    long traceMicros = SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis()) / 2;
     return new LaunchOptions(
         options.wormholeMainClass(),
         options.replicaMainClass(),
         options.extraClassPath(),
-        options.extraJvmOptions(),
+        List.of("-D" + CommitTracer.THRESHOLD_PROPERTY + "=" + traceMicros),
         false,
         log);
   }
@@ -108,6 +111,7 @@ public final class HostDriver {
     tasks.add(Tasks.startThread("bench-sampler", this::sampleUntilFinished));
     Tasks.joinAll(tasks);
     sampler.recordFinalState();
+    HostLogs.journalSlowCommits(context);
     context.audit().readNewLines();
     context.journal().append(new HostRecord.End(context.clock().getMicros()));
     context.journal().sync();

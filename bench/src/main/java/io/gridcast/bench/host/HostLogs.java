@@ -1,45 +1,71 @@
 package io.gridcast.bench.host;
 
+import io.gridcast.bench.result.HostRecord;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.host.Host;
+import io.gridcast.replica.process.CommitTrace;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Saves the ends of a host's process logs, which explain a failed run, in one bounded file. */
 public final class HostLogs {
   private static final int MAX_TOTAL_BYTES = 256 * 1024;
+  private static final int MAX_TRACES_PER_FILE = 300;
 
   private HostLogs() {}
 
   public static void saveLogs(Host host, Path outputDirectory) throws IOException {
-    Path auditLog = host.getWormholeConfig().getAuditFile();
-    List<Path> files =
-        FileTrees.listTree(host.getBundle().getLogDirectory()).stream()
-            .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
-            .filter(file -> !file.equals(auditLog))
-            .toList();
+    List<Path> files = listLogFiles(host);
     Path directory = Files.createDirectories(outputDirectory.resolve("logs"));
     String name = "host-" + HostDriver.getHostIndex(host.getBundle()) + ".log";
-    try (Writer output = Files.newBufferedWriter(directory.resolve(name))) {
+    try (Writer output =
+        Files.newBufferedWriter(directory.resolve(name), StandardCharsets.ISO_8859_1)) {
       for (Path file : files) {
+        String text =
+            readLines(file)
+                .filter(line -> CommitTrace.parseLine(line).isEmpty())
+                .collect(Collectors.joining("\n", "", "\n"));
         output.write("==> " + file.getFileName() + " <==\n");
-        output.write(readTail(file, MAX_TOTAL_BYTES / files.size()));
+        output.write(text.substring(Math.max(0, text.length() - MAX_TOTAL_BYTES / files.size())));
       }
     }
   }
 
-  private static String readTail(Path file, int maxBytes) throws IOException {
-    try (RandomAccessFile input = new RandomAccessFile(file.toFile(), "r")) {
-      long length = input.length();
-      byte[] bytes = new byte[(int) Math.min(maxBytes, length)];
-      input.seek(length - bytes.length);
-      input.readFully(bytes);
-      return new String(bytes, StandardCharsets.UTF_8);
+  /** Journals the slowest commits in each replica's log. */
+  static void journalSlowCommits(HostContext context) throws IOException {
+    for (Path file : listLogFiles(context.control().getHost())) {
+      List<String> lines =
+          readLines(file)
+              .flatMap(line -> CommitTrace.parseLine(line).stream())
+              .sorted(
+                  Comparator.comparingLong(
+                      trace -> Math.min(0, trace.readMicros()) - trace.appliedMicros()))
+              .limit(MAX_TRACES_PER_FILE)
+              .map(CommitTrace::formatLine)
+              .toList();
+      if (!lines.isEmpty()) {
+        context.journal().append(new HostRecord.SlowCommits(context.index(), lines));
+      }
     }
+  }
+
+  private static List<Path> listLogFiles(Host host) throws IOException {
+    Path auditLog = host.getWormholeConfig().getAuditFile();
+    return FileTrees.listTree(host.getBundle().getLogDirectory()).stream()
+        .filter(file -> Files.isRegularFile(file) && file.toFile().length() > 0)
+        .filter(file -> !file.equals(auditLog))
+        .toList();
+  }
+
+  /** A replica may have written any bytes, and this encoding keeps them as they are. */
+  private static Stream<String> readLines(Path file) throws IOException {
+    return Files.readString(file, StandardCharsets.ISO_8859_1).lines();
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.bench.host;
 
+import io.gridcast.bench.result.HostRecord;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -38,6 +39,16 @@ final class ProcessFiles {
             cpuTicks * MILLIS_PER_TICK,
             Long.parseLong(fields[17]),
             Long.parseLong(fields[19])));
+  }
+
+  static HostRecord.MachineCpu readMachineCpu(int host, long second) {
+    // After the label: user, nice, system, idle, iowait, irq, softirq and steal.
+    long[] millis =
+        Arrays.stream(readFile("stat").split("\\s+", 10), 1, 9)
+            .mapToLong(ticks -> Long.parseLong(ticks) * MILLIS_PER_TICK)
+            .toArray();
+    long busyMillis = millis[0] + millis[1] + millis[2] + millis[5] + millis[6];
+    return new HostRecord.MachineCpu(host, second, busyMillis, millis[7]);
   }
 
   static boolean isStopped(ProcessHandle process) {
@@ -98,8 +109,12 @@ final class ProcessFiles {
   }
 
   private static String readFile(long pid, String name) {
+    return readFile(pid + "/" + name);
+  }
+
+  private static String readFile(String name) {
     try {
-      return Files.readString(Path.of("/proc/" + pid + "/" + name), StandardCharsets.ISO_8859_1);
+      return Files.readString(Path.of("/proc", name), StandardCharsets.ISO_8859_1);
     } catch (IOException processExited) {
       return "";
     }

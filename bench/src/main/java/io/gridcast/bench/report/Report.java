@@ -45,6 +45,8 @@ public record Report(
     long viewComparisons,
     Setup setup,
     List<FaultResult> faults,
+    List<MachineLoad> machines,
+    LatencyTrace trace,
     List<LateMessage> firstLateMessages,
     List<RebuildResult> rebuildList,
     List<LatencySample> latencyTimeline,
@@ -88,6 +90,9 @@ public record Report(
 
   /** Whether the load generators kept their schedule, and the cores that they used. */
   public record Generators(Percentiles scheduleLatenessMs, double cpuCores) {}
+
+  /** The mean cores that a host's whole machine used, and that its hypervisor withheld. */
+  public record MachineLoad(int host, double busyCores, double stolenCores) {}
 
   /** The size of the run. */
   public record Setup(

@@ -196,6 +196,11 @@ public final class ReportBuilder {
         viewComparisonCount,
         describeSetup(),
         faultResults,
+        resources.listMachineLoads(),
+        LatencyTrace.create(
+            groups,
+            results.listRecords(HostRecord.SlowCommits.class),
+            workload.expectations().deadlineMillis()),
         listFirstLateMessages(),
         rebuilds.listResults(),
         createLatencyTimeline(),

@@ -2,6 +2,7 @@ package io.gridcast.bench.report;
 
 import io.gridcast.bench.report.Report.ResourceSample;
 import io.gridcast.bench.result.HostRecord;
+import io.gridcast.bench.result.HostRecord.MachineCpu;
 import io.gridcast.bench.result.HostRecord.Resources;
 import io.gridcast.bench.result.HostRecord.Usage;
 import io.gridcast.bench.result.RunResults;
@@ -58,6 +59,24 @@ final class ResourceAnalysis {
         usages.stream().mapToDouble(Usage::controlBudgetShare).max().orElse(0),
         usages.stream().mapToLong(Usage::wormholeLatenessMicros).max().orElse(0) / 1000.0,
         usages.stream().mapToLong(Usage::wormholeSyncMicros).max().orElse(0) / 1000.0);
+  }
+
+  List<Report.MachineLoad> listMachineLoads() {
+    Map<Integer, MachineCpu> firstSamples = new HashMap<>();
+    Map<Integer, Report.MachineLoad> loads = new TreeMap<>();
+    for (MachineCpu sample : results.listRecords(MachineCpu.class)) {
+      if (sample.second() >= 0 && sample.second() <= sampledSeconds) {
+        MachineCpu first = firstSamples.computeIfAbsent(sample.host(), host -> sample);
+        double millis = 1000.0 * Math.max(1, sample.second() - first.second());
+        loads.put(
+            sample.host(),
+            new Report.MachineLoad(
+                sample.host(),
+                (sample.busyMillis() - first.busyMillis()) / millis,
+                (sample.stolenMillis() - first.stolenMillis()) / millis));
+      }
+    }
+    return List.copyOf(loads.values());
   }
 
   List<ResourceSample> createTimeline() {

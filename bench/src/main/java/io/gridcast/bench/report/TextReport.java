@@ -6,6 +6,8 @@ import io.gridcast.bench.result.Violation;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** The headline figures of a report, for the terminal and the top of report.html. */
 public final class TextReport {
@@ -89,9 +91,25 @@ public final class TextReport {
             channel.wormholeSyncMaxMs(),
             channel.wormholeLatenessMaxMs(),
             report.checkpointPauseMaxMs()));
+    figures.put(
+        "machines",
+        report.machines().stream()
+            .map(
+                load ->
+                    String.format(Locale.ROOT, "%.1f+%.1f", load.busyCores(), load.stolenCores()))
+            .collect(Collectors.joining(", ", "", " cores busy + stolen")));
+    figures.put("slow messages", formatStages(report.trace().meanMs()));
+    figures.put("late messages", formatStages(report.trace().lateMeanMs()));
     figures.put("batches", formatBatches(report.batches()));
     figures.put("checked", formatCoverage(report));
     return figures;
+  }
+
+  private static String formatStages(Map<String, Double> stageMillis) {
+    StringJoiner text = new StringJoiner(", ", "mean ms: ", "").setEmptyValue("none traced");
+    stageMillis.forEach(
+        (stage, millis) -> text.add(String.format(Locale.ROOT, "%s %.1f", stage, millis)));
+    return text.toString();
   }
 
   private static String formatCoverage(Report report) {

@@ -18,6 +18,7 @@ public record GroupSummary(
     LatencyHistogram claimLatency,
     Map<Long, LatencyHistogram> latencyByIncompleteView,
     List<LateMessage> firstLateMessages,
+    List<SlowMessage> slowMessages,
     long lastLogIndex,
     StreamViews streamViews,
     Coverage coverage) {

@@ -19,6 +19,8 @@ import java.util.Map;
   @JsonSubTypes.Type(HostRecord.CellLog.class),
   @JsonSubTypes.Type(HostRecord.Strike.class),
   @JsonSubTypes.Type(HostRecord.WormholeExit.class),
+  @JsonSubTypes.Type(HostRecord.SlowCommits.class),
+  @JsonSubTypes.Type(HostRecord.MachineCpu.class),
   @JsonSubTypes.Type(HostRecord.End.class)
 })
 public sealed interface HostRecord {
@@ -102,6 +104,13 @@ public sealed interface HostRecord {
 
   /** The wormhole exited although no fault killed it. */
   record WormholeExit(long timeMicros, String evidence) implements HostRecord {}
+
+  /** The lines of one replica's log that trace its slow commits. */
+  record SlowCommits(int host, List<String> lines) implements HostRecord {}
+
+  /** The whole machine's CPU time since its boot, and the time that a hypervisor withheld. */
+  record MachineCpu(int host, long second, long busyMillis, long stolenMillis)
+      implements HostRecord {}
 
   /** The last line of a host that completed the run. */
   record End(long timeMicros) implements HostRecord {}

@@ -394,6 +394,7 @@ class ReportBuilderTest {
             latency,
             latencyByView,
             List.of(),
+            List.of(),
             LAST_LOG_INDEX,
             streamViews,
             Coverage.ZERO);

@@ -127,7 +127,8 @@ public final class ReplicaProcess {
             launch.readRoster(),
             new RosterExporter(launch.directory()));
     ReplicaHandler core =
-        assembly.createHandler(
+        TracingHandler.createHandler(
+            assembly,
             config.createSettings(launch.slot()),
             ports,
             version -> monitor.wrapApplication(version, applications.getApplication(version)));

@@ -1,0 +1,126 @@
+package io.gridcast.bench.report;
+
+import io.gridcast.bench.result.GroupSummary;
+import io.gridcast.bench.result.HostRecord.SlowCommits;
+import io.gridcast.bench.result.SlowMessage;
+import io.gridcast.replica.process.CommitTrace;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Where the slow messages spent their time, along the path of the vote that completed the quorum
+ * and of the reply that completed the match.
+ *
+ * @param meanMs by stage, over all traced messages
+ * @param lateMeanMs the same over those that missed the deadline
+ */
+public record LatencyTrace(
+    long count, Map<String, Double> meanMs, Map<String, Double> lateMeanMs, List<Message> slowest) {
+  private static final int MAX_EXAMPLES = 200;
+
+  /** The error of relating two machines' clocks. */
+  private static final long TOLERANCE_MICROS = 2000;
+
+  /**
+   * The stages add up to the latency, except {@code core_wait}, which overlaps the others.
+   *
+   * @param voterHost the host of the deciding vote, or -1 if no voter was slow
+   * @param replierHost likewise for the deciding reply
+   */
+  public record Message(
+      int group,
+      long logIndex,
+      double atS,
+      double latencyMs,
+      int voterHost,
+      int replierHost,
+      Map<String, Double> stagesMs) {}
+
+  /** One host's trace of a commit. */
+  record HostTrace(int host, CommitTrace trace) {
+    static final HostTrace NONE = new HostTrace(-1, new CommitTrace(0, 0, true, 0, 0, 0, 0, 0));
+  }
+
+  static LatencyTrace create(
+      List<GroupSummary> groups, List<SlowCommits> commits, double deadlineMillis) {
+    Map<List<Number>, List<HostTrace>> traces = new HashMap<>();
+    for (SlowCommits host : commits) {
+      for (String line : host.lines()) {
+        CommitTrace.parseLine(line)
+            .ifPresent(
+                trace ->
+                    traces
+                        .computeIfAbsent(
+                            List.of(trace.group(), trace.index()), key -> new ArrayList<>())
+                        .add(new HostTrace(host.host(), trace)));
+      }
+    }
+    List<Message> messages = new ArrayList<>();
+    for (GroupSummary group : groups) {
+      for (SlowMessage message : group.slowMessages()) {
+        List<Number> key = List.of(group.group(), message.logIndex());
+        messages.add(attributeLatency(group.group(), message, traces.getOrDefault(key, List.of())));
+      }
+    }
+    messages.sort(Comparator.comparingDouble(Message::latencyMs).reversed());
+    return new LatencyTrace(
+        messages.size(),
+        computeMeans(messages),
+        computeMeans(
+            messages.stream().filter(message -> message.latencyMs > deadlineMillis).toList()),
+        messages.stream().limit(MAX_EXAMPLES).toList());
+  }
+
+  static Message attributeLatency(int group, SlowMessage message, List<HostTrace> traces) {
+    HostTrace voter =
+        findLatest(traces.stream().filter(host -> host.trace.voted()), CommitTrace::voteMicros, 0)
+            .orElse(HostTrace.NONE);
+    HostTrace replier =
+        findLatest(traces.stream(), CommitTrace::appliedMicros, message.answeredMicros())
+            .orElse(HostTrace.NONE);
+    long applyMicros = replier.trace.appliedMicros() - replier.trace.noticeMicros();
+    Map<String, Double> stages = new LinkedHashMap<>();
+    stages.put("client", (message.sentMicros() - message.scheduledMicros()) / 1e3);
+    stages.put("network_in", (voter.trace.readMicros() - message.sentMicros()) / 1e3);
+    stages.put("sync", (voter.trace.voteMicros() - voter.trace.readMicros()) / 1e3);
+    stages.put("tally", -voter.trace.voteMicros() / 1e3);
+    stages.put("cell_log", replier.trace.noticeMicros() / 1e3);
+    stages.put("fetch", (replier.trace.voted() ? 0 : applyMicros) / 1e3);
+    stages.put("apply", (replier.trace.voted() ? applyMicros : 0) / 1e3);
+    stages.put("network_out", (message.answeredMicros() - replier.trace.appliedMicros()) / 1e3);
+    stages.put("delivery", (message.completedMicros() - message.answeredMicros()) / 1e3);
+    stages.put(
+        "core_wait", Math.max(voter.trace.coreWaitMicros(), replier.trace.coreWaitMicros()) / 1e3);
+    return new Message(
+        group,
+        message.logIndex(),
+        message.atS(),
+        message.computeLatencyMicros() / 1e3,
+        voter.host,
+        replier.host,
+        stages);
+  }
+
+  private static Optional<HostTrace> findLatest(
+      Stream<HostTrace> traces, ToLongFunction<CommitTrace> time, long limitMicros) {
+    return traces
+        .filter(host -> time.applyAsLong(host.trace) <= limitMicros + TOLERANCE_MICROS)
+        .max(Comparator.comparingLong(host -> time.applyAsLong(host.trace)));
+  }
+
+  private static Map<String, Double> computeMeans(List<Message> messages) {
+    Map<String, Double> means = new LinkedHashMap<>();
+    for (Message message : messages) {
+      message.stagesMs.forEach(
+          (stage, millis) -> means.merge(stage, millis / messages.size(), Double::sum));
+    }
+    return means;
+  }
+}

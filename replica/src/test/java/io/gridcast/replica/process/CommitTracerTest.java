@@ -1,0 +1,41 @@
+package io.gridcast.replica.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry.BatchCommitted;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitTracerTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private final List<String> lines = new ArrayList<>();
+  private long coreWaitNanos;
+  private final CommitTracer tracer =
+      new CommitTracer(3, 25 * MILLISECOND, () -> coreWaitNanos, lines::add);
+
+  @Test
+  void printsOnlyTheSlowCommit() {
+    runCommit(1, 0, 1, 2, 2);
+    assertThat(lines).isEmpty();
+
+    coreWaitNanos = 4 * MILLISECOND;
+    runCommit(2, 950, 990, 992, 1002);
+
+    // The offset of the clocks may have drifted by 0.5 ms in that second.
+    assertThat(lines).containsExactly("trace-v1 3 2 true -42500 -2500 9500 9500 4000\n");
+  }
+
+  private void runCommit(
+      long index, long readMillis, long voteMillis, long commitMillis, long noticeMillis) {
+    Digest digest = new Digest(index, 0, 0, 0);
+    tracer.beginRound(readMillis * MILLISECOND);
+    tracer.recordVote(digest, voteMillis * MILLISECOND);
+    long timestampMicros = 1_800_000_000_000_000L + commitMillis * 1000;
+    tracer.recordCommit(
+        new BatchCommitted(index, timestampMicros, 7, 0, digest), noticeMillis * MILLISECOND);
+    tracer.finishRound(index, noticeMillis * MILLISECOND);
+  }
+}
