@@ -28,6 +28,7 @@ public final class ObservedStateMachine implements StateMachine {
   private final HistoryChecker checker;
   private final String replicaName;
   private final BooleanSupplier isCorrect;
+  private Consumer<Message> callListener = message -> {};
   private int nextPosition = -1;
   private StateMachine application = new CheckingStateMachine(Digest.ZERO);
 
@@ -78,6 +79,11 @@ public final class ObservedStateMachine implements StateMachine {
     this.isCorrect = isCorrect;
   }
 
+  /** Sets the listener for each update and query, without predictions. */
+  public void setCallListener(Consumer<Message> callListener) {
+    this.callListener = callListener;
+  }
+
   public void setVersion(Digest version) {
     application = new CheckingStateMachine(version);
   }
@@ -92,6 +98,7 @@ public final class ObservedStateMachine implements StateMachine {
     if (ReadPredictor.isPrediction(transaction)) {
       return application.applyUpdate(message, transaction);
     }
+    callListener.accept(message);
     Function<Transaction, byte[]> call = state -> application.applyUpdate(message, state);
     List<Boolean> sendResults = new ArrayList<>();
     return observeCall(
@@ -106,6 +113,7 @@ public final class ObservedStateMachine implements StateMachine {
     if (ReadPredictor.isPrediction(state)) {
       return application.answerQuery(message, state);
     }
+    callListener.accept(message);
     return observeCall(
         () -> application.answerQuery(message, state),
         result ->

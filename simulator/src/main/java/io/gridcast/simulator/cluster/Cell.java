@@ -67,6 +67,14 @@ public final class Cell {
     return environment;
   }
 
+  /** Makes work cost CPU time on every host. Clients' machines stay unlimited. */
+  public void limitCpu(int coreCount, double stolenShare) {
+    for (SimulatedHost host : hosts) {
+      host.getMachine().getCpu().setCoreCount(coreCount);
+      host.getMachine().getCpu().setStolenShare(stolenShare);
+    }
+  }
+
   public SimulatedImages getImages() {
     return images;
   }

@@ -197,6 +197,7 @@ public final class SimulatedHost {
   void startWormhole() {
     machine.powerOn();
     process = new SimulatedProcess(environment.getScheduler(), machine, "wormhole" + getIndex());
+    process.raisePriority();
     device.setRootProcess(process);
     process.setFailureHandler(
         failure -> {

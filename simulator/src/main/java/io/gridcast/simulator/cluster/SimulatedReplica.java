@@ -18,6 +18,7 @@ import io.gridcast.replica.transfer.TransferHandler;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.ObservedStateMachine;
 import io.gridcast.simulator.check.RetainedSize;
+import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
@@ -80,6 +81,8 @@ public final class SimulatedReplica {
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
     stateMachine = group.getHistory().createStateMachine(name, () -> !isHostile);
+    stateMachine.setCallListener(
+        message -> orderingThread.chargeCpu(CpuCost.APPLIED_OPERATION, message.payload().length));
   }
 
   public int getSlot() {
@@ -245,7 +248,7 @@ public final class SimulatedReplica {
             new SegmentedBatchLog(
                 directories.getCurrent(), directories.getPrevious(), SEGMENT_BYTES),
             Objects.requireNonNull(stateService).getStore(),
-            environment.getKeys(),
+            this::verifySignature,
             Runnable::run,
             orderingThread::getMonotonicNanos,
             random::nextLong,
@@ -281,6 +284,11 @@ public final class SimulatedReplica {
     }
     stateMachine.setVersion(version);
     return stateMachine;
+  }
+
+  private boolean verifySignature(VerificationKey key, byte[] message, byte[] signature) {
+    orderingThread.chargeCpu(CpuCost.SIGNATURE_CHECK, message.length);
+    return environment.getKeys().verify(key, message, signature);
   }
 
   private void submitTask(Runnable task) {

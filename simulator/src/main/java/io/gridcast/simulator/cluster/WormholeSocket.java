@@ -2,6 +2,7 @@ package io.gridcast.simulator.cluster;
 
 import io.gridcast.replica.WormholePort;
 import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.LogEntry;
@@ -61,6 +62,7 @@ final class WormholeSocket implements WormholePort {
       environment.getTrace().recordMessage(replica, call);
       group.checkCall(replica, call);
       byte[] frame = call.encodeFrame();
+      replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
       replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));
     }
   }
@@ -83,6 +85,7 @@ final class WormholeSocket implements WormholePort {
     }
     group.getLog().checkNotice(replica.getSlot(), notice);
     unreadCount++;
+    wormhole.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     wormhole.getProcess().sendEvent(replica.getProcess(), DELAY_NANOS, () -> receiveNotice(notice));
   }
 
@@ -96,11 +99,13 @@ final class WormholeSocket implements WormholePort {
               DELAY_NANOS,
               () -> wormhole.getCore().onReplicaWritable(group.getId()));
     }
+    replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     replica.handleNotice(notice);
   }
 
   private void receiveCall(byte[] frame) {
     if (isConnected) {
+      wormhole.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
       WormholeCall call;
       try {
         call = WormholeCall.readFrom(new Decoder(frame));

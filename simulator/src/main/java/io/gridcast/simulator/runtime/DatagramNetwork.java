@@ -64,6 +64,7 @@ public final class DatagramNetwork {
     Machine source = sender.getMachine();
     Machine destination = machines.get(destinationIndex);
     sentBytes += datagram.length;
+    sender.chargeCpu(CpuCost.DATAGRAM, datagram.length);
     if (!conditions.isReachable(source, destination) || random.nextBoolean(lossProbability)) {
       return;
     }
@@ -80,7 +81,11 @@ public final class DatagramNetwork {
   private void deliverDatagram(int sourceIndex, int destinationIndex, byte[] datagram) {
     Binding binding = bindings[destinationIndex];
     if (binding != null && binding.process.getQueuedEventCount() < RECEIVE_BUFFER_DATAGRAMS) {
-      binding.process.submitEvent(() -> binding.receiver.onDatagram(sourceIndex, datagram));
+      binding.process.submitEvent(
+          () -> {
+            binding.process.chargeCpu(CpuCost.DATAGRAM, datagram.length);
+            binding.receiver.onDatagram(sourceIndex, datagram);
+          });
     }
   }
 }

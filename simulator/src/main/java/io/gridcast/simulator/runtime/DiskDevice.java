@@ -105,6 +105,6 @@ public final class DiskDevice {
 
   /** Blocks the calling process for one sync. */
   public void blockForSync() {
-    machine.getRunningProcess().blockFor(drawSyncNanos());
+    machine.getRunningProcess().blockForDiskRequest(drawSyncNanos());
   }
 }

@@ -3,7 +3,7 @@ package io.gridcast.simulator.runtime;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A host or a client's machine: its clocks and its processes. */
+/** A host or a client's machine: its clocks, its CPU and its processes. */
 public final class Machine {
   private static final long START_EPOCH_MICROS = 1_800_000_000_000_000L;
   private static final long MAX_DRIFT_PPM = 200;
@@ -13,6 +13,7 @@ public final class Machine {
   private final String name;
   private final long monotonicOffsetNanos;
   private final long driftPpm;
+  private final Cpu cpu = new Cpu();
   private long wallSkewMicros;
   private long minWallSkewMicros;
   private long maxWallSkewMicros;
@@ -32,6 +33,10 @@ public final class Machine {
 
   public int getIndex() {
     return index;
+  }
+
+  public Cpu getCpu() {
+    return cpu;
   }
 
   public boolean isPowered() {

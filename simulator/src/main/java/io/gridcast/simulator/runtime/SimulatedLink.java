@@ -192,6 +192,7 @@ public final class SimulatedLink implements Link {
 
   private void transmitFrame(byte[] frame) {
     network.getObserver().onSend(this, frame);
+    getProcess().chargeCpu(CpuCost.FRAME_SENT, frame.length);
     enqueueSegment(frame);
   }
 
@@ -280,6 +281,7 @@ public final class SimulatedLink implements Link {
         getRemoteProcess().requestPoll(); // Its socket has become writable.
       }
       getPeer().unreadBytes -= frame.length;
+      getProcess().chargeCpu(CpuCost.FRAME_RECEIVED, frame.length);
       owner.listener().onFrame(this, frame, nowNanos);
     }
   }

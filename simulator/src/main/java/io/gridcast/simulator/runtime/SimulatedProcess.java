@@ -11,7 +11,8 @@ import java.util.function.LongUnaryOperator;
  * One thread of control: it handles the events that have arrived, then polls its core.
  *
  * <p>A blocking call takes no scheduler step. It advances the process's own time, which delays
- * whatever the process sends afterwards and its next events.
+ * whatever the process sends afterwards and its next events. CPU time does the same, on a machine
+ * whose {@link Cpu} is limited.
  */
 public final class SimulatedProcess {
   /** Bounds the sleep, so that a core may return {@code Long.MAX_VALUE}. */
@@ -32,6 +33,11 @@ public final class SimulatedProcess {
         throw failure;
       };
   private long busyUntilNanos;
+  private long roundCpuNanos;
+  private long enqueuedNanos;
+  private long runQueueDelayNanos;
+  private boolean isInRunQueue;
+  private boolean hasPriority;
   private int pauseCount;
   private boolean isAlive = true;
 
@@ -39,7 +45,7 @@ public final class SimulatedProcess {
     this.scheduler = scheduler;
     this.machine = machine;
     this.name = name;
-    roundTimer = scheduler.createTimer(this::runRound);
+    roundTimer = scheduler.createTimer(this::startRound);
   }
 
   /** Sets the core's poll function, which maps the monotonic time to that of the next poll. */
@@ -51,6 +57,11 @@ public final class SimulatedProcess {
   /** Sets the handler of an exception from the core. By default it ends the run. */
   public void setFailureHandler(Consumer<RuntimeException> failureHandler) {
     this.failureHandler = failureHandler;
+  }
+
+  /** Makes the process take the next free core, ahead of those that wait. */
+  public void raisePriority() {
+    hasPriority = true;
   }
 
   public void addExitAction(Runnable action) {
@@ -85,6 +96,25 @@ public final class SimulatedProcess {
   /** Accounts for a blocking call. */
   public void blockFor(long durationNanos) {
     busyUntilNanos = getSimulatedNanos() + durationNanos;
+  }
+
+  /** Accounts for work on {@code byteCount} bytes in the current round. */
+  public void chargeCpu(CpuCost cost, int byteCount) {
+    if (machine.getCpu().isLimited()) {
+      long durationNanos = machine.getCpu().chargeWork(cost, byteCount);
+      roundCpuNanos += durationNanos;
+      blockFor(durationNanos);
+    }
+  }
+
+  /**
+   * Accounts for a blocking disk request. A round is one scheduler step, so the wait for a core
+   * after the request is taken to be as long as the one before the round.
+   */
+  void blockForDiskRequest(long durationNanos) {
+    chargeCpu(CpuCost.DISK_REQUEST, 0);
+    blockFor(durationNanos + runQueueDelayNanos);
+    chargeCpu(CpuCost.WAKE_UP, 0);
   }
 
   /** Queues {@code event} for the next round. A dead process drops it. */
@@ -131,11 +161,34 @@ public final class SimulatedProcess {
     }
   }
 
-  private void runRound() {
+  /** Runs one round with every event that has arrived, and releases the core after its CPU time. */
+  void runOnCore() {
+    isInRunQueue = false;
+    if (isAlive && pauseCount == 0) {
+      roundTimer.cancel();
+      runQueueDelayNanos = scheduler.getNowNanos() - enqueuedNanos;
+      if (enqueuedNanos > busyUntilNanos + Nanos.MICROSECOND || runQueueDelayNanos > 0) {
+        chargeCpu(CpuCost.WAKE_UP, 0);
+      }
+      runRound();
+    }
+    scheduler.scheduleAfter(roundCpuNanos, machine.getCpu()::releaseCore);
+    roundCpuNanos = 0;
+  }
+
+  private void startRound() {
     if (busyUntilNanos > scheduler.getNowNanos()) {
       roundTimer.scheduleAt(busyUntilNanos);
-      return;
+    } else if (!machine.getCpu().isLimited()) {
+      runRound();
+    } else if (!isInRunQueue) {
+      isInRunQueue = true;
+      enqueuedNanos = scheduler.getNowNanos();
+      machine.getCpu().enqueueProcess(this, hasPriority);
     }
+  }
+
+  private void runRound() {
     machine.setRunningProcess(this);
     try {
       for (int count = events.size(); count > 0 && isAlive; count--) {
@@ -152,7 +205,11 @@ public final class SimulatedProcess {
   }
 
   private void scheduleNextRound(long pollAtNanos) {
-    blockFor(ROUND_NANOS);
+    if (machine.getCpu().isLimited()) {
+      chargeCpu(CpuCost.POLL, 0);
+    } else {
+      blockFor(ROUND_NANOS);
+    }
     if (isAlive && pauseCount == 0) {
       long nowNanos = getMonotonicNanos();
       long sleepNanos =
