@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectVoter {
   /** Below the wormhole's budget, which drops the excess. */
-  private static final int VOTES_PER_SECOND = Budgets.VOTES_PER_SECOND * 9 / 10;
+  private static final int VOTES_PER_SECOND = Budgets.LANE_VOTES_PER_SECOND * 9 / 10;
 
-  private static final int VOTE_BURST = Budgets.VOTE_BURST * 3 / 4;
+  private static final int VOTE_BURST = Budgets.LANE_VOTE_BURST * 3 / 4;
 
   /** Bounds {@code votedDigests} while the group commits no checkpoint. */
   private static final int MAX_VOTES_PER_CHECKPOINT = 2 * Budgets.CHECKPOINT_INTERVAL_ENTRIES;

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 /** Runs this replica's own lane: paces its batches, and retransmits them until they are decided. */
 public final class Proposer {
   /** Below the voters' budget, so that a correct lane never waits at a wormhole. */
-  private static final int BATCHES_PER_SECOND = Budgets.VOTES_PER_SECOND * 4 / 5;
+  private static final int BATCHES_PER_SECOND = Budgets.LANE_VOTES_PER_SECOND * 4 / 5;
 
   private static final int BATCH_BURST = 8;
 

@@ -7,10 +7,18 @@ public final class Budgets {
   /** A vote counts only for the first {@code LANE_WINDOW} uncommitted numbers of a lane. */
   public static final int LANE_WINDOW = 4;
 
-  /** Votes forwarded per voter and lane. One over budget waits, or is dropped if it is direct. */
-  public static final int VOTES_PER_SECOND = 500;
+  /** Votes forwarded per voter and lane. One over budget waits. */
+  public static final int LANE_VOTES_PER_SECOND = 500;
 
-  public static final int VOTE_BURST = 64;
+  public static final int LANE_VOTE_BURST = 64;
+
+  /** A voter's uncommitted votes that are kept, repeated and counted. The oldest is displaced. */
+  public static final int MAX_OPEN_VOTES = 256;
+
+  /** Votes forwarded per voter, if the control channel has room for all. One over budget waits. */
+  public static final int VOTES_PER_SECOND = 4000;
+
+  public static final int VOTE_BURST = 2 * MAX_OPEN_VOTES;
 
   /** Votes for uncommitted checkpoints that are kept per voter. */
   public static final int CHECKPOINT_WINDOW = 4;

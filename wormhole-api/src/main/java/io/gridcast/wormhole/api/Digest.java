@@ -5,7 +5,8 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** A SHA-256 digest. */
-public record Digest(long word0, long word1, long word2, long word3) implements Encodable {
+public record Digest(long word0, long word1, long word2, long word3)
+    implements Encodable, Comparable<Digest> {
   public static final int BYTES = 32;
   public static final Digest ZERO = new Digest(0, 0, 0, 0);
 
@@ -57,6 +58,15 @@ public record Digest(long word0, long word1, long word2, long word3) implements 
   @Override
   public int hashCode() {
     return Long.hashCode(word0);
+  }
+
+  /** Keeps a hash table fast when hostile digests have equal hash codes. */
+  @Override
+  public int compareTo(Digest other) {
+    int order = Long.compare(word0, other.word0);
+    order = order != 0 ? order : Long.compare(word1, other.word1);
+    order = order != 0 ? order : Long.compare(word2, other.word2);
+    return order != 0 ? order : Long.compare(word3, other.word3);
   }
 
   @Override

@@ -19,15 +19,12 @@ final class CommandQueue {
   private static final int FOLLOWER_COUNT = Thresholds.SLOT_COUNT - 1;
 
   /** Hosts and the scheduler repeat a command that is dropped at this limit. */
-  private static final int MAX_MEMBERSHIP_COMMANDS = 16 * CoreSettings.MAX_GROUPS;
-
-  private static final int MAX_BATCHES_BEFORE_DIRECT = 1024;
+  private static final int MAX_COMMANDS = 16 * CoreSettings.MAX_GROUPS;
 
   private final ChannelBudget budget;
   private final ObjIntConsumer<Command> onCharged;
   private final Set<Command> membership = new LinkedHashSet<>();
 
-  /** Bounded by the lane windows, since a tally adds each number once per view. */
   private final Deque<Command> batches = new ArrayDeque<>();
 
   CommandQueue(ChannelBudget budget, ObjIntConsumer<Command> onCharged) {
@@ -37,21 +34,12 @@ final class CommandQueue {
 
   /** Returns false if the queue is full. */
   boolean addCommand(Command command) {
-    if (command instanceof Command.Batch) {
-      batches.add(command);
-    } else if (membership.size() < MAX_MEMBERSHIP_COMMANDS) {
-      membership.add(command);
-    } else {
+    Collection<Command> commands = command instanceof Command.Batch ? batches : membership;
+    if (commands.size() >= MAX_COMMANDS) {
       return false;
     }
+    commands.add(command);
     return true;
-  }
-
-  /** Drops {@code batch} if the log is far behind. A lane then carries its request. */
-  void addDirectBatch(Command.Batch batch) {
-    if (batches.size() < MAX_BATCHES_BEFORE_DIRECT) {
-      batches.add(batch);
-    }
   }
 
   boolean hasPayload() {

@@ -3,54 +3,61 @@ package io.gridcast.wormhole.core;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.WormholeCall.Vote;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 
 /**
- * Counts one group's direct votes by digest. It remembers each voter's latest votes, so a hostile
- * voter displaces only its own.
+ * Counts one group's open votes by digest. It keeps each voter's newest votes, so a hostile voter
+ * displaces only its own.
  */
 final class DirectTally {
-  /** Set in a mask once its vote is decided, so that later votes do not decide it again. */
-  private static final int DECIDED_BIT = 1 << Thresholds.SLOT_COUNT;
+  private final CommandQueue queue;
+  private final List<Set<Digest>> digestsByVoter = new ArrayList<>();
 
-  private final Map<Digest, Integer> voterMasks = new HashMap<>();
-  private final List<ArrayDeque<Digest>> digestsByVoter = new ArrayList<>();
+  /** The digests that are queued for the log or appended to it, and not yet applied. */
+  private final Set<Digest> decidedDigests = new HashSet<>();
 
-  DirectTally() {
+  DirectTally(CommandQueue queue) {
+    this.queue = queue;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      digestsByVoter.add(new ArrayDeque<>());
+      digestsByVoter.add(new LinkedHashSet<>());
     }
   }
 
-  /** Takes an open vote, and returns whether it completes a quorum. */
-  boolean addVote(int voter, Vote vote) {
-    int previousMask = voterMasks.getOrDefault(vote.digest(), 0);
-    int mask = previousMask | 1 << voter;
-    if (mask == previousMask) {
-      return false;
+  /**
+   * Takes an open vote. A repeated one checks the quorum again, as the queue may have been full.
+   */
+  void addVote(int voter, Command.Batch batch) {
+    Digest digest = batch.vote().digest();
+    if (decidedDigests.contains(digest)) {
+      return;
     }
-    boolean isDecisive = mask < DECIDED_BIT && Integer.bitCount(mask) >= Thresholds.QUORUM;
-    voterMasks.put(vote.digest(), isDecisive ? mask | DECIDED_BIT : mask);
-    ArrayDeque<Digest> digests = digestsByVoter.get(voter);
-    digests.add(vote.digest());
-    if (digests.size() > Budgets.VOTE_BURST) {
-      Digest oldest = digests.remove();
-      int remainingMask = Objects.requireNonNull(voterMasks.remove(oldest)) & ~(1 << voter);
-      if ((remainingMask & ~DECIDED_BIT) != 0) {
-        voterMasks.put(oldest, remainingMask);
-      }
+    Set<Digest> digests = digestsByVoter.get(voter);
+    digests.add(digest);
+    if (digests.size() > Budgets.MAX_OPEN_VOTES) {
+      digests.remove(digests.iterator().next());
     }
-    return isDecisive;
+    int voteCount = 0;
+    for (Set<Digest> voted : digestsByVoter) {
+      voteCount += voted.contains(digest) ? 1 : 0;
+    }
+    if (voteCount >= Thresholds.QUORUM && queue.addCommand(batch)) {
+      decidedDigests.add(digest);
+    }
+  }
+
+  void onCommitted(Digest digest) {
+    decidedDigests.remove(digest);
+    for (Set<Digest> digests : digestsByVoter) {
+      digests.remove(digest);
+    }
   }
 
   void clear() {
-    voterMasks.clear();
-    digestsByVoter.forEach(ArrayDeque::clear);
+    decidedDigests.clear();
+    digestsByVoter.forEach(Set::clear);
   }
 }

@@ -1,16 +1,21 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
 final class EntryHistory implements Encodable {
+  /** Secret, so that nobody can choose digests that collide. No result depends on it. */
+  private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
+
   private long firstIndex;
   private int count;
   private byte[] bytes = new byte[1024];
@@ -18,7 +23,14 @@ final class EntryHistory implements Encodable {
   /** Entry {@code firstIndex + i} spans {@code offsets[i]} to {@code offsets[i + 1]}. */
   private int[] offsets = new int[16];
 
+  /** An open-addressed table by digest: each batch since the last void, as its distance from it. */
+  private int[] batchTable = new int[16];
+
+  /** The last view or committed checkpoint. */
+  private long voidIndex;
+
   EntryHistory(long firstIndex) {
+    voidIndex = firstIndex - 1;
     this.firstIndex = firstIndex;
   }
 
@@ -34,6 +46,9 @@ final class EntryHistory implements Encodable {
     history.bytes = decoder.getBytes(Integer.MAX_VALUE);
     if (history.count < 0 || offsets[history.count] != history.bytes.length) {
       throw new MalformedDataException("offsets do not end at entryBytes=" + history.bytes.length);
+    }
+    for (long index = history.firstIndex; index <= history.getLastIndex(); index++) {
+      history.indexEntry(history.getEntry(index));
     }
     return history;
   }
@@ -69,6 +84,12 @@ final class EntryHistory implements Encodable {
     }
     System.arraycopy(encoded, 0, bytes, offsets[count], encoded.length);
     offsets[++count] = endOffset;
+    indexEntry(entry);
+  }
+
+  /** Returns whether {@code digest} has committed since the last view or committed checkpoint. */
+  boolean hasBatchSinceVoid(Digest digest) {
+    return batchTable[findBucket(digest)] != 0;
   }
 
   void discardThrough(long index) {
@@ -90,5 +111,45 @@ final class EntryHistory implements Encodable {
         .putLong(firstIndex)
         .putBytes(encodedOffsets.array())
         .putBytes(Arrays.copyOf(bytes, offsets[count]));
+  }
+
+  private void indexEntry(LogEntry entry) {
+    if (entry instanceof LogEntry.ViewCommitted || entry instanceof LogEntry.CheckpointCommitted) {
+      voidIndex = entry.index();
+      Arrays.fill(batchTable, 0);
+    } else if (entry instanceof LogEntry.BatchCommitted batch) {
+      int distance = (int) (entry.index() - voidIndex);
+      if (2 * distance > batchTable.length) {
+        growBatchTable();
+      }
+      batchTable[findBucket(batch.digest())] = distance;
+    }
+  }
+
+  private void growBatchTable() {
+    int[] distances = batchTable;
+    batchTable = new int[2 * distances.length];
+    for (int distance : distances) {
+      if (distance != 0) {
+        batchTable[findBucket(getBatchDigest(distance))] = distance;
+      }
+    }
+  }
+
+  /** Returns the bucket that holds {@code digest}, or the free one where it belongs. */
+  private int findBucket(Digest digest) {
+    int mask = batchTable.length - 1;
+    int bucket = (int) ((digest.word0() * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
+    while (batchTable[bucket] != 0 && !digest.equals(getBatchDigest(batchTable[bucket]))) {
+      bucket = (bucket + 1) & mask;
+    }
+    return bucket;
+  }
+
+  /** A batch's encoding ends with its digest. */
+  private Digest getBatchDigest(int distance) {
+    int endOffset = offsets[(int) (voidIndex + distance - firstIndex) + 1];
+    ByteBuffer words = ByteBuffer.wrap(bytes, endOffset - Digest.BYTES, Digest.BYTES);
+    return new Digest(words.getLong(), words.getLong(), words.getLong(), words.getLong());
   }
 }

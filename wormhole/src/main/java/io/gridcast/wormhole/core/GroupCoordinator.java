@@ -37,6 +37,10 @@ final class GroupCoordinator {
   }
 
   void onApplied(Command command) {
+    if (command instanceof Command.Batch batch) {
+      GroupState group = state.getGroup(batch.group());
+      getTally(group).onBatchApplied(group, batch.vote());
+    }
     // Once the log is current, every batch comes from a tally here.
     if (command instanceof Command.GroupCommand changed
         && !(command instanceof Command.Batch && log.isCurrent())) {

@@ -128,7 +128,9 @@ final class GroupState implements Encodable {
   /** Returns whether {@code vote} is for the current view, and within its lane's window. */
   boolean isOpen(WormholeCall.Vote vote) {
     if (vote.isDirect()) {
-      return vote.viewNumber() == view.number() && vote.number() == checkpoint.index();
+      return vote.viewNumber() == view.number()
+          && vote.number() == checkpoint.index()
+          && !history.hasBatchSinceVoid(vote.digest());
     }
     long offset = vote.number() - nextNumbers[vote.lane()];
     return vote.viewNumber() == view.number() && offset >= 0 && offset < Budgets.LANE_WINDOW;

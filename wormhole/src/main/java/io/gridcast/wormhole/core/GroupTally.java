@@ -32,7 +32,7 @@ final class GroupTally {
   /** Each lane's first number that has not been queued for the log. */
   private final long[] undecidedNumbers;
 
-  private final DirectTally directTally = new DirectTally();
+  private final DirectTally directTally;
   private final @Nullable MemberReport[] reports = new MemberReport[SLOT_COUNT];
   private final long[] reportedAtNanos = new long[SLOT_COUNT];
   private long viewNumber;
@@ -43,6 +43,7 @@ final class GroupTally {
 
   GroupTally(GroupState group, CommandQueue queue) {
     this.queue = queue;
+    directTally = new DirectTally(queue);
     viewNumber = group.view.number();
     checkpointIndex = group.checkpoint.index();
     undecidedNumbers = group.nextNumbers.clone();
@@ -53,8 +54,8 @@ final class GroupTally {
       return;
     }
     if (vote.isDirect()) {
-      if (directTally.addVote(voter, vote) && !group.isThrottled()) {
-        queue.addDirectBatch(new Command.Batch(group.id, vote));
+      if (!group.isThrottled()) {
+        directTally.addVote(voter, new Command.Batch(group.id, vote));
       }
       return;
     }
@@ -63,6 +64,12 @@ final class GroupTally {
     if (earlierVote == null || !group.isOpen(earlierVote)) {
       tally[voter] = vote;
       decideBatches(group, vote.lane());
+    }
+  }
+
+  void onBatchApplied(GroupState group, Vote vote) {
+    if (group.history.hasBatchSinceVoid(vote.digest())) {
+      directTally.onCommitted(vote.digest());
     }
   }
 
@@ -166,10 +173,9 @@ final class GroupTally {
           findQuorum(
               votes[lane][(int) (undecidedNumbers[lane] % Budgets.LANE_WINDOW)],
               undecidedNumbers[lane]);
-      if (decided == null) {
+      if (decided == null || !queue.addCommand(new Command.Batch(group.id, decided))) {
         return;
       }
-      queue.addCommand(new Command.Batch(group.id, decided));
       undecidedNumbers[lane]++;
     }
   }

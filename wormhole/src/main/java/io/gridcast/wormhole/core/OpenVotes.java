@@ -1,26 +1,15 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** One incarnation's undecided votes, which its host forwards within budget and retransmits. */
 final class OpenVotes {
   private static final int MAX_BACKOFF_SHIFT = 3;
-
-  /**
-   * A lane has taken the request of an older direct vote. Most of those followed their own commit,
-   * and together they would flood a new coordinator.
-   */
-  private static final int MAX_DIRECT_VOTE_AGE_RETRANSMITS = 8;
-
-  private record DirectVote(Command.Batch command, long sentAtNanos) {}
 
   private static final class OpenVote {
     final Vote vote;
@@ -38,13 +27,14 @@ final class OpenVotes {
   /** At most one for each position of each lane's window. */
   private final List<OpenVote> votes = new ArrayList<>();
 
-  private final Map<Digest, DirectVote> directVotes = new LinkedHashMap<>();
+  final DirectVotes directVotes;
 
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
+    directVotes = new DirectVotes(outbox, nowNanos);
     Arrays.setAll(
         laneBudgets,
-        lane -> new TokenBucket(Budgets.VOTES_PER_SECOND, Budgets.VOTE_BURST, nowNanos));
+        lane -> new TokenBucket(Budgets.LANE_VOTES_PER_SECOND, Budgets.LANE_VOTE_BURST, nowNanos));
   }
 
   /** Keeps the first vote for each open number. Returns false for a second one. */
@@ -60,26 +50,8 @@ final class OpenVotes {
     return true;
   }
 
-  /** Forwards a direct vote if the budget allows it. Only a new coordinator gets it again. */
-  void sendDirectVote(int group, Vote vote, long nowNanos) {
-    if (laneBudgets[vote.lane()].tryTake(1, nowNanos)) {
-      Command.Batch command = new Command.Batch(group, vote);
-      outbox.trySend(command);
-      directVotes.put(vote.digest(), new DirectVote(command, nowNanos));
-      if (directVotes.size() > Budgets.VOTE_BURST) {
-        directVotes.remove(directVotes.keySet().iterator().next());
-      }
-    }
-  }
-
-  void onCommitted(Digest digest) {
-    directVotes.remove(digest);
-  }
-
-  void resendAll(long nowNanos) {
-    long oldestNanos = nowNanos - MAX_DIRECT_VOTE_AGE_RETRANSMITS * outbox.retransmitNanos;
-    directVotes.values().removeIf(vote -> vote.sentAtNanos < oldestNanos);
-    directVotes.values().forEach(vote -> outbox.trySend(vote.command));
+  void resendAll() {
+    directVotes.resendAll();
     for (OpenVote open : votes) {
       open.dueAtNanos = Long.MIN_VALUE;
       open.sendCount = 0;
@@ -89,7 +61,7 @@ final class OpenVotes {
   /** Returns when to call again. */
   long sendDueVotes(GroupState group, long nowNanos) {
     votes.removeIf(open -> !group.isOpen(open.vote));
-    long deadlineNanos = Long.MAX_VALUE;
+    long deadlineNanos = directVotes.sendDueVotes(group, nowNanos);
     for (OpenVote open : votes) {
       if (nowNanos >= open.dueAtNanos) {
         open.dueAtNanos = nowNanos + sendVote(group, open, nowNanos);

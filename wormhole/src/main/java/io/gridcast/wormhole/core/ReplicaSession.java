@@ -71,7 +71,7 @@ final class ReplicaSession {
    */
   boolean onCall(GroupState group, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
-      return onVote(group, vote, nowNanos);
+      return onVote(group, vote);
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
       heartbeatAtNanos = nowNanos;
@@ -99,8 +99,8 @@ final class ReplicaSession {
     return true;
   }
 
-  void onCoordinatorChanged(long nowNanos) {
-    votes.resendAll(nowNanos);
+  void onCoordinatorChanged() {
+    votes.resendAll();
     reporter.resendReport();
   }
 
@@ -155,17 +155,18 @@ final class ReplicaSession {
         Math.min(votes.sendDueVotes(group, nowNanos), reporter.sendIfDue(group, nowNanos)));
   }
 
-  private boolean onVote(GroupState group, Vote vote, long nowNanos) {
+  private boolean onVote(GroupState group, Vote vote) {
     if (admitted && group.isOpen(vote)) {
       if (!vote.isDirect()) {
         return votes.addVote(vote);
       }
-      votes.sendDirectVote(group.id, vote, nowNanos);
+      votes.directVotes.addVote(vote);
       return true;
     }
     long openNumber = vote.isDirect() ? group.checkpoint.index() : group.nextNumbers[vote.lane()];
     long viewNumber = group.view.number();
     return vote.viewNumber() < viewNumber
+        || (vote.isDirect() && group.history.hasBatchSinceVoid(vote.digest()))
         || (vote.viewNumber() == viewNumber && vote.number() < openNumber);
   }
 
@@ -190,7 +191,7 @@ final class ReplicaSession {
     while (writable && nextIndex <= group.history.getLastIndex()) {
       LogEntry entry = group.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
-        votes.onCommitted(batch.digest());
+        votes.directVotes.removeVote(batch.digest());
       } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
         entry =
             new LogEntry.ApplicationActivated(

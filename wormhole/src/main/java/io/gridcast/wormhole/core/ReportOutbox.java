@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.ChannelBudget;
@@ -10,6 +11,12 @@ import java.util.Map;
 
 /** Packs what this host tells the coordinator into as few frames as possible. */
 final class ReportOutbox {
+  /** A vote with its part of a full frame's overhead. */
+  private static final int VOTE_BYTES = 70;
+
+  /** Each voter's rate, at which all together fit the votes' share of the channel. */
+  final double votesPerSecond;
+
   /** The time after which a report that has had no effect is sent again. */
   final long retransmitNanos;
 
@@ -20,6 +27,9 @@ final class ReportOutbox {
 
   ReportOutbox(CoreSettings settings, CellLog log) {
     this.log = log;
+    double bytesPerVoter =
+        settings.controlBytesPerSecond() * Share.VOTES.fraction / settings.groups().size();
+    votesPerSecond = Math.min(Budgets.VOTES_PER_SECOND, bytesPerVoter / VOTE_BYTES);
     retransmitNanos = settings.electionTimeout().toNanos() * 3 / 4;
   }
 

@@ -283,7 +283,7 @@ public final class WormholeCore {
               : null;
       for (LocalReplica replica : replicas.values()) {
         if (replica.session != null) {
-          replica.session.onCoordinatorChanged(ports.getNanos());
+          replica.session.onCoordinatorChanged();
         }
         requestPoll(replica);
       }

@@ -20,7 +20,7 @@ public final class ChannelBudget {
     /** Committed records and snapshots for a host that is behind. */
     CATCH_UP(0.25);
 
-    private final double fraction;
+    public final double fraction;
 
     Share(double fraction) {
       this.fraction = fraction;

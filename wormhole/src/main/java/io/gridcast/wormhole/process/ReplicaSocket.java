@@ -4,7 +4,6 @@ import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.MalformedDataException;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
@@ -23,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaSocket {
   /** Above all that {@link Budgets} lets a correct replica send. */
-  private static final int CALLS_PER_SECOND =
-      (Thresholds.SLOT_COUNT + 3) * Budgets.VOTES_PER_SECOND;
+  private static final int CALLS_PER_SECOND = Budgets.VOTES_PER_SECOND * 5 / 4;
 
   private static final int CALL_BURST = 1024;
   private static final int CALLS_PER_READ = 64;

@@ -14,7 +14,7 @@ import io.gridcast.wormhole.api.WormholeCall.Vote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VotingTest {
   private static final Digest DIGEST_A = new Digest(1, 0, 0, 0);
@@ -100,7 +100,7 @@ class VotingTest {
   @Test
   void directVotesOfOneVoterDisplaceOnlyItsOwn() {
     sendDirectVotes(0, DIGEST_A, 0, 1, 6);
-    for (int count = 0; count < 2 * Budgets.VOTE_BURST; count++) {
+    for (int count = 0; count < Budgets.MAX_OPEN_VOTES; count++) {
       sendDirectVotes(0, new Digest(count, 9, 9, 9), 6);
     }
     sendDirectVotes(0, DIGEST_A, 2);
@@ -110,22 +110,38 @@ class VotingTest {
   }
 
   @Test
-  void limitsDirectVotesToVoteBudget() {
-    for (int count = 0; count < 2000; count++) {
+  void limitsDirectVotesToVoteBudgetAndKeepsNewest() {
+    cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
+    for (int count = 1; count <= 8000; count++) {
       for (int slot = 0; slot < 4; slot++) {
         cell.getReplica(0, slot).sendCall(createDirectVote(0, new Digest(count, 9, 9, 9)));
       }
-      cell.runFor(1);
+      cell.runFor(count % 8 == 0 ? 1 : 0);
     }
     assertThat(cell.countBatches(0))
-        .isBetween(1L, 2L * Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+        .isBetween(3000L, (long) Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+    cell.runFor(100);
+    assertThat(getCommittedDigests()).contains(new Digest(8000, 9, 9, 9));
+  }
+
+  @Test
+  void lateVotesNeitherCommitAgainNorDisplaceOpenVotes() {
+    cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
+    sendDirectVotes(0, DIGEST_A, 0, 1, 2);
+    for (int pass = 0; pass < 2; pass++) {
+      for (int count = 0; count < 300; count++) {
+        sendDirectVotes(0, new Digest(count, 9, 9, 9), 0, 1, 2, 3);
+      }
+    }
+    sendDirectVotes(0, DIGEST_A, 3);
+    assertThat(getCommittedDigests()).hasSize(301).doesNotHaveDuplicates().endsWith(DIGEST_A);
   }
 
   @Test
   void retransmitsLostVotes() {
     cell.lossFraction = 1;
     for (int slot = 0; slot < 4; slot++) {
-      cell.getReplica(0, slot).sendCall(new Vote(cell.getGroup(0).view().number(), 0, 0, DIGEST_A));
+      cell.getReplica(0, slot).sendCall(createDirectVote(0, DIGEST_A));
     }
     cell.runFor(2);
     cell.lossFraction = 0;
@@ -147,8 +163,8 @@ class VotingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, 1", "1000, 0"})
-  void sendsOnlyRecentDirectVotesToNewCoordinator(int ageMillis, long expectedBatchCount) {
+  @ValueSource(ints = {10, 10_000})
+  void sendsOpenVotesOfAnyAgeToNewCoordinator(int ageMillis) {
     int coordinator = cell.getCoordinator().index;
     Vote vote = createDirectVote(0, DIGEST_A);
     for (int offset = 1; offset <= 3; offset++) {
@@ -160,7 +176,7 @@ class VotingTest {
 
     sendDirectVotes(0, DIGEST_A, (coordinator + 4) % 7);
 
-    assertThat(cell.countBatches(0)).isEqualTo(expectedBatchCount);
+    assertThat(cell.countBatches(0)).isEqualTo(1);
   }
 
   @Test
@@ -170,7 +186,7 @@ class VotingTest {
       cell.runFor(1);
     }
     assertThat(cell.countBatches(0))
-        .isBetween(900L, 2L * Budgets.VOTES_PER_SECOND + Budgets.VOTE_BURST);
+        .isBetween(900L, 2L * Budgets.LANE_VOTES_PER_SECOND + Budgets.LANE_VOTE_BURST);
   }
 
   @Test

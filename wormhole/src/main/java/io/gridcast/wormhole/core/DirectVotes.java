@@ -1,0 +1,101 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.WormholeCall.Vote;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One incarnation's newest votes, which its host repeats until they commit or are voided. */
+final class DirectVotes {
+  private static final int MAX_BACKOFF_SHIFT = 6;
+
+  private static final class OpenVote {
+    final Vote vote;
+    long dueAtNanos;
+    int sendCount;
+
+    OpenVote(Vote vote) {
+      this.vote = vote;
+    }
+  }
+
+  private final ReportOutbox outbox;
+  private final TokenBucket budget;
+  private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
+
+  /** These go before any repetition, so that votes which never commit delay no others. */
+  private final Set<OpenVote> unsentVotes = new LinkedHashSet<>();
+
+  private long repeatAtNanos = Long.MIN_VALUE;
+
+  DirectVotes(ReportOutbox outbox, long nowNanos) {
+    this.outbox = outbox;
+    budget = new TokenBucket(outbox.votesPerSecond, Budgets.VOTE_BURST, nowNanos);
+  }
+
+  /** Takes an open vote. A second one for a digest replaces the first. */
+  void addVote(Vote vote) {
+    removeVote(vote.digest());
+    if (votes.size() == Budgets.MAX_OPEN_VOTES) {
+      removeVote(votes.keySet().iterator().next());
+    }
+    OpenVote open = new OpenVote(vote);
+    votes.put(vote.digest(), open);
+    unsentVotes.add(open);
+  }
+
+  void removeVote(Digest digest) {
+    unsentVotes.remove(votes.remove(digest));
+  }
+
+  void resendAll() {
+    for (OpenVote open : votes.values()) {
+      open.sendCount = 0;
+      unsentVotes.add(open);
+    }
+  }
+
+  /** Returns when to call again. */
+  long sendDueVotes(GroupState group, long nowNanos) {
+    while (!unsentVotes.isEmpty()) {
+      if (!trySendVote(group, unsentVotes.iterator().next(), nowNanos)) {
+        return nowNanos + outbox.retransmitNanos / 8;
+      }
+    }
+    if (nowNanos >= repeatAtNanos && !votes.isEmpty()) {
+      repeatAtNanos = nowNanos + outbox.retransmitNanos;
+      for (OpenVote open : List.copyOf(votes.values())) {
+        // Repetitions leave enough of the budget to vote for every open batch after a void.
+        if (nowNanos >= open.dueAtNanos
+            && budget.getWaitNanos(Budgets.MAX_OPEN_VOTES, nowNanos) == 0) {
+          trySendVote(group, open, nowNanos);
+        }
+        repeatAtNanos = Math.min(repeatAtNanos, open.dueAtNanos);
+      }
+      repeatAtNanos = Math.max(repeatAtNanos, nowNanos + outbox.retransmitNanos / 8);
+    }
+    return votes.isEmpty() ? Long.MAX_VALUE : repeatAtNanos;
+  }
+
+  /** Sends the vote, or removes it if it is no longer open. Returns false if it has to wait. */
+  private boolean trySendVote(GroupState group, OpenVote open, long nowNanos) {
+    if (!group.isOpen(open.vote)) {
+      removeVote(open.vote.digest());
+      return true;
+    }
+    if (budget.getWaitNanos(1, nowNanos) > 0
+        || !outbox.trySend(new Command.Batch(group.id, open.vote))) {
+      return false;
+    }
+    budget.take(1, nowNanos);
+    unsentVotes.remove(open);
+    open.dueAtNanos =
+        nowNanos + (outbox.retransmitNanos << Math.min(open.sendCount++, MAX_BACKOFF_SHIFT));
+    return true;
+  }
+}
