@@ -17,11 +17,14 @@ public enum AttackKind {
   GARBAGE,
   CORRUPT_STATE,
   SLOW_STATE,
+  EVADE_REBUILD,
   STOLEN_KEYS,
   EXHAUST_HOST;
 
   /** The kinds that attack the protocol, and so need no operating system. */
   public static List<AttackKind> listProtocolKinds() {
-    return Stream.of(values()).filter(kind -> kind != EXHAUST_HOST).toList();
+    return Stream.of(values())
+        .filter(kind -> kind != EXHAUST_HOST && kind != EVADE_REBUILD)
+        .toList();
   }
 }

@@ -132,7 +132,9 @@ final class Attacker {
 
   /** Opens a new link to {@code slot}, and sends {@code frames} on it. */
   void sendProbe(AttackKind kind, int slot, List<byte[]> frames) {
-    if (!getInterceptor().isPartitioned() && probes.openProbe(slot, frames, getNowNanos())) {
+    int addressIndex = Member.getAddressIndex(slot, view.slots().get(slot).endpoint());
+    if (!getInterceptor().isPartitioned()
+        && probes.openProbe(addressIndex, frames, getNowNanos())) {
       counters.countAction(kind);
     }
   }

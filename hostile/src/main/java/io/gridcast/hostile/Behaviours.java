@@ -41,6 +41,7 @@ final class Behaviours {
       case GARBAGE -> new Garbage(attacker);
       case CORRUPT_STATE -> new CorruptState(attacker);
       case SLOW_STATE -> new SlowState(attacker);
+      case EVADE_REBUILD -> new EvadeRebuild(attacker);
       case STOLEN_KEYS -> new Behaviour() {}; // It acts after the rebuild, as an Impostor.
       case EXHAUST_HOST -> new Behaviour() {}; // It has its own threads, in HostExhaustion.
     };

@@ -3,7 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaLaunch;
-import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -155,7 +155,7 @@ final class HostExhaustion {
       for (Path file : files) {
         GroupDescriptor descriptor = ReplicaConfig.read(file).descriptor();
         InetSocketAddress first = descriptor.addresses().get(launch.slot());
-        for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+        for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
           if (descriptor.group() != launch.group() || endpoint != launch.endpoint()) {
             int port = GroupDescriptor.getEndpointPort(first.getPort(), endpoint);
             addresses.add(new InetSocketAddress(first.getHostString(), port));

@@ -10,6 +10,7 @@ import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.transfer.NodeRequest;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -96,9 +97,9 @@ public final class Impostor implements AutoCloseable {
               new PeerFrame.Fetch(Digest.ZERO).encode());
       List<byte[]> transferFrames = List.of(new NodeRequest(0, List.of(Digest.ZERO)).encode());
       long totalCount = actionCount;
-      for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-        totalCount += peerProbes.openProbe(slot, peerFrames, nowNanos) ? 1 : 0;
-        totalCount += transferProbes.openProbe(slot, transferFrames, nowNanos) ? 1 : 0;
+      for (int index = 0; index < Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT; index++) {
+        totalCount += peerProbes.openProbe(index, peerFrames, nowNanos) ? 1 : 0;
+        totalCount += transferProbes.openProbe(index, transferFrames, nowNanos) ? 1 : 0;
       }
       actionCount = totalCount;
     }

@@ -3,6 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,11 @@ final class Interceptor {
   Network wrapNetwork(Network network) {
     return new Network() {
       @Override
-      public Link connect(int slot, LinkListener listener) {
-        return addConnection(network.connect(slot, wrapListener(listener)), slot, listener);
+      public Link connect(int addressIndex, LinkListener listener) {
+        return addConnection(
+            network.connect(addressIndex, wrapListener(listener)),
+            addressIndex % Thresholds.SLOT_COUNT,
+            listener);
       }
 
       @Override

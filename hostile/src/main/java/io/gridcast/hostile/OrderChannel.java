@@ -14,7 +14,7 @@ import java.util.function.Function;
 
 /** Carries orders and reports as files in a replica's data directory, which its sandbox shows. */
 public final class OrderChannel {
-  static final String ORDER_FILE = "attack-order";
+  private static final String ORDER_FILE_PREFIX = "attack-order-";
   private static final String REPORT_FILE = "attack-report";
 
   /** One page, so that a reader never sees part of an append. */
@@ -22,17 +22,19 @@ public final class OrderChannel {
 
   private OrderChannel() {}
 
-  /** Replaces the last order. Only the incarnation that {@code order} names follows it. */
+  /** Replaces the last order for the incarnation that {@code order} names. */
   public static void writeOrder(Path replicaDirectory, AttackOrder order) throws IOException {
-    writeFile(replicaDirectory.resolve(ORDER_FILE), order);
+    writeFile(replicaDirectory.resolve(ORDER_FILE_PREFIX + order.incarnation()), order);
   }
 
   public static Optional<AttackReport> readReport(Path replicaDirectory) throws IOException {
     return readFile(replicaDirectory.resolve(REPORT_FILE), OrderChannel::readLastReport);
   }
 
-  static Optional<AttackOrder> readOrder(Path replicaDirectory) throws IOException {
-    return readFile(replicaDirectory.resolve(ORDER_FILE), AttackOrder::readFrom);
+  static Optional<AttackOrder> readOrder(Path replicaDirectory, long incarnation)
+      throws IOException {
+    return readFile(
+        replicaDirectory.resolve(ORDER_FILE_PREFIX + incarnation), AttackOrder::readFrom);
   }
 
   /** Appends, since replacing a file costs the disk a write and a discard for every report. */

@@ -83,9 +83,7 @@ final class OrderWatcher implements Runnable {
 
   private void followOrder() throws IOException {
     AttackOrder newOrder =
-        OrderChannel.readOrder(launch.directory())
-            .filter(candidate -> candidate.incarnation() == launch.incarnation())
-            .orElse(order);
+        OrderChannel.readOrder(launch.directory(), launch.incarnation()).orElse(order);
     if (newOrder.equals(order)) {
       return;
     }

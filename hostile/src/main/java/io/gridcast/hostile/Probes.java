@@ -4,6 +4,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.transfer.NodeResponse;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,14 +28,14 @@ final class Probes implements LinkListener {
   }
 
   /** Returns false, and opens nothing, if too many links are open. */
-  boolean openProbe(int slot, List<byte[]> frames, long nowNanos) {
+  boolean openProbe(int addressIndex, List<byte[]> frames, long nowNanos) {
     closeOverdueLinks(nowNanos);
     if (probes.size() == MAX_OPEN_LINKS) {
       return false;
     }
-    Link link = network.connect(slot, this);
+    Link link = network.connect(addressIndex, this);
     frames.forEach(link::send);
-    probes.put(link, new Probe(slot, nowNanos + LIFETIME_NANOS));
+    probes.put(link, new Probe(addressIndex % Thresholds.SLOT_COUNT, nowNanos + LIFETIME_NANOS));
     return true;
   }
 

@@ -41,7 +41,7 @@ class HostileReplicaMainTest {
     try (LocalCell cell = LocalCell.start(deployment, options, Isolation.createDisabled())) {
       cell.waitUntilReady(TIMEOUT);
       Host host = cell.getHosts().get(SLOT);
-      Path replicaDirectory = host.getBundle().getReplicaDirectory(0);
+      Path replicaDirectory = host.getBundle().getReplicaDirectory(0, 0);
       long incarnation = getMember(host).incarnation();
       OrderChannel.writeOrder(
           replicaDirectory,

@@ -93,7 +93,8 @@ final class StatusFixtures {
             cell,
             List.of(),
             new WormholeStatus.Channel(0, 0, 0, 0, 0, 1000),
-            new WormholeStatus.Lateness(0, 0, 0)),
+            new WormholeStatus.Lateness(0, 0, 0),
+            1000),
         "");
   }
 

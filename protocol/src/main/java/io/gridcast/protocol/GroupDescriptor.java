@@ -1,6 +1,6 @@
 package io.gridcast.protocol;
 
-import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -42,7 +42,7 @@ public record GroupDescriptor(
   /** Returns the addresses of all endpoints, indexed by {@code endpoint * SLOT_COUNT + slot}. */
   public List<InetSocketAddress> listEndpointAddresses() {
     List<InetSocketAddress> result = new ArrayList<>();
-    for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+    for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
       for (InetSocketAddress address : addresses) {
         int port = getEndpointPort(address.getPort(), endpoint);
         result.add(InetSocketAddress.createUnresolved(address.getHostString(), port));

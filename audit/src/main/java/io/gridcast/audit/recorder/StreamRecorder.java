@@ -14,6 +14,7 @@ import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records one subscription. Thread-safe. */
@@ -99,7 +100,7 @@ final class StreamRecorder implements EventListener {
   @Override
   public void onView(Event event, View view) {
     List<Long> slotKeys =
-        view.slots().stream()
+        Stream.concat(view.slots().stream(), view.successors().stream())
             .map(
                 slot ->
                     slot.state() == Member.State.DOWN

@@ -2,11 +2,11 @@ package io.gridcast.audit.scenario;
 
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.status.GroupReport;
+import io.gridcast.deployment.status.ReplicaReport;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.AttackOrder;
 import io.gridcast.hostile.OrderChannel;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,6 +16,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -86,18 +87,34 @@ final class Adversary {
             hostileSlots.contains(slot)
                 ? kinds.stream().map(Attack::createDefault).toList()
                 : List.of();
-        GroupStatus.Slot committed = group.replicas().get(slot).committed();
+        ReplicaReport replica = group.replicas().get(slot);
+        boolean isIsolated = isolatedSlots.contains(slot);
         AttackOrder order =
             new AttackOrder(
-                committed.incarnation(),
+                replica.committed().incarnation(),
                 attacks,
-                isolatedSlots.contains(slot),
+                isIsolated,
                 hostileSlots,
                 groupRatePerSecond,
                 seed);
         writeOrder(
-            cell.getHosts().get(slot).getBundle().getReplicaDirectory(group.getGroup()),
-            new WrittenOrder(order, committed.state()));
+            Objects.requireNonNull(replica.dataDirectory()),
+            new WrittenOrder(order, replica.committed().state()));
+        ReplicaReport.Successor successor = replica.successor();
+        if (successor != null) {
+          Member joiner = group.committed().view().successors().get(slot);
+          order =
+              new AttackOrder(
+                  joiner.incarnation(),
+                  List.of(),
+                  isIsolated,
+                  hostileSlots,
+                  groupRatePerSecond,
+                  seed);
+          writeOrder(
+              Objects.requireNonNull(successor.dataDirectory()),
+              new WrittenOrder(order, joiner.state()));
+        }
       }
     }
   }

@@ -30,13 +30,13 @@ import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.GroupReport;
 import io.gridcast.deployment.status.Health;
 import io.gridcast.deployment.status.HostReport;
+import io.gridcast.deployment.status.ReplicaReport;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileReplicaMain;
 import io.gridcast.hostile.Impostor;
 import io.gridcast.hostile.StolenKeys;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
-import io.gridcast.wormhole.admin.GroupStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -273,7 +273,12 @@ public final class Scenario {
     adversary.setAttacks(STOLEN_KEYS);
     holdFaults(1);
     StolenKeys keys =
-        StolenKeys.read(cell.getHosts().get(0).getBundle().getReplicaDirectory(0)).orElseThrow();
+        StolenKeys.read(
+                cell.getHosts()
+                    .get(0)
+                    .getBundle()
+                    .getReplicaDirectory(0, getSlot(cell.getStatus(), 0).committed().endpoint()))
+            .orElseThrow();
     rebuildSlot(0);
     Impostor impostor = Impostor.start(keys, cell.getDeployment().getGroupDescriptor(0));
     try (impostor) {
@@ -289,17 +294,13 @@ public final class Scenario {
   }
 
   private void rebuildSlot(int slot) throws IOException, InterruptedException {
-    GroupStatus.Slot before = getSlot(cell.getStatus(), slot);
-    findCoordinator().getAdminClient().orderRebuild(0, slot, true);
+    long rebuildCount = findCoordinator().getAdminClient().orderRebuild(0, slot, true);
     waitForRecovery(
-        status ->
-            status.isReady()
-                && getSlot(status, slot).rebuildCount() > before.rebuildCount()
-                && getSlot(status, slot).incarnation() > before.incarnation());
+        status -> status.isReady() && getSlot(status, slot).isRebuiltSince(rebuildCount));
   }
 
-  private static GroupStatus.Slot getSlot(DeploymentStatus status, int slot) {
-    return status.findGroup(0).orElseThrow().replicas().get(slot).committed();
+  private static ReplicaReport getSlot(DeploymentStatus status, int slot) {
+    return status.findGroup(0).orElseThrow().replicas().get(slot);
   }
 
   private void restartHosts(List<Host> hosts, Step whileStopped)

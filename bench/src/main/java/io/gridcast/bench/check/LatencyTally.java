@@ -78,9 +78,7 @@ final class LatencyTally {
         commandMicros.put(EventChecker.identifyCommand(call), invocation.scheduledMicros());
       }
     }
-    if (invocation.incompleteView() != 0) {
-      recordLatency(latencyByIncompleteView, invocation.incompleteView(), latencyMicros);
-    }
+    recordLatency(latencyByIncompleteView, invocation.incompleteView(), latencyMicros);
     boolean isLate = latencyMicros > deadlineMicros;
     boolean isExpired = call.status() == Call.Status.EXPIRED || (call.isApplied() && !isCompleted);
     counts =

@@ -13,7 +13,8 @@ import io.gridcast.wormhole.api.Encoder;
  * @param substation whose state the message concerns
  * @param key the point, record number or command number
  * @param checksum of the encoded message; for a record, of its data
- * @param incompleteView the number of the client's view if that lacked a member, else 0
+ * @param incompleteView the number of the client's view if that lacked a member or had a successor,
+ *     else 0
  */
 public record Invocation(
     long id,

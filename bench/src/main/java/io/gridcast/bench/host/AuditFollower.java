@@ -10,8 +10,10 @@ import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Copies the wormhole's audit log to the journal as it grows, and tracks this host's slot in each
@@ -22,6 +24,8 @@ final class AuditFollower implements AutoCloseable {
   private final int slot;
   private final HostJournal journal;
   private final Map<Integer, Occupant> occupants = new HashMap<>();
+
+  private final Map<Integer, Occupant> successors = new HashMap<>();
 
   /** The last incarnation that joined this host's slot, and the slot's present state. */
   record Occupant(IncarnationId replica, Member.State state) {}
@@ -36,6 +40,14 @@ final class AuditFollower implements AutoCloseable {
     return Optional.ofNullable(occupants.get(group));
   }
 
+  /** Returns the slot's occupant and then its successor, without those that are down. */
+  synchronized List<Occupant> listIncarnations(int group) {
+    return Stream.of(occupants, successors)
+        .flatMap(byGroup -> Stream.ofNullable(byGroup.get(group)))
+        .filter(found -> found.state != Member.State.DOWN)
+        .toList();
+  }
+
   /** Reads the complete lines that were appended since the last call. */
   synchronized void readNewLines() throws IOException {
     reader.readNewEvents().forEach(this::applyEvent);
@@ -48,14 +60,17 @@ final class AuditFollower implements AutoCloseable {
 
   private void applyEvent(AuditEvent event) {
     journal.append(new HostRecord.Audit(event.formatLine()));
-    if (event.type() == AuditEvent.Type.VIEW && event.slot() == slot) {
+    if (AuditViews.isView(event) && event.slot() == slot) {
+      Map<Integer, Occupant> byGroup =
+          event.type() == AuditEvent.Type.VIEW ? occupants : successors;
       Member.State state = AuditViews.parseState(event);
-      Occupant previous = occupants.get(event.group());
+      Occupant previous = byGroup.get(event.group());
       IncarnationId replica =
           state == Member.State.DOWN && previous != null
               ? previous.replica
               : new IncarnationId(event.group(), slot, event.incarnation());
-      occupants.put(event.group(), new Occupant(replica, state));
+      successors.remove(event.group(), new Occupant(replica, Member.State.JOINING));
+      byGroup.put(event.group(), new Occupant(replica, state));
     }
   }
 }

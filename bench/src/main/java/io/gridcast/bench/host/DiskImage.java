@@ -50,8 +50,11 @@ final class DiskImage {
     FileTrees.deleteTree(scratchDirectory);
   }
 
+  /** Both endpoints of a group share a copy, since a rebuild may precede the fault. */
   private Path getPath(String purpose, Path directory) {
-    return scratchDirectory.resolve(purpose).resolve(directory.getFileName().toString());
+    return scratchDirectory
+        .resolve(purpose)
+        .resolve(directory.getFileName().toString().replaceFirst("_1$", ""));
   }
 
   private static int moveEntries(Path source, Path target) throws IOException {

@@ -7,8 +7,12 @@ import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What the parts of one host's driver share.
@@ -55,6 +59,14 @@ record HostContext(
     return getBundle().getGroups().stream()
         .flatMap(group -> audit.findOccupant(group).stream())
         .map(AuditFollower.Occupant::replica)
+        .toList();
+  }
+
+  /** Returns the data directories of the group's endpoints that exist now. */
+  List<Path> listDirectories(int group) {
+    return IntStream.range(0, Member.ENDPOINT_COUNT)
+        .mapToObj(endpoint -> getBundle().getReplicaDirectory(group, endpoint))
+        .filter(Files::isDirectory)
         .toList();
   }
 

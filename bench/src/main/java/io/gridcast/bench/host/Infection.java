@@ -38,10 +38,15 @@ final class Infection {
     return AttackKind.valueOf(fault.kind().name());
   }
 
-  static Optional<AttackReport> readReport(Path directory, IncarnationId replica)
+  static Optional<AttackReport> readReport(List<Path> directories, IncarnationId replica)
       throws IOException {
-    return OrderChannel.readReport(directory)
-        .filter(report -> report.incarnation() == replica.incarnation());
+    for (Path directory : directories) {
+      Optional<AttackReport> report = OrderChannel.readReport(directory);
+      if (report.isPresent() && report.get().incarnation() == replica.incarnation()) {
+        return report;
+      }
+    }
+    return Optional.empty();
   }
 
   Fault getFault() {
@@ -60,23 +65,26 @@ final class Infection {
     return Optional.ofNullable(stolenKeys);
   }
 
-  /** Reads what the replica has reported in {@code directory}. */
-  void readProgress(Path directory) throws IOException {
+  /** Reads what the replica has reported in one of {@code directories}. */
+  void readProgress(List<Path> directories) throws IOException {
     if (fault.kind() != FaultKind.STOLEN_KEYS) {
-      readReport(directory, replica)
+      readReport(directories, replica)
           .ifPresent(report -> actionCount = getCount(report) - baselineCount);
     } else if (stolenKeys == null) {
       // The theft is no action; only the later use of the key is.
-      stolenKeys =
-          StolenKeys.read(directory)
-              .filter(keys -> keys.incarnation() == replica.incarnation())
-              .orElse(null);
+      for (Path directory : directories) {
+        StolenKeys.read(directory)
+            .filter(keys -> keys.incarnation() == replica.incarnation())
+            .ifPresent(keys -> stolenKeys = keys);
+      }
     }
   }
 
   /** Samples the progress, of a kind that needs no rebuild in order to act. */
   void sampleIdleTime(long nowMicros) {
-    if (fault.kind() != FaultKind.STOLEN_KEYS && !fault.kind().needsJoiner()) {
+    if (fault.kind() != FaultKind.STOLEN_KEYS
+        && fault.kind() != FaultKind.EVADE_REBUILD
+        && !fault.kind().needsJoiner()) {
       idleTimer.recordSample(actionCount, nowMicros);
     }
   }

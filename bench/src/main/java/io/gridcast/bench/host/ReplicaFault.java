@@ -25,6 +25,7 @@ import java.util.TreeSet;
 final class ReplicaFault extends ScheduledFault {
   private final Set<Integer> remainingGroups = new TreeSet<>();
   private final Map<ProcessHandle, Pause> pausedProcesses = new HashMap<>();
+  private final Map<IncarnationId, Path> directories = new HashMap<>();
   private Map<IncarnationId, ProcessHandle> targets = Map.of();
 
   private record Pause(IncarnationId replica, long startMicros) {}
@@ -35,9 +36,9 @@ final class ReplicaFault extends ScheduledFault {
 
   @Override
   List<Path> listCandidateDirectories() {
-    return context.getBundle().getGroups().stream()
-        .filter(group -> isCandidate() && fault.groups().contains(group))
-        .map(context.getBundle()::getReplicaDirectory)
+    return listOccupantProcesses().stream()
+        .filter(replica -> isCandidate() && fault.groups().contains(replica.group()))
+        .map(replica -> Path.of(replica.dataDirectory()))
         .toList();
   }
 
@@ -81,14 +82,25 @@ final class ReplicaFault extends ScheduledFault {
     }
   }
 
+  private List<WormholeStatus.ReplicaProcess> listOccupantProcesses() {
+    Map<Integer, WormholeStatus.ReplicaProcess> byGroup = new LinkedHashMap<>();
+    context
+        .control()
+        .findStatus()
+        .map(WormholeStatus::replicas)
+        .orElse(List.of())
+        .forEach(replica -> byGroup.putIfAbsent(replica.group(), replica));
+    return List.copyOf(byGroup.values());
+  }
+
   private void findTargets() {
     targets = new LinkedHashMap<>();
-    for (WormholeStatus.ReplicaProcess replica :
-        context.control().findStatus().map(WormholeStatus::replicas).orElse(List.of())) {
+    for (WormholeStatus.ReplicaProcess replica : listOccupantProcesses()) {
       if (replica.pid() != 0 && remainingGroups.contains(replica.group())) {
         IncarnationId id =
             new IncarnationId(replica.group(), context.getSlot(), replica.incarnation());
         ProcessHandle.of(replica.pid()).ifPresent(process -> targets.put(id, process));
+        directories.put(id, Path.of(replica.dataDirectory()));
       }
     }
   }
@@ -111,7 +123,7 @@ final class ReplicaFault extends ScheduledFault {
         context.control().pauseProcesses(processes);
         Tasks.waitUntil(EFFECT_TIMEOUT, () -> processes.stream().allMatch(ProcessFiles::isStopped));
         for (IncarnationId replica : targets.keySet()) {
-          Path directory = context.getBundle().getReplicaDirectory(replica.group());
+          Path directory = Objects.requireNonNull(directories.get(replica));
           diskEvidence.put(replica, diskImage.replaceContent(directory, isStaleDisk()));
         }
       }

@@ -5,7 +5,6 @@ import io.gridcast.bench.host.AuditFollower.Occupant;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
-import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackOrder;
 import io.gridcast.hostile.Impostor;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class SlotAttacker {
   private final HostContext context;
   private final int group;
-  private final Path directory;
+
   private final Set<IncarnationId> attackedReplicas;
 
   /** The faults that may still take an incarnation. */
@@ -36,7 +35,7 @@ final class SlotAttacker {
   private final List<Infection> infections = new ArrayList<>();
   private final Map<Fault, Long> finishedActionCounts = new HashMap<>();
   private final Map<Fault, List<Integer>> accompliceSlots = new HashMap<>();
-  private @Nullable AttackOrder lastOrder;
+  private final Map<IncarnationId, AttackOrder> lastOrders = new HashMap<>();
 
   /** A removed incarnation whose key is not yet in use, and the one whose key is. */
   private @Nullable KeyTheft unusedTheft;
@@ -52,7 +51,6 @@ final class SlotAttacker {
     this.context = context;
     this.group = group;
     this.attackedReplicas = attackedReplicas;
-    directory = context.getBundle().getReplicaDirectory(group);
   }
 
   void addFault(Fault fault) {
@@ -73,9 +71,14 @@ final class SlotAttacker {
   void advanceTime(long nowMicros) throws IOException {
     Occupant occupant = context.audit().findOccupant(group).orElse(null);
     if (occupant != null) {
-      followInfections(occupant, nowMicros);
-      startInfections(occupant, nowMicros);
-      writeOrder(occupant);
+      List<Occupant> incarnations = context.audit().listIncarnations(group);
+      List<IncarnationId> running = incarnations.stream().map(Occupant::replica).toList();
+      lastOrders.keySet().retainAll(running);
+      followInfections(running, nowMicros);
+      for (Occupant incarnation : incarnations) {
+        startInfections(incarnation, nowMicros);
+        writeOrder(incarnation.replica());
+      }
       useStolenKeys(occupant, nowMicros);
     }
   }
@@ -100,18 +103,12 @@ final class SlotAttacker {
     return nowMicros >= RunClock.toMicros(fault.endSeconds());
   }
 
-  private void followInfections(Occupant occupant, long nowMicros) throws IOException {
+  private void followInfections(List<IncarnationId> running, long nowMicros) throws IOException {
     for (Infection infection : List.copyOf(infections)) {
       boolean wasIdle = infection.getActionCount() == 0;
-      infection.readProgress(directory);
-      boolean isRemoved =
-          occupant.state() == Member.State.DOWN
-              || !occupant.replica().equals(infection.getReplica());
+      infection.readProgress(context.listDirectories(group));
+      boolean isRemoved = !running.contains(infection.getReplica());
       if (isRemoved) {
-        // A rebuild moves the directory away, with the last report in it.
-        for (Path previous : listPreviousDirectories()) {
-          infection.readProgress(previous);
-        }
         infection
             .findStolenKeys()
             .ifPresent(keys -> unusedTheft = new KeyTheft(infection, keys, nowMicros));
@@ -127,25 +124,21 @@ final class SlotAttacker {
     }
   }
 
-  private List<Path> listPreviousDirectories() throws IOException {
-    return FileTrees.listDirectory(directory.resolveSibling("previous")).stream()
-        .filter(path -> path.getFileName().toString().startsWith(directory.getFileName() + "-"))
-        .toList();
-  }
-
-  /** An attack takes a member. A partition also applies to joiners, and to every incarnation. */
+  /** An attack takes a member. A fault that {@link Fault#stallsJoiners} takes every incarnation. */
   private void startInfections(Occupant occupant, long nowMicros) throws IOException {
     pendingFaults.removeIf(fault -> hasEnded(fault, nowMicros));
     for (Fault fault : List.copyOf(pendingFaults)) {
       boolean isAttack = fault.kind().isAttack();
       if (nowMicros >= RunClock.toMicros(fault.startSeconds())
-          && (isAttack
-              ? occupant.state() == Member.State.MEMBER
-              : occupant.state() != Member.State.DOWN)
-          && infections.stream().noneMatch(infection -> infection.getFault().equals(fault))) {
+          && (occupant.state() == Member.State.MEMBER || fault.stallsJoiners())
+          && !listFaults(occupant.replica()).contains(fault)) {
         IncarnationId replica = occupant.replica();
         Infection infection =
-            new Infection(fault, replica, nowMicros, Infection.readReport(directory, replica));
+            new Infection(
+                fault,
+                replica,
+                nowMicros,
+                Infection.readReport(context.listDirectories(group), replica));
         infections.add(infection);
         recordStrike(infection, nowMicros);
         if (isAttack) {
@@ -158,27 +151,29 @@ final class SlotAttacker {
     }
   }
 
-  private void writeOrder(Occupant occupant) throws IOException {
-    long incarnation = occupant.replica().incarnation();
-    boolean hasOrder = lastOrder != null && lastOrder.incarnation() == incarnation;
-    if (occupant.state() == Member.State.DOWN || (infections.isEmpty() && !hasOrder)) {
+  private List<Fault> listFaults(IncarnationId replica) {
+    return infections.stream()
+        .filter(infection -> infection.getReplica().equals(replica))
+        .map(Infection::getFault)
+        .toList();
+  }
+
+  private void writeOrder(IncarnationId replica) throws IOException {
+    List<Fault> faults = listFaults(replica);
+    if (faults.isEmpty() && !lastOrders.containsKey(replica)) {
       return;
     }
-    List<Fault> attacks =
-        infections.stream()
-            .map(Infection::getFault)
-            .filter(fault -> fault.kind().isAttack())
-            .toList();
+    List<Fault> attacks = faults.stream().filter(fault -> fault.kind().isAttack()).toList();
     AttackOrder order =
         new AttackOrder(
-            incarnation,
+            replica.incarnation(),
             attacks.stream()
                 .map(
                     fault ->
                         new Attack(
                             Infection.toAttackKind(fault), fault.delayMillis(), fault.multiplier()))
                 .toList(),
-            attacks.size() < infections.size(),
+            attacks.size() < faults.size(),
             attacks.stream()
                 .flatMap(fault -> accompliceSlots.getOrDefault(fault, List.of()).stream())
                 .distinct()
@@ -186,11 +181,14 @@ final class SlotAttacker {
                 .toList(),
             context.workload().getGroupRate(group),
             context.workload().seed() + group);
-    if (!order.equals(lastOrder)) {
+    if (!order.equals(lastOrders.get(replica))) {
       try {
-        OrderChannel.writeOrder(directory, order);
-        lastOrder = order;
-      } catch (NoSuchFileException directoryReplaced) {
+        // The audit log names no endpoint, and the other incarnation ignores the order.
+        for (Path directory : context.listDirectories(group)) {
+          OrderChannel.writeOrder(directory, order);
+        }
+        lastOrders.put(replica, order);
+      } catch (NoSuchFileException directoryErased) {
         return; // The next call tries again.
       }
     }

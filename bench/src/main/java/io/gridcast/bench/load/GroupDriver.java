@@ -217,7 +217,7 @@ final class GroupDriver {
 
   private static long getIncompleteView(View view) {
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      if (!view.isMember(slot)) {
+      if (!view.isMember(slot) || view.hasSuccessor(slot)) {
         return view.number();
       }
     }

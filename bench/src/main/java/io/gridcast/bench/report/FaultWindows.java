@@ -69,6 +69,18 @@ final class FaultWindows {
     return hasWindow(group, slot, window -> overlapsInterval(window, fromMicros, toMicros));
   }
 
+  /**
+   * Returns whether a fault held a later incarnation than {@code predecessor} within the interval.
+   */
+  boolean isSuccessorFaulty(IncarnationId predecessor, long fromMicros, long toMicros) {
+    return hasWindow(
+        predecessor.group(),
+        predecessor.slot(),
+        window ->
+            (window.kind.targetsHosts() || window.incarnation > predecessor.incarnation())
+                && overlapsInterval(window, fromMicros, toMicros));
+  }
+
   /** Returns whether faults in the interval left fewer than a quorum beside {@code slot}. */
   boolean lacksQuorum(int group, int slot, long fromMicros, long toMicros) {
     return IntStream.range(0, Thresholds.SLOT_COUNT)

@@ -25,13 +25,14 @@ final class MembershipHistory {
   private final List<Rebuild> rebuilds = new ArrayList<>();
   private final Map<IncarnationId, Long> removalMicros = new HashMap<>();
   private final Map<IncarnationId, Long> admissionMicros = new LinkedHashMap<>();
+  private final List<Removal> removals = new ArrayList<>();
   private final List<Exclusion> exclusions = new ArrayList<>();
   private final Map<List<Integer>, IncarnationId> occupants = new HashMap<>();
 
   private final Map<List<Integer>, Rebuild> openRebuilds = new LinkedHashMap<>();
 
   /**
-   * From the view without {@code removed} to the view in which its slot is a member again.
+   * From the start of the successor of {@code removed} to the view that admits it.
    *
    * @param endView the first view after it
    */
@@ -44,6 +45,9 @@ final class MembershipHistory {
       long endView,
       long lastIncarnation) {}
 
+  /** {@code event} is the view that {@code replica} left. */
+  record Removal(IncarnationId replica, AuditEvent event) {}
+
   /** {@code replica} is the accused incarnation. */
   record Exclusion(IncarnationId replica, long timeMicros, String reason) {}
 
@@ -53,7 +57,7 @@ final class MembershipHistory {
     Map<List<Long>, AuditEvent> views = new HashMap<>();
     for (AuditEvent event : new LinkedHashSet<>(auditEvents)) {
       AuditEvent other =
-          event.type() == AuditEvent.Type.VIEW
+          AuditViews.isView(event)
               ? views.putIfAbsent(List.of((long) event.group(), event.viewNumber()), event)
               : null;
       if (other == null) {
@@ -85,6 +89,14 @@ final class MembershipHistory {
     return events.stream().filter(event -> event.type() == type).toList();
   }
 
+  List<AuditEvent> listViews() {
+    return events.stream().filter(AuditViews::isView).toList();
+  }
+
+  List<Removal> listRemovals() {
+    return removals;
+  }
+
   /** Returns when each incarnation that left the view did so. */
   Map<IncarnationId, Long> getRemovalMicros() {
     return removalMicros;
@@ -111,11 +123,24 @@ final class MembershipHistory {
         if (state == Member.State.MEMBER) {
           admissionMicros.putIfAbsent(named, timeMicros);
         }
+        if (state == Member.State.DOWN
+            || (!occupant.equals(named) && !removalMicros.containsKey(occupant))) {
+          removals.add(
+              new Removal(
+                  state == Member.State.DOWN && removalMicros.containsKey(occupant)
+                      ? named
+                      : occupant,
+                  event));
+          removalMicros.putIfAbsent(occupant, timeMicros);
+        }
         if (state != Member.State.DOWN) {
           occupants.put(slot, named);
-
-        } else if (occupants.containsKey(slot)) {
-          removalMicros.putIfAbsent(occupant, timeMicros);
+        }
+      }
+      case SUCCESSOR -> {
+        if (AuditViews.parseState(event) == Member.State.DOWN) {
+          removals.add(new Removal(named, event));
+          removalMicros.putIfAbsent(named, timeMicros);
         }
       }
       case EXCLUDED -> exclusions.add(new Exclusion(named, timeMicros, event.reason()));
@@ -145,7 +170,7 @@ final class MembershipHistory {
                   occupant.incarnation()));
         }
       }
-      case REBUILD_SKIPPED, OVERDUE, DIVERGED, SUCCESSOR -> {}
+      default -> {}
     }
   }
 }

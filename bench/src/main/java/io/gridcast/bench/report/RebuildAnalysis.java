@@ -7,16 +7,19 @@ import io.gridcast.bench.result.GroupSummary;
 import io.gridcast.bench.result.HostRecord.Counters;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.result.LatencyHistogram;
+import io.gridcast.bench.result.LatencyHistogram.Percentiles;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Measures the rebuilds that overlap the measured time. */
 final class RebuildAnalysis {
@@ -26,21 +29,28 @@ final class RebuildAnalysis {
   private final Workload workload;
   private final MembershipHistory membership;
   private final long durationMicros;
+  private final Map<Integer, Map<Long, LatencyHistogram>> latencyByGroupAndView = new HashMap<>();
   private final List<Rebuild> rebuilds;
+  private final Map<Integer, List<Rebuild>> rebuildsByGroup;
   private final List<RebuildResult> results;
 
   RebuildAnalysis(
       Workload workload,
       MembershipHistory membership,
       Collection<Counters> counters,
+      List<GroupSummary> groups,
       long runEndMicros) {
     this.workload = workload;
     this.membership = membership;
+    groups.forEach(
+        group -> latencyByGroupAndView.put(group.group(), group.latencyByIncompleteView()));
     durationMicros = RunClock.toMicros(workload.durationSeconds());
     rebuilds =
         membership.listRebuilds().stream()
             .filter(rebuild -> rebuild.endMicros() >= 0 && rebuild.startMicros() <= durationMicros)
             .toList();
+    rebuildsByGroup =
+        rebuilds.stream().collect(Collectors.groupingBy(rebuild -> rebuild.removed().group()));
     Map<Integer, List<Counters>> countersByGroup =
         counters.stream().collect(Collectors.groupingBy(replica -> replica.replica().group()));
     results =
@@ -58,7 +68,7 @@ final class RebuildAnalysis {
     return results;
   }
 
-  Report.Rebuilds summarizeRebuilds() {
+  Report.Rebuilds summarizeRebuilds(FaultWindows faults) {
     return new Report.Rebuilds(
         results.size(),
         results.stream().mapToDouble(RebuildResult::durationS).max().orElse(0),
@@ -66,25 +76,30 @@ final class RebuildAnalysis {
         countRebuilds(RebuildKind.REACTIVE),
         countRebuilds(RebuildKind.ORDERED),
         countAlarms(AuditEvent.Type.OVERDUE),
-        countAlarms(AuditEvent.Type.REBUILD_SKIPPED),
+        listUnstalledResults(faults)
+            .filter(result -> result.kind().equals("planned"))
+            .mapToDouble(RebuildResult::noVoterMs)
+            .max()
+            .orElse(0),
         results.stream().mapToLong(RebuildResult::bytesFetched).sum());
   }
 
   /** Returns the longest rebuild whose successor no fault held. */
   double getMaxUnstalledSeconds(FaultWindows faults) {
+    return listUnstalledResults(faults).mapToDouble(RebuildResult::durationS).max().orElse(0);
+  }
+
+  private Stream<RebuildResult> listUnstalledResults(FaultWindows faults) {
     return IntStream.range(0, rebuilds.size())
         .filter(
             index -> {
               Rebuild rebuild = rebuilds.get(index);
-              return !faults.isSlotFaulty(
-                  rebuild.removed().group(),
-                  rebuild.removed().slot(),
+              return !faults.isSuccessorFaulty(
+                  rebuild.removed(),
                   rebuild.startMicros(),
                   rebuild.endMicros() - CLOCK_TOLERANCE_MICROS);
             })
-        .mapToDouble(index -> results.get(index).durationS())
-        .max()
-        .orElse(0);
+        .mapToObj(results::get);
   }
 
   /**
@@ -98,23 +113,26 @@ final class RebuildAnalysis {
         .count();
   }
 
-  /** Returns the latency of the messages that were sent in a view during a rebuild. */
-  LatencyHistogram mergeLatency(List<GroupSummary> groups) {
-    Map<Integer, List<Rebuild>> rebuildsByGroup =
-        rebuilds.stream().collect(Collectors.groupingBy(rebuild -> rebuild.removed().group()));
+  /** Returns the latency of the groups that had a rebuild, during or outside their rebuilds. */
+  Percentiles computeLatency(boolean isDuring) {
     LatencyHistogram latency = new LatencyHistogram();
-    for (GroupSummary group : groups) {
-      List<Rebuild> own = rebuildsByGroup.getOrDefault(group.group(), List.of());
-      group
-          .latencyByIncompleteView()
-          .forEach(
-              (view, histogram) -> {
-                if (own.stream()
-                    .anyMatch(rebuild -> view >= rebuild.startView() && view < rebuild.endView())) {
-                  latency.addAll(histogram);
-                }
-              });
-    }
+    rebuildsByGroup.forEach((group, own) -> latency.addAll(mergeLatency(group, own, isDuring)));
+    return latency.computePercentiles();
+  }
+
+  private LatencyHistogram mergeLatency(int group, List<Rebuild> selected, boolean isDuring) {
+    LatencyHistogram latency = new LatencyHistogram();
+    latencyByGroupAndView
+        .getOrDefault(group, Map.of())
+        .forEach(
+            (view, histogram) -> {
+              if (isDuring
+                  == selected.stream()
+                      .anyMatch(
+                          rebuild -> view >= rebuild.startView() && view < rebuild.endView())) {
+                latency.addAll(histogram);
+              }
+            });
     return latency;
   }
 
@@ -128,7 +146,7 @@ final class RebuildAnalysis {
         .count();
   }
 
-  private static RebuildResult describeRebuild(
+  private RebuildResult describeRebuild(
       Rebuild rebuild, List<Counters> groupCounters, long runEndMicros) {
     IncarnationId removed = rebuild.removed();
     long fetchedBytes =
@@ -147,6 +165,11 @@ final class RebuildAnalysis {
         RunClock.toSeconds(rebuild.startMicros()),
         RunClock.toSeconds(endMicros - rebuild.startMicros()),
         isFinished,
-        fetchedBytes);
+        fetchedBytes,
+        (endMicros - membership.getRemovalMicros().getOrDefault(removed, endMicros)) / 1e3,
+        mergeLatency(removed.group(), List.of(rebuild), true).computePercentiles(),
+        mergeLatency(
+                removed.group(), rebuildsByGroup.getOrDefault(removed.group(), List.of()), false)
+            .computePercentiles());
   }
 }

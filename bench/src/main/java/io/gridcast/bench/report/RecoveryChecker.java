@@ -11,7 +11,6 @@ import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,13 +19,10 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 
 /** Checks that correct replicas keep running, and that rebuilds happen within their bounds. */
 final class RecoveryChecker {
-  /**
-   * A fault explains what is committed this long after it: hosts and announcements time out sooner.
-   */
+  /** A fault explains what is committed this long after it: hosts time out sooner. */
   private static final long DETECTION_MICROS = RunClock.toMicros(6);
 
   /** The agreed time can be this far behind the clock of the host that injects a fault. */
@@ -54,36 +50,20 @@ final class RecoveryChecker {
 
   /** Describes each removal since the warm-up began that neither a rebuild nor a fault explains. */
   List<String> listRestarts() {
-    return listUnexplained(
-        AuditEvent.Type.VIEW,
-        (event, timeMicros) ->
-            AuditViews.parseState(event) != Member.State.DOWN
-                || event.reason().endsWith(":REBUILD")
-                || faults.isIncarnationFaulty(
-                    identifyReplica(event),
-                    timeMicros - DETECTION_MICROS,
-                    timeMicros + CLOCK_TOLERANCE_MICROS));
+    return membership.listRemovals().stream()
+        .filter(removal -> isInRun(removal.event()) && !isRemovalExplained(removal))
+        .map(removal -> describeEvent(removal.replica(), removal.event()))
+        .toList();
   }
 
   void checkRecovery(long runEndMicros) {
-    long deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
     addViolations(Kind.CORRECT_MEMBER_RESTARTED, listRestarts());
     addViolations(
         Kind.OVERDUE_REBUILD,
-        listUnexplained(
-            AuditEvent.Type.OVERDUE,
-            (event, timeMicros) ->
-                faults.isSlotFaulty(
-                        event.group(), event.slot(), timeMicros - deadlineMicros, timeMicros)
-                    || faults.lacksQuorum(
-                        event.group(), event.slot(), timeMicros - deadlineMicros, timeMicros)));
-    addViolations(
-        Kind.SKIPPED_REBUILD,
-        listUnexplained(
-            AuditEvent.Type.REBUILD_SKIPPED,
-            (event, timeMicros) ->
-                faults.lacksQuorum(
-                    event.group(), event.slot(), timeMicros - DETECTION_MICROS, timeMicros)));
+        membership.listEvents(AuditEvent.Type.OVERDUE).stream()
+            .filter(event -> isInRun(event) && !isDelayExplained(event))
+            .map(event -> describeEvent(identifyReplica(event), event))
+            .toList());
     if (!settings.getExposureBound().isZero()) {
       checkExposure(runEndMicros);
     }
@@ -100,7 +80,7 @@ final class RecoveryChecker {
           .add(membership.getRunMicros(event));
     }
     Set<IncarnationId> checkedReplicas = new HashSet<>();
-    for (AuditEvent event : membership.listEvents(AuditEvent.Type.VIEW)) {
+    for (AuditEvent event : membership.listViews()) {
       IncarnationId replica = identifyReplica(event);
       if (AuditViews.parseState(event) == Member.State.DOWN || !checkedReplicas.add(replica)) {
         continue;
@@ -127,21 +107,41 @@ final class RecoveryChecker {
     }
   }
 
-  private List<String> listUnexplained(
-      AuditEvent.Type type, BiPredicate<AuditEvent, Long> isExplained) {
-    List<String> descriptions = new ArrayList<>();
-    for (AuditEvent event : membership.listEvents(type)) {
-      long timeMicros = membership.getRunMicros(event);
-      if (timeMicros >= warmupStartMicros && !isExplained.test(event, timeMicros)) {
-        descriptions.add(
-            identifyReplica(event)
-                + " at "
-                + RunClock.toSeconds(timeMicros)
-                + " s: "
-                + event.reason());
-      }
-    }
-    return descriptions;
+  private boolean isRemovalExplained(MembershipHistory.Removal removal) {
+    AuditEvent event = removal.event();
+    long timeMicros = membership.getRunMicros(event);
+    return event.reason().endsWith(":REBUILD")
+        || event.reason().endsWith(":SWAPPED")
+        || (event.reason().endsWith(":EXPOSURE_BOUND") && isDelayExplained(event))
+        || faults.isIncarnationFaulty(
+            removal.replica(), timeMicros - DETECTION_MICROS, timeMicros + CLOCK_TOLERANCE_MICROS);
+  }
+
+  /** A fault of the predecessor explains nothing: the deadline must hold without it. */
+  private boolean isDelayExplained(AuditEvent event) {
+    long toMicros = membership.getRunMicros(event);
+    long fromMicros = toMicros - settings.getRebuildDeadline().toMillis() * 1000;
+    IncarnationId predecessor =
+        membership.listRebuilds().stream()
+            .filter(rebuild -> rebuild.startMicros() <= toMicros && toMicros <= rebuild.endMicros())
+            .map(MembershipHistory.Rebuild::removed)
+            .filter(removed -> removed.group() == event.group() && removed.slot() == event.slot())
+            .findFirst()
+            .orElse(new IncarnationId(event.group(), event.slot(), 0));
+    return faults.isSuccessorFaulty(predecessor, fromMicros, toMicros)
+        || faults.lacksQuorum(event.group(), event.slot(), fromMicros, toMicros);
+  }
+
+  private boolean isInRun(AuditEvent event) {
+    return membership.getRunMicros(event) >= warmupStartMicros;
+  }
+
+  private String describeEvent(IncarnationId replica, AuditEvent event) {
+    return replica
+        + " at "
+        + RunClock.toSeconds(membership.getRunMicros(event))
+        + " s: "
+        + event.reason();
   }
 
   private void addViolations(Kind kind, List<String> descriptions) {

@@ -30,6 +30,7 @@ public record Report(
     Percentiles worstGroupLatencyMs,
     Rebuilds rebuilds,
     Percentiles rebuildLatencyMs,
+    Percentiles outsideRebuildLatencyMs,
     Exclusions exclusions,
     double cpuMsPerMessage,
     double wormholeCpuMsPerMessage,
@@ -60,10 +61,16 @@ public record Report(
       long reactive,
       long ordered,
       long overdue,
-      long skipped,
+      double maxPlannedNoVoterMs,
       long bytesFetched) {}
 
-  /** One rebuild; an unfinished one lasts until the run ended. */
+  /**
+   * One rebuild; an unfinished one lasts until the run ended.
+   *
+   * @param noVoterMs the time from the predecessor's removal to the successor's admission
+   * @param latencyMs the group's latency during this rebuild
+   * @param outsideLatencyMs the group's latency outside all its rebuilds
+   */
   public record RebuildResult(
       int group,
       int slot,
@@ -71,7 +78,10 @@ public record Report(
       double atS,
       double durationS,
       boolean finished,
-      long bytesFetched) {}
+      long bytesFetched,
+      double noVoterMs,
+      Percentiles latencyMs,
+      Percentiles outsideLatencyMs) {}
 
   /** Reactive exclusions of attacked or failed replicas, and of others. */
   public record Exclusions(long hostile, long correct) {}

@@ -90,7 +90,7 @@ public final class ReportBuilder {
             .mapToLong(HostRecord.End::timeMicros)
             .max()
             .orElse(RunClock.toMicros(workload.durationSeconds()));
-    rebuilds = new RebuildAnalysis(workload, membership, counters.values(), runEndMicros);
+    rebuilds = new RebuildAnalysis(workload, membership, counters.values(), groups, runEndMicros);
     resources = new ResourceAnalysis(results, workload.durationSeconds());
   }
 
@@ -178,8 +178,9 @@ public final class ReportBuilder {
         mergePercentiles(groups.stream().map(GroupSummary::claimLatency)),
         worstGroup.group(),
         worstGroup.latency().computePercentiles(),
-        rebuilds.summarizeRebuilds(),
-        rebuilds.mergeLatency(groups).computePercentiles(),
+        rebuilds.summarizeRebuilds(faultWindows),
+        rebuilds.computeLatency(true),
+        rebuilds.computeLatency(false),
         exclusions,
         resources.sumUsage(usage -> usage.replicaCpuMillis() + usage.wormholeCpuMillis())
             / completedCount,

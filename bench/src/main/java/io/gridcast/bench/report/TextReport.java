@@ -56,17 +56,20 @@ public final class TextReport {
     figures.put("claims", formatPercentiles(report.claimLatencyMs()));
     figures.put("during rebuilds", formatPercentiles(report.rebuildLatencyMs()));
     figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
+    figures.put("outside rebuilds", formatPercentiles(report.outsideRebuildLatencyMs()));
     Report.Rebuilds rebuilds = report.rebuilds();
     figures.put(
         "rebuilds",
         String.format(
             Locale.ROOT,
-            "%d planned, %d reactive, %d ordered, %d overdue; longest %.2f s",
+            "%d planned, %d reactive, %d ordered, %d overdue; longest %.2f s; a planned one left its slot"
+                + " without a voter for up to %.0f ms",
             rebuilds.planned(),
             rebuilds.reactive(),
             rebuilds.ordered(),
             rebuilds.overdue(),
-            rebuilds.maxS()));
+            rebuilds.maxS(),
+            rebuilds.maxPlannedNoVoterMs()));
     figures.put(
         "exclusions",
         report.exclusions().hostile()

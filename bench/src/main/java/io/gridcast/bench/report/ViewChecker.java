@@ -6,8 +6,6 @@ import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 import java.util.Map;
@@ -22,8 +20,7 @@ final class ViewChecker {
   static long checkViews(
       MembershipHistory membership, List<GroupSummary> groups, ViolationLog violations) {
     Map<Integer, List<AuditEvent>> events =
-        membership.listEvents(AuditEvent.Type.VIEW).stream()
-            .collect(Collectors.groupingBy(AuditEvent::group));
+        membership.listViews().stream().collect(Collectors.groupingBy(AuditEvent::group));
     return groups.stream()
         .mapToLong(
             group ->
@@ -37,10 +34,7 @@ final class ViewChecker {
     Map<Long, StreamViews.ReceivedView> uncommitted = new TreeMap<>(stream.byNumber());
     View view = View.INITIAL;
     for (AuditEvent event : events) {
-      view =
-          view.replaceSlot(
-              event.slot(),
-              new Member(AuditViews.parseState(event), event.incarnation(), VerificationKey.NONE));
+      view = AuditViews.applyEvent(view, event);
       StreamViews.ReceivedView received = uncommitted.remove(event.viewNumber());
       long timeMicros = event.timestampMicros();
       boolean isConsistent =

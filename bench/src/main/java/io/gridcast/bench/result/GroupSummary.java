@@ -7,6 +7,7 @@ import java.util.Map;
  * The checked history of one group, reduced to what the report needs.
  *
  * @param latencyByIncompleteView by view number, for messages sent in a view that lacked a member
+ *     or had a successor; all others have the key 0
  * @param lastLogIndex the highest log index in any answer
  */
 public record GroupSummary(

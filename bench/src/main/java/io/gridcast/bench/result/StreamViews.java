@@ -4,6 +4,7 @@ import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The views in a subscriber's group stream, from its last gap on. Times are agreed timestamps.
@@ -17,10 +18,14 @@ public record StreamViews(long firstMicros, long lastMicros, Map<Long, ReceivedV
   /** A view's {@link #computeChecksum checksum}, and the timestamps of the adjacent events. */
   public record ReceivedView(int checksum, long previousMicros, long nextMicros) {}
 
-  /** Covers the state and incarnation of each slot. The audit log has no keys to compare. */
+  /**
+   * Covers the state and incarnation of each slot and successor. The audit log has no keys to
+   * compare.
+   */
   public static int computeChecksum(View view) {
     Encoder encoder = new Encoder(64);
-    view.slots().forEach(member -> encoder.putEnum(member.state()).putLong(member.incarnation()));
+    Stream.concat(view.slots().stream(), view.successors().stream())
+        .forEach(member -> encoder.putEnum(member.state()).putLong(member.incarnation()));
     return Arrays.hashCode(encoder.toBytes());
   }
 }

@@ -30,7 +30,7 @@ public record Violation(Kind kind, long count, List<String> evidence) {
     CORRECT_MEMBER_EXCLUDED,
     CORRECT_MEMBER_RESTARTED,
     OVERDUE_REBUILD,
-    SKIPPED_REBUILD,
+
     EXPOSURE_EXCEEDED,
     INEFFECTIVE_FAULT,
     WORMHOLE_EXIT,

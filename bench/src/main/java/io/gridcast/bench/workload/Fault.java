@@ -52,4 +52,11 @@ public record Fault(
   public String toString() {
     return "fault[" + index + "] (" + kind.getKey() + " at " + startSeconds + " s)";
   }
+
+  /** Returns whether it keeps the joiners of its slots from becoming members. */
+  public boolean stallsJoiners() {
+    return kind == FaultKind.PARTITION
+        || kind.targetsHosts()
+        || (kind == FaultKind.EVADE_REBUILD && reinfect);
+  }
 }

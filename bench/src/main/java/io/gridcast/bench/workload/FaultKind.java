@@ -16,6 +16,7 @@ public enum FaultKind {
   GARBAGE(Scope.ATTACK),
   CORRUPT_STATE(Scope.ATTACK),
   SLOW_STATE(Scope.ATTACK),
+  EVADE_REBUILD(Scope.ATTACK),
   STOLEN_KEYS(Scope.ATTACK),
   EXHAUST_HOST(Scope.ATTACK),
   KILL(Scope.REPLICA),

@@ -161,6 +161,13 @@ class ReportBuilderTest {
       addAudit(second, AuditEvent.Type.VIEW, incarnation, view, RebuildKind.NONE, "MEMBER");
       addAudit(
           second + 1,
+          AuditEvent.Type.VIEW,
+          incarnation,
+          view + 1,
+          RebuildKind.REACTIVE,
+          "DOWN:REBUILD");
+      addAudit(
+          second + 1,
           AuditEvent.Type.EXCLUDED,
           incarnation == 2 ? 1 : incarnation,
           view + 1,
@@ -202,8 +209,32 @@ class ReportBuilderTest {
                 0));
     List.of(13L, 15L, 16L, 17L).forEach(view -> latencyByView.put(view, latency));
     Report report = buildReport("expect = {rebuild_s = 2, min_rebuilds = 1}");
-    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 2, 1, 0, 0, 0, 0, 900));
+    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 2, 1, 0, 0, 0, 2000, 900));
     assertThat(report.rebuildLatencyMs().count()).isEqualTo(2);
+  }
+
+  @Test
+  void measuresSwapFromTheStartOfItsSuccessor() throws IOException {
+    addSwap("JOINING:SWAPPED");
+    List.of(0L, 15L, 16L).forEach(view -> latencyByView.put(view, latency));
+    Report report = buildReport("");
+    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 4, 1, 0, 0, 0, 1000, 0));
+    assertThat(report.rebuildList().get(0).latencyMs().count()).isEqualTo(2);
+    assertThat(report.outsideRebuildLatencyMs().count()).isEqualTo(1);
+  }
+
+  @Test
+  void failsCrashOfAPredecessorDuringItsTurn() throws IOException {
+    addSwap("JOINING:CRASHED");
+    buildReport("", Kind.CORRECT_MEMBER_RESTARTED);
+  }
+
+  @Test
+  void failsCrashOfACorrectSuccessorBesideAHostilePredecessor() throws IOException {
+    addSilentStrike(12);
+    addAudit(3, AuditEvent.Type.SUCCESSOR, 2, 15, RebuildKind.PLANNED, "JOINING");
+    addAudit(4, AuditEvent.Type.SUCCESSOR, 2, 16, RebuildKind.PLANNED, "DOWN:CRASHED");
+    buildReport(SILENT_FAULT, Kind.CORRECT_MEMBER_RESTARTED);
   }
 
   @Test
@@ -248,13 +279,12 @@ class ReportBuilderTest {
   }
 
   @Test
-  void failsOverdueAndSkippedRebuildsOfAHostilePredecessor() throws IOException {
+  void failsOverdueRebuildOfAHostilePredecessor() throws IOException {
     addSilentStrike(12);
-    addAudit(2, AuditEvent.Type.REBUILD_SKIPPED, 1, 14, RebuildKind.PLANNED, "TOO_FEW_REPORTS");
-    addAudit(3, AuditEvent.Type.VIEW, 1, 15, RebuildKind.PLANNED, "DOWN:REBUILD");
+    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 14, RebuildKind.PLANNED, "NONE");
+    addAudit(3, AuditEvent.Type.SUCCESSOR, 2, 15, RebuildKind.PLANNED, "JOINING");
     addAudit(9, AuditEvent.Type.OVERDUE, 2, 15, RebuildKind.PLANNED, "DEADLINE");
-    buildReport(
-        "rebuild_interval_s = 18\n" + SILENT_FAULT, Kind.OVERDUE_REBUILD, Kind.SKIPPED_REBUILD);
+    buildReport("rebuild_interval_s = 18\n" + SILENT_FAULT, Kind.OVERDUE_REBUILD);
   }
 
   @Test
@@ -266,9 +296,9 @@ class ReportBuilderTest {
   }
 
   @Test
-  void exemptsRebuildThatThreePausedMembersCouldNotConfirm() throws IOException {
+  void exemptsRebuildThatThreePausedMembersDelayed() throws IOException {
     List.of(3, 4, 5).forEach(slot -> addStrike(slot, 1, 1, 10, 1, 0));
-    addAudit(8, AuditEvent.Type.REBUILD_SKIPPED, 1, 14, RebuildKind.PLANNED, "TOO_FEW_REPORTS");
+    addAudit(8, AuditEvent.Type.OVERDUE, 1, 14, RebuildKind.PLANNED, "DEADLINE");
     buildReport(createFault("pause", "for_s = 9").replace("[2]", "[3, 4, 5]"));
   }
 
@@ -454,6 +484,16 @@ class ReportBuilderTest {
                 0,
                 RunClock.toMicros(idleSeconds),
                 ""));
+  }
+
+  /** The successor in slot 2 starts at 3 s, takes the slot at 6 s and is a member at 7 s. */
+  private void addSwap(String reason) {
+    RebuildKind kind = RebuildKind.PLANNED;
+    addAudit(3, AuditEvent.Type.REBUILD_STARTED, 1, 14, kind, "NONE");
+    addAudit(4, AuditEvent.Type.SUCCESSOR, 2, 15, kind, "JOINING");
+    addAudit(6, AuditEvent.Type.VIEW, 2, 16, kind, reason);
+    addAudit(7, AuditEvent.Type.VIEW, 2, 17, kind, "MEMBER");
+    addAudit(7, AuditEvent.Type.REBUILD_FINISHED, 2, 17, kind, "NONE");
   }
 
   /** Slot 2 leaves the view at 3 s and is a member again at 5 s. */

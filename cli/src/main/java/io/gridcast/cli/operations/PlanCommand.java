@@ -44,6 +44,12 @@ public final class PlanCommand extends OperatorCommand {
   private @Nullable Long linkMbitPerSecond;
 
   @Option(
+      names = "--disk-mb",
+      paramLabel = "MB/S",
+      description = "A disk's rate of synced writes. Default: the link rate.")
+  private @Nullable Long diskMbPerSecond;
+
+  @Option(
       names = "--groups-per-host",
       paramLabel = "N",
       description = "The groups of one cell. Default: 1.")
@@ -67,6 +73,7 @@ public final class PlanCommand extends OperatorCommand {
     RecoverySpec base = inventory == null ? RecoverySpec.DEFAULT : inventory.recovery();
     checkRange("--state-mib", stateMib, 0, RecoverySpec.MAX_STATE_MIB);
     checkRange("--link-mbit", linkMbitPerSecond, 1, RecoverySpec.MAX_LINK_MBIT_PER_SECOND);
+    checkRange("--disk-mb", diskMbPerSecond, 1, 1_000_000);
     checkRange("--groups-per-host", groupsPerHost, 1, Inventory.MAX_GROUPS_PER_CELL);
     checkRange(
         "--transfers-per-host",
@@ -84,10 +91,17 @@ public final class PlanCommand extends OperatorCommand {
             List.of(),
             List.of());
     int defaultGroupCount = inventory == null ? 1 : inventory.getCellGroups(0).size();
+    long transferBytesPerSecond =
+        RecoveryPlan.computeUsableRate(
+            Math.min(
+                spec.getLinkBytesPerSecond(),
+                diskMbPerSecond == null ? Long.MAX_VALUE : diskMbPerSecond * 1_000_000));
     RecoveryPlan plan =
         RecoveryPlan.compute(
-            spec, groupsPerHost == null ? defaultGroupCount : groupsPerHost.intValue());
-    printPlan(spec, plan);
+            spec,
+            groupsPerHost == null ? defaultGroupCount : groupsPerHost.intValue(),
+            transferBytesPerSecond);
+    printPlan(spec, transferBytesPerSecond, plan);
     plan.violations().forEach(violation -> printLine("refused: " + violation));
     if (plan.isFeasible()) {
       printLine("feasible: rebuilds meet their deadline");
@@ -95,20 +109,31 @@ public final class PlanCommand extends OperatorCommand {
     return plan.isFeasible() ? 0 : 1;
   }
 
-  private void printPlan(RecoverySpec spec, RecoveryPlan plan) {
+  private void printPlan(RecoverySpec spec, long transferBytesPerSecond, RecoveryPlan plan) {
     printFormatted("state per replica    %d MiB", spec.stateMib());
     printFormatted(
-        "link rate            %.0f Mbit/s, of which %.0f%% is assumed usable",
-        spec.linkMbitPerSecond(), 100 * RecoveryPlan.LINK_EFFICIENCY);
+        "transfer rate        %.0f MB/s, %.0f%% of the slower of link and disk",
+        transferBytesPerSecond / 1e6, 100 * RecoveryPlan.TRANSFER_EFFICIENCY);
     printFormatted("groups per host      %d", plan.groupsPerHost());
     printFormatted("rebuild interval     %.1f s", spec.rebuildIntervalSeconds());
     printFormatted("rebuild deadline     %.1f s", plan.deadlineSeconds());
     printFormatted(
-        "rebuild time         %.1f s alone, %.1f s at the host's transfer limit",
-        plan.rebuildSeconds(), plan.worstRebuildSeconds());
+        "rebuild time         %.1f s alone, %.1f s with %d at once",
+        plan.rebuildSeconds(), plan.worstRebuildSeconds(), plan.concurrentTransfers());
+    printFormatted(
+        "whole host           %.0f s to rebuild its replicas, beside the schedule",
+        plan.hostRebuildSeconds());
     printFormatted(
         "bandwidth per host   %.0f Mbit/s each way on average, for planned rebuilds",
         plan.plannedMbitPerSecond());
+    printFormatted(
+        "reactive rebuilds    up to %.0f Mbit/s more, if all exclusions fall on one host",
+        plan.reactiveMbitPerSecond());
+    printFormatted(
+        "disk writes          %.1f TB a day for planned rebuilds, up to %.1f TB with reactive ones",
+        RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond()) / 1e12,
+        RecoveryPlan.computeDailyBytes(plan.plannedMbitPerSecond() + plan.reactiveMbitPerSecond())
+            / 1e12);
     printLine(
         "exposure bound       "
             + (plan.exposureBoundSeconds() == 0

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -81,7 +82,7 @@ public final class RebuildCommand extends OperatorCommand {
         printFormatted("%5.1f s  group %d slot %d: %s", elapsedSeconds, group, slot, progress);
         lastProgress = progress;
       }
-      if (report.isPresent() && isFinished(report.get().replicas().get(slot), previousCount)) {
+      if (report.isPresent() && report.get().replicas().get(slot).isRebuiltSince(previousCount)) {
         return 0;
       }
       if (elapsedSeconds > timeoutSeconds) {
@@ -93,15 +94,10 @@ public final class RebuildCommand extends OperatorCommand {
     }
   }
 
-  private static boolean isFinished(ReplicaReport replica, long previousCount) {
-    GroupStatus.Slot committed = replica.committed();
-    return replica.isMember() && committed.rebuildCount() > previousCount && !committed.ordered();
-  }
-
   private String describeProgress(GroupReport report, long previousCount) {
     ReplicaReport replica = report.replicas().get(slot);
     GroupStatus.Slot committed = replica.committed();
-    if (isFinished(replica, previousCount)) {
+    if (replica.isRebuiltSince(previousCount)) {
       return "rebuilt; incarnation %s is a member of view %s"
           .formatted(committed.incarnation(), report.committed().view().number());
     }
@@ -109,10 +105,16 @@ public final class RebuildCommand extends OperatorCommand {
       int rebuildingSlot = report.committed().rebuildingSlot();
       return rebuildingSlot >= 0 && rebuildingSlot != slot
           ? "waiting for the rebuild of slot " + rebuildingSlot
-          : "waiting for %s other members to confirm that they have synced; members=%s"
+          : "waiting for %s other members and for its host's capacity; members=%s"
               .formatted(Thresholds.QUORUM, report.getMemberCount());
     }
     String prefix = committed.overdue() ? "OVERDUE, " : "";
+    ReplicaReport.Successor successor = replica.successor();
+    if (successor != null) {
+      return prefix
+          + "a successor is "
+          + (successor.local() == null ? "joining" : describeTransfer(successor::getCounter));
+    }
     if (committed.state() != Member.State.JOINING) {
       return prefix
           + report.alarms().stream()
@@ -121,13 +123,14 @@ public final class RebuildCommand extends OperatorCommand {
               .findFirst()
               .orElse("removed from the view; wiping and starting");
     }
-    return replica.local() == null
-        ? prefix + "joining"
-        : String.format(
-            Locale.ROOT,
-            "%sjoining; fetched %.0f MiB, %.0f MiB remaining",
-            prefix,
-            replica.getCounter(ReplicaCounter.TRANSFER_FETCHED_BYTES) / BYTES_PER_MIB,
-            replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES) / BYTES_PER_MIB);
+    return prefix + (replica.local() == null ? "joining" : describeTransfer(replica::getCounter));
+  }
+
+  private static String describeTransfer(ToLongFunction<ReplicaCounter> counters) {
+    return String.format(
+        Locale.ROOT,
+        "joining; fetched %.0f MiB, %.0f MiB remaining",
+        counters.applyAsLong(ReplicaCounter.TRANSFER_FETCHED_BYTES) / BYTES_PER_MIB,
+        counters.applyAsLong(ReplicaCounter.TRANSFER_REMAINING_BYTES) / BYTES_PER_MIB);
   }
 }

@@ -12,6 +12,7 @@ import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -143,8 +144,8 @@ public record HostBundle(
     return getStateDirectory().resolve("replicas");
   }
 
-  public Path getReplicaDirectory(int group) {
-    return getReplicasDirectory().resolve("group-" + group);
+  public Path getReplicaDirectory(int group, int endpoint) {
+    return getReplicaDirectory(new ReplicaEndpoint(group, endpoint));
   }
 
   public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
@@ -153,7 +154,7 @@ public record HostBundle(
 
   /** Returns endpoint 0 of each group, and then endpoint 1 of each. */
   public List<ReplicaEndpoint> listEndpoints() {
-    return IntStream.range(0, Thresholds.ENDPOINT_COUNT)
+    return IntStream.range(0, Member.ENDPOINT_COUNT)
         .boxed()
         .flatMap(index -> getGroups().stream().map(group -> new ReplicaEndpoint(group, index)))
         .toList();

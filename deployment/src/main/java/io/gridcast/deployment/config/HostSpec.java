@@ -1,7 +1,7 @@
 package io.gridcast.deployment.config;
 
 import io.gridcast.protocol.GroupDescriptor;
-import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.Member;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,6 +19,11 @@ public record HostSpec(String name, int cell, String address, String controlAddr
     return 1 + 2 * groupCount;
   }
 
+  /** Returns the TCP port on which the other hosts measure their links. */
+  public int getProbePort() {
+    return GroupDescriptor.getEndpointPort(basePort, 1);
+  }
+
   /** Returns the two TCP ports of an endpoint of the host's group number {@code groupIndex}. */
   public List<Integer> listEndpointPorts(int groupIndex, int endpoint) {
     int port = GroupDescriptor.getEndpointPort(basePort + getPortCount(groupIndex), endpoint);
@@ -28,7 +33,7 @@ public record HostSpec(String name, int cell, String address, String controlAddr
   /** Returns the TCP ports of all endpoints of a host with {@code groupCount} groups. */
   public List<Integer> listReplicaPorts(int groupCount) {
     List<Integer> ports = new ArrayList<>();
-    for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+    for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
       for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
         ports.addAll(listEndpointPorts(groupIndex, endpoint));
       }

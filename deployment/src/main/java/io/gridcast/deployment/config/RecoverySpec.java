@@ -51,6 +51,10 @@ public record RecoverySpec(
     return Duration.ofMillis((long) Math.ceil(rebuildIntervalSeconds * 1000));
   }
 
+  public long getLinkBytesPerSecond() {
+    return Math.round(linkMbitPerSecond * 1e6 / 8);
+  }
+
   public GroupLimits getGroupLimits() {
     return new GroupLimits(
         stateMib == 0 ? GroupLimits.DEFAULT.stateMib() : (int) stateMib,

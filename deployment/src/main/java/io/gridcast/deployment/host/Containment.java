@@ -2,9 +2,11 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.HostSpec;
+import io.gridcast.deployment.files.BlockDevices;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.status.HostAlarms;
 import io.gridcast.wormhole.admin.AdminClient;
-import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Containment implements AutoCloseable {
   static final String ENDPOINT_PLACEHOLDER = "{group}_{endpoint}";
 
   private static final Duration MONITOR_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ALARM_DURATION = Duration.ofMinutes(5);
   private static final Duration GOVERNOR_INTERVAL = Duration.ofMillis(250);
 
   private final HostBundle bundle;
@@ -38,14 +40,9 @@ final class Containment implements AutoCloseable {
   private final @Nullable ControlGroups memoryGroups;
   private final @Nullable IoController ioController;
   private volatile List<SandboxProcesses> sandboxes = List.of();
-  private volatile boolean closed;
 
   private interface Factory<T> {
     T create() throws IOException;
-  }
-
-  private interface Task {
-    void run() throws IOException;
   }
 
   /** Reserves the replicas' ports, and creates the control groups that the kernel allows. */
@@ -71,15 +68,23 @@ final class Containment implements AutoCloseable {
   }
 
   /** Starts measuring the replicas of {@code wormhole}. Call it before the wormhole starts. */
-  void startPolling(AdminClient adminClient, Supplier<Optional<ProcessHandle>> wormhole)
+  void startPolling(
+      PeriodicTasks tasks,
+      HostAlarms alarms,
+      AdminClient adminClient,
+      Supplier<Optional<ProcessHandle>> wormhole)
       throws IOException {
-    Consumer<String> hostLog = line -> log.accept(bundle.host().name() + ": " + line);
+    SandboxProcesses.KillListener onKill =
+        (group, message) -> {
+          log.accept(bundle.host().name() + ": " + message);
+          alarms.raiseAlarm(CellStatus.AlarmType.RESOURCE_LIMIT, group, message, ALARM_DURATION);
+        };
     ResourceMonitor monitor =
-        new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, hostLog);
+        new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, onKill);
     DiskGovernor governor =
-        new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, hostLog);
+        new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, onKill);
     Path root = Isolation.getSandboxRoot(bundle).toRealPath();
-    repeatTask(
+    tasks.repeatTask(
         MONITOR_INTERVAL,
         () -> {
           sandboxes =
@@ -89,7 +94,7 @@ final class Containment implements AutoCloseable {
                   .orElse(List.of());
           monitor.enforceLimits(sandboxes);
         });
-    repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
+    tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));
     if (cpuShares != null) {
       cpuShares.startPolling(adminClient);
     }
@@ -98,7 +103,7 @@ final class Containment implements AutoCloseable {
   /** Call it once the replicas are killed. */
   @Override
   public void close() throws IOException {
-    closed = true;
+
     if (cpuShares != null) {
       cpuShares.close();
     }
@@ -147,7 +152,7 @@ final class Containment implements AutoCloseable {
 
   private IoController createIoController() throws IOException {
     String device =
-        IoController.findDevice(FileTrees.createPrivateDirectory(bundle.getReplicasDirectory()));
+        BlockDevices.findDevice(FileTrees.createPrivateDirectory(bundle.getReplicasDirectory()));
     IoController controller = new IoController(createGroups("io"), device);
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       // Recent kernels count a disk's operations only once a limit has been written for it.
@@ -178,21 +183,5 @@ final class Containment implements AutoCloseable {
 
   private static String getEntryFile(@Nullable ControlGroups groups) {
     return groups == null ? NO_GROUP_FILE : groups.getEntryFile(ENDPOINT_PLACEHOLDER).toString();
-  }
-
-  private void repeatTask(Duration interval, Task task) {
-    Host.startDaemonThread(
-        () -> {
-          while (!closed) {
-            try {
-              task.run();
-            } catch (IOException | RefusedException ignored) {
-              // The wormhole or the disk is unavailable, and the next poll tries again.
-            } catch (RuntimeException e) {
-              log.accept("warning: " + bundle.host().name() + " cannot measure a replica: " + e);
-            }
-            LockSupport.parkNanos(interval.toNanos());
-          }
-        });
   }
 }

@@ -6,7 +6,6 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.util.HashMap;
@@ -104,7 +103,7 @@ final class CpuShares implements AutoCloseable {
           observation.state == Member.State.MEMBER
               && THROTTLED_REASONS.contains(observation.suspicion);
       double loadShare = Math.max(1, account.load * observations.size() / totalLoad);
-      for (int endpoint = 0; endpoint < Thresholds.ENDPOINT_COUNT; endpoint++) {
+      for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
         double share = isSuspect && endpoint == observation.endpoint ? SUSPECT_SHARE : loadShare;
         double oldShare = account.sharesByEndpoint[endpoint];
         if (Math.abs(share - oldShare) > MIN_CHANGE * oldShare) {
@@ -137,6 +136,7 @@ final class CpuShares implements AutoCloseable {
   }
 
   private static Observation createObservation(GroupStatus group, GroupStatus.Slot slot) {
-    return new Observation(group.group(), group.lastIndex(), 0, slot.state(), slot.suspicion());
+    return new Observation(
+        group.group(), group.lastIndex(), slot.endpoint(), slot.state(), slot.suspicion());
   }
 }

@@ -14,7 +14,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,7 @@ final class DiskGovernor {
   private final AdminClient adminClient;
   private final @Nullable IoController controller;
   private final SyncProbe syncProbe;
-  private final Consumer<String> log;
+  private final SandboxProcesses.KillListener onKill;
   private final Map<ReplicaEndpoint, Account> accounts = new HashMap<>();
   private long lastPollNanos = System.nanoTime();
 
@@ -62,12 +61,12 @@ final class DiskGovernor {
       AdminClient adminClient,
       @Nullable IoController controller,
       SyncProbe syncProbe,
-      Consumer<String> log) {
+      SandboxProcesses.KillListener onKill) {
     this.bundle = bundle;
     this.adminClient = adminClient;
     this.controller = controller;
     this.syncProbe = syncProbe;
-    this.log = log;
+    this.onKill = onKill;
   }
 
   void adjustLimits(List<SandboxProcesses> sandboxes) throws IOException {
@@ -88,7 +87,7 @@ final class DiskGovernor {
               && account.limits.values().stream().anyMatch(IoLimit::isExceeded);
       account.overrunCount = isOverrun ? account.overrunCount + 1 : 0;
       if (account.overrunCount >= MAX_OVERRUN_COUNT) {
-        sandbox.kill("its disk traffic causes syncMillis=" + syncTime.toMillis(), log);
+        sandbox.kill("its disk traffic causes syncMillis=" + syncTime.toMillis(), onKill);
       }
       updateLimits(sandbox.endpoint(), account, syncTime.compareTo(CONGESTED_SYNC) > 0);
     }
@@ -134,11 +133,12 @@ final class DiskGovernor {
 
   private void findJoiners() throws IOException {
     for (GroupStatus group : adminClient.getStatus().cell().groups()) {
-      Account account = getAccount(new ReplicaEndpoint(group.group(), 0));
-      account.isJoiner = !group.view().isMember(bundle.getSlot());
-      account.hasJoiner =
-          account.isJoiner
-              || group.slots().stream().anyMatch(slot -> slot.state() == Member.State.JOINING);
+      GroupStatus.Slot slot = group.slots().get(bundle.getSlot());
+      for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
+        Account account = getAccount(new ReplicaEndpoint(group.group(), endpoint));
+        account.isJoiner = endpoint != slot.endpoint() || slot.state() != Member.State.MEMBER;
+        account.hasJoiner = account.isJoiner || !group.view().listJoiners().isEmpty();
+      }
     }
   }
 

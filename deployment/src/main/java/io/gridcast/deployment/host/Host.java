@@ -1,11 +1,14 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.capacity.CapacityMonitor;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.status.HostAlarms;
 import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
@@ -33,6 +36,7 @@ public final class Host implements AutoCloseable {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration MIN_RESTART_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration ALARM_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_LOG_BYTES = 8 << 20;
 
   private final HostBundle bundle;
@@ -43,6 +47,8 @@ public final class Host implements AutoCloseable {
   private final GeneratedFiles generatedFiles;
   private final AdminClient adminClient;
   private final RosterCollector rosterCollector;
+  private final CapacityMonitor capacityMonitor;
+  private final PeriodicTasks tasks;
   private final @Nullable Containment containment;
 
   /** Null while the host is stopped. */
@@ -68,8 +74,19 @@ public final class Host implements AutoCloseable {
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
     this.generatedFiles = new GeneratedFiles(bundle);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
+    this.capacityMonitor = new CapacityMonitor(bundle, options.log());
+    this.tasks =
+        new PeriodicTasks(
+            cause ->
+                options
+                    .log()
+                    .accept(
+                        "warning: a measurement failed on " + bundle.host().name() + ": " + cause));
+    HostAlarms alarms = new HostAlarms(bundle, BootClock::getNanos);
+    tasks.repeatTask(ALARM_INTERVAL, alarms::publishAlarms);
+    tasks.repeatTask(CapacityMonitor.POLL_INTERVAL, () -> capacityMonitor.updateRate(adminClient));
     if (containment != null) {
-      containment.startPolling(adminClient, this::findWormholeProcess);
+      containment.startPolling(tasks, alarms, adminClient, this::findWormholeProcess);
     }
     rosterCollector.startPolling();
   }
@@ -113,6 +130,7 @@ public final class Host implements AutoCloseable {
                   + " is not empty, and a new cell would erase it; move it away first");
         }
       }
+      CapacityMonitor.checkDisk(bundle);
       Wormhole.initializeDataDirectory(
           HostConfigurator.writeConfiguration(
               bundle, LaunchOptions.DEFAULT, Isolation.createDisabled(), null));
@@ -216,6 +234,8 @@ public final class Host implements AutoCloseable {
       closed = true;
     }
     stop();
+    tasks.close();
+    capacityMonitor.close();
     rosterCollector.close();
     if (containment != null) {
       containment.close();

@@ -2,23 +2,10 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The kernel's I/O accounting and limits for replicas, on the disk with number {@code device}. */
 record IoController(ControlGroups groups, String device) {
-  /** Returns MAJOR:MINOR of the disk that holds {@code directory}. Partitions have no limits. */
-  static String findDevice(Path directory) throws IOException {
-    long number = (Long) Files.getAttribute(directory, "unix:dev");
-    long major = (number >> 8) & 0xfff;
-    long minor = (number & 0xff) | ((number >> 12) & 0xfff00);
-    Path device = Path.of("/sys/dev/block", major + ":" + minor);
-    if (!Files.exists(device)) {
-      throw new IOException("directory=" + directory + " is not on a block device");
-    }
-    boolean isPartition = Files.exists(device.resolve("partition"));
-    return Files.readString(device.resolve(isPartition ? "../dev" : "dev")).strip();
-  }
 
   long countOperations(ReplicaEndpoint endpoint, boolean isRead) {
     Path directory = groups.getDirectory(endpoint);

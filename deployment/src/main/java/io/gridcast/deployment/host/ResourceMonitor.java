@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
 /** Kills each replica that exceeds its {@link ResourceLimits}, and orders its rebuild. */
@@ -29,7 +28,7 @@ final class ResourceMonitor {
   private final HostBundle bundle;
   private final AdminClient adminClient;
   private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
-  private final Consumer<String> log;
+  private final SandboxProcesses.KillListener onKill;
   private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
   private final Set<Integer> pendingRebuilds = new HashSet<>();
   private long pollCount;
@@ -39,20 +38,17 @@ final class ResourceMonitor {
       HostBundle bundle,
       AdminClient adminClient,
       ToLongFunction<ReplicaEndpoint> chargedMemoryBytes,
-      Consumer<String> log)
+      SandboxProcesses.KillListener onKill)
       throws IOException {
     this.bundle = bundle;
     this.adminClient = adminClient;
     this.chargedMemoryBytes = chargedMemoryBytes;
-    this.log = log;
+    this.onKill = onKill;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
-    List<Path> previousDirectories = listPreviousDirectories();
     for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
       int group = endpoint.group();
       long storedBytes = DiskUsage.measureTree(bundle.getReplicaDirectory(endpoint)).getByteCount();
-      for (Path directory : selectDirectories(previousDirectories, group)) {
-        storedBytes = Math.max(storedBytes, DiskUsage.measureTree(directory).getByteCount());
-      }
+
       limitsByGroup.put(
           group, limitsByGroup.getOrDefault(group, limits).withStoredBytes(storedBytes));
     }
@@ -67,11 +63,11 @@ final class ResourceMonitor {
       ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().group()));
       Optional<String> violation =
           findViolation(sandbox, isMemoryScarce ? limits.withScarceMemory() : limits);
-      if (violation.isPresent() && sandbox.kill(violation.get(), log)) {
+      if (violation.isPresent() && sandbox.kill(violation.get(), onKill)) {
         pendingRebuilds.add(sandbox.endpoint().group());
       }
     }
-    eraseOversizedPredecessors();
+    eraseOversizedDirectories(sandboxes);
     for (int group : List.copyOf(pendingRebuilds)) {
       adminClient.orderRebuild(group, bundle.getSlot(), true);
       pendingRebuilds.remove(group);
@@ -102,30 +98,30 @@ final class ResourceMonitor {
   }
 
   /**
-   * A predecessor's directory normally stays until the successor has joined, which the successor
-   * cannot do on a full disk. The rebuild began only when 4 other members had the data.
+   * A removed replica's directory normally stays until the successor has joined, which the
+   * successor cannot do on a full disk. The removal needed 4 other members.
    */
-  private void eraseOversizedPredecessors() throws IOException {
-    List<Path> previousDirectories = listPreviousDirectories();
-    for (Map.Entry<Integer, ResourceLimits> entry : limitsByGroup.entrySet()) {
-      for (Path directory : selectDirectories(previousDirectories, entry.getKey())) {
-        if (entry.getValue().findDiskViolation(DiskUsage.measureTree(directory)).isPresent()) {
-          ChildProcesses.findFailure(
-                  List.of("find", directory.toString(), "-xdev", "-mindepth", "1", "-delete"))
-              .filter(cause -> Files.exists(directory))
-              .ifPresent(cause -> log.accept("cannot erase directory=" + directory));
-        }
+  private void eraseOversizedDirectories(List<SandboxProcesses> sandboxes) throws IOException {
+    List<ReplicaEndpoint> running = sandboxes.stream().map(SandboxProcesses::endpoint).toList();
+    for (ReplicaEndpoint endpoint : running) {
+      Path directory = bundle.getReplicaDirectory(endpoint.getOther());
+      if (!running.contains(endpoint.getOther())
+          && Objects.requireNonNull(limitsByGroup.get(endpoint.group()))
+              .findDiskViolation(DiskUsage.measureTree(directory))
+              .isPresent()
+          && isOccupant(endpoint)) {
+        // After a failure the next poll tries again.
+        ChildProcesses.findFailure(
+            List.of("find", directory.toString(), "-xdev", "-mindepth", "1", "-delete"));
       }
     }
   }
 
-  private List<Path> listPreviousDirectories() {
-    return KernelFiles.listEntries(bundle.getReplicasDirectory().resolve("previous"));
-  }
-
-  private static List<Path> selectDirectories(List<Path> previousDirectories, int group) {
-    return previousDirectories.stream()
-        .filter(path -> String.valueOf(path.getFileName()).startsWith("group-" + group + "-"))
-        .toList();
+  private boolean isOccupant(ReplicaEndpoint endpoint) throws IOException {
+    return adminClient.getStatus().cell().groups().stream()
+        .anyMatch(
+            group ->
+                group.group() == endpoint.group()
+                    && group.slots().get(bundle.getSlot()).endpoint() == endpoint.index());
   }
 }

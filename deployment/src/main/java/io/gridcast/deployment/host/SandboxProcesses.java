@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /**
  * Measures all processes of one replica's sandbox, through the procfs of its PID namespace.
@@ -19,6 +18,10 @@ import java.util.function.Consumer;
  * @param processes their directories in that procfs
  */
 record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Path> processes) {
+  interface KillListener {
+    void onKilled(int group, String message);
+  }
+
   /** An unlinked file that a process keeps open or mapped. */
   record UnlinkedFile(Object device, BasicFileAttributes attributes) {}
 
@@ -45,10 +48,11 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
   }
 
   /** Returns false if the sandbox had already exited. */
-  boolean kill(String reason, Consumer<String> log) {
+  boolean kill(String reason, KillListener listener) {
     boolean wasAlive = wrapper.destroyForcibly();
     if (wasAlive) {
-      log.accept("killed the replica of group=" + endpoint.group() + ": " + reason);
+      listener.onKilled(
+          endpoint.group(), "killed the replica of group=" + endpoint.group() + ": " + reason);
     }
     return wasAlive;
   }

@@ -28,9 +28,14 @@ public final class DiskAlarms {
 
   private DiskAlarms() {}
 
-  /** Returns {@code status}, of a wormhole on this machine, with those alarms. */
+  /**
+   * Returns {@code status}, of a wormhole on this machine, with those and the {@link HostAlarms}.
+   */
   static WormholeStatus addAlarms(HostBundle bundle, WormholeStatus status) {
     CellStatus cell = status.cell();
+    for (Alarm alarm : HostAlarms.readAlarms(bundle)) {
+      cell = cell.withAlarm(alarm);
+    }
     long maxStateBytes = 0;
     for (GroupStatus group : status.cell().groups()) {
       List<Long> counters = group.local().counters();
@@ -66,7 +71,8 @@ public final class DiskAlarms {
         cell,
         status.replicas(),
         status.channel(),
-        status.lateness());
+        status.lateness(),
+        status.transferBytesPerSecond());
   }
 
   /**

@@ -75,6 +75,7 @@ public record GroupReport(
         || replicas.stream().anyMatch(replica -> !replica.isMember() && !replica.isRebuilding())) {
       return Health.DEGRADED;
     }
-    return absentCount == 0 ? Health.HEALTHY : Health.REBUILDING;
+    boolean hasSuccessor = replicas.stream().anyMatch(replica -> replica.successor() != null);
+    return absentCount == 0 && !hasSuccessor ? Health.HEALTHY : Health.REBUILDING;
   }
 }

@@ -20,7 +20,27 @@ public record ReplicaReport(
     GroupStatus.Slot committed,
     @Nullable Long pid,
     @Nullable Path dataDirectory,
-    GroupStatus.@Nullable Local local) {
+    GroupStatus.@Nullable Local local,
+    @Nullable Successor successor) {
+  /** The joiner that will replace the slot's occupant. The components are as for the occupant. */
+  public record Successor(
+      GroupStatus.Successor committed,
+      @Nullable Long pid,
+      @Nullable Path dataDirectory,
+      GroupStatus.@Nullable Local local) {
+    public long getCounter(ReplicaCounter counter) {
+      return readCounter(local, counter);
+    }
+  }
+
+  /** Returns whether a rebuild that began after {@code previousCount} others has finished. */
+  public boolean isRebuiltSince(long previousCount) {
+    return isMember()
+        && committed.rebuildCount() > previousCount
+        && committed.rebuildKind() == RebuildKind.NONE
+        && !committed.ordered();
+  }
+
   public boolean isMember() {
     return committed.state() == Member.State.MEMBER;
   }
@@ -41,6 +61,10 @@ public record ReplicaReport(
 
   /** Returns the replica's own word for a counter, or 0 if it has reported none. */
   public long getCounter(ReplicaCounter counter) {
+    return readCounter(local, counter);
+  }
+
+  private static long readCounter(GroupStatus.@Nullable Local local, ReplicaCounter counter) {
     return local == null || counter.ordinal() >= local.counters().size()
         ? 0
         : local.counters().get(counter.ordinal());

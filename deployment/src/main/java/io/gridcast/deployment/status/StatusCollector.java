@@ -5,6 +5,7 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
@@ -84,27 +86,44 @@ public final class StatusCollector {
 
   private static ReplicaReport describeReplica(
       int group, GroupStatus.Slot slot, @Nullable HostReport host) {
-    if (host == null) {
-      return new ReplicaReport(slot, null, null, null);
-    }
-    Path directory = host.bundle().getReplicaDirectory(group);
-    WormholeStatus status = host.status();
-    if (status == null) {
-      return new ReplicaReport(slot, null, directory, null);
-    }
+    Optional<WormholeStatus> status = Optional.ofNullable(host).map(HostReport::status);
+    Optional<GroupStatus> local =
+        status.stream()
+            .flatMap(found -> found.cell().groups().stream())
+            .filter(found -> found.group() == group)
+            .findFirst();
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(group, slot.endpoint());
     return new ReplicaReport(
         slot,
-        status.replicas().stream()
-            .filter(process -> process.group() == group && process.pid() != 0)
-            .map(WormholeStatus.ReplicaProcess::pid)
-            .findFirst()
-            .orElse(null),
-        directory,
-        status.cell().groups().stream()
-            .filter(candidate -> candidate.group() == group)
-            .map(GroupStatus::local)
-            .findFirst()
+        findPid(status, endpoint),
+        findDirectory(host, endpoint),
+        local.map(GroupStatus::local).orElse(null),
+        slot.successor()
+            .map(
+                successor ->
+                    new ReplicaReport.Successor(
+                        successor,
+                        findPid(status, endpoint.getOther()),
+                        findDirectory(host, endpoint.getOther()),
+                        local.flatMap(GroupStatus::localSuccessor).orElse(null)))
             .orElse(null));
+  }
+
+  private static @Nullable Long findPid(Optional<WormholeStatus> status, ReplicaEndpoint endpoint) {
+    return status.stream()
+        .flatMap(found -> found.replicas().stream())
+        .filter(
+            process ->
+                process.group() == endpoint.group()
+                    && process.endpoint() == endpoint.index()
+                    && process.pid() != 0)
+        .map(WormholeStatus.ReplicaProcess::pid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable Path findDirectory(@Nullable HostReport host, ReplicaEndpoint endpoint) {
+    return host == null ? null : host.bundle().getReplicaDirectory(endpoint);
   }
 
   private static HostReport queryHost(HostBundle bundle) {

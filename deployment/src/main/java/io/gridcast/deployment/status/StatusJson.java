@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -84,6 +85,7 @@ public final class StatusJson {
     node.put("control_sent_bytes", status.channel().sentBytes());
     node.put("control_rejected_frames", status.channel().rejectedFrameCount());
     node.put("max_lateness_ms", status.lateness().maxMicros() / 1e3);
+    node.put("transfer_bytes_per_s", status.transferBytesPerSecond());
     node.put("max_sync_ms", status.lateness().maxSyncMicros() / 1e3);
   }
 
@@ -110,6 +112,32 @@ public final class StatusJson {
         "rebuild", slot.rebuildKind() == RebuildKind.NONE ? null : formatLabel(slot.rebuildKind()));
     node.put("suspicion", slot.suspicion().isEmpty() ? null : slot.suspicion());
     node.put("overdue", slot.overdue());
+    ReplicaReport.Successor successor = replica.successor();
+    if (successor == null) {
+      node.putNull("successor");
+    } else {
+      writeSuccessor(successor, node.putObject("successor"));
+    }
+  }
+
+  public static void writeSuccessor(ReplicaReport.Successor successor, ObjectNode node) {
+    GroupStatus.Local local = successor.local();
+    node.put("incarnation", successor.committed().incarnation()).put("pid", successor.pid());
+    node.put("progress", formatLabel(successor.committed().progress()));
+    node.put("data_directory", Objects.toString(successor.dataDirectory(), null));
+    node.put("applied_index", local == null ? null : Long.valueOf(local.appliedIndex()));
+    node.put(
+        "fetched_bytes",
+        local == null
+            ? null
+            : Long.valueOf(successor.getCounter(ReplicaCounter.TRANSFER_FETCHED_BYTES)));
+    node.put(
+        "remaining_bytes",
+        local == null
+            ? null
+            : Long.valueOf(successor.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES)));
+    node.put("image", formatDigest(successor.committed().image()));
+    node.put("age_s", successor.committed().ageMillis() / 1e3);
   }
 
   /** Writes the fields that describe one process, as opposed to its slot. */

@@ -149,6 +149,9 @@ public final class StatusTable {
     } else if (!replica.isActive()) {
       notes.add(StatusJson.formatLabel(slot.progress()));
     }
+    if (slot.successor().isPresent()) {
+      notes.add("successor");
+    }
     if (!slot.suspicion().isEmpty()) {
       notes.add("suspect");
     }

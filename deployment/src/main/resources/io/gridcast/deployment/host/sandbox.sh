@@ -58,11 +58,8 @@ done
 shift
 option=
 for argument in "$@"; do
-  if [ "$option" = --previous-directory ]; then
-    # The predecessor's files must not use up this user's disk quota. Without a quota there can be
-    # any number of them, hence the timeout.
-    timeout 1 chown -RhP 0 "$argument" || :
-    chmod 755 "$argument"
+  # The directory may have been erased since the launch.
+  if [ "$option" = --previous-directory ] && chmod 755 "$argument" 2>/dev/null; then
     bind_path ro,nodev,noexec "$argument"
   fi
   option=$argument

@@ -19,6 +19,33 @@ class RecoveryPlanTest {
   }
 
   @Test
+  void admitsOnlyTheTransfersThatTheMeasuredRateCarriesInTime() {
+    RecoveryPlan plan =
+        RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 20, 210_000_000);
+    assertThat(plan.concurrentTransfers()).isEqualTo(2);
+    assertThat(plan.violations()).isEmpty();
+    assertThat(
+            RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 1, 70_000_000)
+                .violations())
+        .singleElement()
+        .asString()
+        .contains("62.9 s", "560 Mbit/s");
+  }
+
+  @Test
+  void boundsReactiveRebuildsByTheExclusionBudgetAndByTheHost() {
+    RecoveryPlan small = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 6);
+    assertThat(small.reactiveMbitPerSecond())
+        .isCloseTo(7 * small.plannedMbitPerSecond(), within(0.1));
+    // 6 groups x 4 GiB, every 1,260 s.
+    assertThat(RecoveryPlan.computeDailyBytes(small.plannedMbitPerSecond()))
+        .isCloseTo(1.767e12, within(1e9));
+    RecoveryPlan full = RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 60);
+    assertThat(full.plannedMbitPerSecond() + full.reactiveMbitPerSecond())
+        .isBetween(7000.0, 8000.0);
+  }
+
+  @Test
   void refusesStateThatCannotCrossTheLinkBeforeTheDeadline() {
     RecoveryPlan plan =
         RecoveryPlan.compute(new RecoverySpec(180, 4096, 32, 600, 500, 4, List.of(), List.of()), 1);

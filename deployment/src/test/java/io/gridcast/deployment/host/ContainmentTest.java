@@ -7,8 +7,11 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.files.BlockDevices;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.ReplicaReport;
+import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -66,10 +69,12 @@ class ContainmentTest {
   @Test
   void replicaBindsNoPortOfItsSuccessorOrOfAStoppedNeighbour() throws Exception {
     Host neighbour = cell.getHosts().get(1);
-    String ownPort = "bind 127.0.0.1 " + (getBundle().host().basePort() + 1) + " true true";
+    int endpoint = getReplica(cell.getStatus()).committed().endpoint();
+    String ownPort =
+        "bind 127.0.0.1 " + getBundle().host().listEndpointPorts(0, endpoint).get(0) + " true true";
     List<String> operations = new ArrayList<>(List.of(ownPort));
     List<Integer> ports = new ArrayList<>(neighbour.getBundle().host().listReplicaPorts(1));
-    ports.addAll(getBundle().host().listEndpointPorts(0, 1));
+    ports.addAll(getBundle().host().listEndpointPorts(0, 1 - endpoint));
     for (int port : ports) {
       for (String options : List.of("false false", "true false", "false true", "true true")) {
 
@@ -107,7 +112,7 @@ class ContainmentTest {
   void replicaAboveALimitIsKilledRebuiltAndErased(String limitName, String script)
       throws Exception {
     long rebuildCount = getReplica(cell.getStatus()).committed().rebuildCount();
-    Path replicaDirectory = getBundle().getReplicaDirectory(0);
+    Path replicaDirectory = IsolationTest.getProbedDirectory(cell);
     String command =
         "run cd %s && setsid --fork bash -c 'until [ -e begin ]; do sleep .05; done; %s; sleep 99'"
             .formatted(replicaDirectory, script);
@@ -115,30 +120,50 @@ class ContainmentTest {
     Files.createFile(replicaDirectory.resolve("begin"));
 
     cell.waitForStatus(
-        status -> status.isReady() && getReplica(status).committed().rebuildCount() > rebuildCount,
-        TIMEOUT);
+        status -> status.isReady() && getReplica(status).isRebuiltSince(rebuildCount), TIMEOUT);
 
     assertThat(LOG_LINES)
         .isNotEmpty()
         .allMatch(line -> line.startsWith("host-0: killed the replica of group=0: " + limitName));
-    assertThat(replicaDirectory.resolve("begin")).doesNotExist();
+    cell.waitForStatus(
+        status ->
+            status.getAlarms().stream()
+                .map(DeploymentStatus.CellAlarm::alarm)
+                .anyMatch(
+                    alarm ->
+                        alarm.type() == CellStatus.AlarmType.RESOURCE_LIMIT
+                            && alarm.message().contains(limitName)),
+        TIMEOUT);
+    assertThat(
+            ChildProcesses.waitUntil(
+                () -> Files.notExists(replicaDirectory.resolve("begin")), TIMEOUT))
+        .isTrue();
   }
 
   @Test
   void erasesOnlyAPredecessorThatGrewPastTheLimit() throws Exception {
-    Inventory inventory = Inventory.createLocal(2, Inventory.DEFAULT_BASE_PORT);
     Deployment deployment =
-        Deployment.createDevelopment(directory.resolve("stopped"), inventory, null);
+        Deployment.createDevelopment(
+            directory.resolve("stopped"),
+            Inventory.createLocal(1, Inventory.DEFAULT_BASE_PORT),
+            null);
     HostBundle bundle = HostBundle.open(deployment.getDirectory().resolve("hosts/host-0"));
-    Path storedFile = createSparseFile(bundle, "previous/group-0-1");
-    ResourceMonitor monitor =
-        new ResourceMonitor(bundle, bundle.createAdminClient(TIMEOUT), group -> 0, LOG_LINES::add);
-    Path grownFile = createSparseFile(bundle, "previous/group-1-1");
+    ReplicaEndpoint occupant =
+        new ReplicaEndpoint(0, getReplica(cell.getStatus()).committed().endpoint());
+    AdminClient adminClient = cell.getHosts().get(0).getAdminClient();
+    ResourceMonitor earlierMonitor =
+        new ResourceMonitor(bundle, adminClient, endpoint -> 0, (group, message) -> {});
+    Path file = createSparseFile(bundle, occupant.getOther().getDirectoryName());
+    List<SandboxProcesses> sandboxes =
+        List.of(new SandboxProcesses(occupant, ProcessHandle.current(), List.of()));
 
-    monitor.enforceLimits(List.of());
-
-    assertThat(storedFile).exists();
-    assertThat(grownFile).doesNotExist();
+    new ResourceMonitor(bundle, adminClient, endpoint -> 0, (group, message) -> {})
+        .enforceLimits(sandboxes);
+    assertThat(file).as("stored before the monitor's start").exists();
+    earlierMonitor.enforceLimits(List.of());
+    assertThat(file).as("no successor runs").exists();
+    earlierMonitor.enforceLimits(sandboxes);
+    assertThat(file).doesNotExist();
   }
 
   @Test
@@ -147,7 +172,7 @@ class ContainmentTest {
     Process heavy = new ProcessBuilder("cat").start();
     Process light = new ProcessBuilder("cat").start();
     try (ControlGroups groups = ControlGroups.create("io", 1, List.of("0_0", "1_0"))) {
-      IoController controller = new IoController(groups, IoController.findDevice(directory));
+      IoController controller = new IoController(groups, BlockDevices.findDevice(directory));
       AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
       DiskGovernor governor =
           new DiskGovernor(
@@ -155,7 +180,7 @@ class ContainmentTest {
               cell.getHosts().get(0).getAdminClient(),
               controller,
               file -> syncTime.get(),
-              LOG_LINES::add);
+              (group, message) -> LOG_LINES.add(message));
       String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
 
       simulateWrites(governor, heavy, light);

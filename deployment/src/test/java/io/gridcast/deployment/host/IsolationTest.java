@@ -9,7 +9,9 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.status.DeploymentStatus;
+import io.gridcast.deployment.status.ReplicaReport;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,8 +80,7 @@ class IsolationTest {
   @Test
   void replicaReachesNoKeyFileSocketOrProcessOfAnother() throws Exception {
     LocalCell cell = getIsolatedCell();
-    String ownFile =
-        "create " + getProbedHost(cell).getBundle().getReplicaDirectory(0).resolve("a");
+    String ownFile = "create " + getProbedDirectory(cell).resolve("a");
     List<String> operations = new ArrayList<>(listForbiddenOperations(cell));
     operations.addAll(
         List.of(
@@ -133,15 +134,14 @@ class IsolationTest {
             + "-"
             + getProbedHost(cell).getBundle().host().basePort()
             + "-";
-    Path startFile =
-        getProbedHost(cell)
-            .getBundle()
-            .getReplicaDirectory(0)
-            .resolve(ProbingReplicaMain.START_CGROUP_FILE);
+    Path startFile = getProbedDirectory(cell).resolve(ProbingReplicaMain.START_CGROUP_FILE);
+    int endpoint = getProbedReplica(cell).committed().endpoint();
     Path tasks = getProcFile(getReplicaPid(cell, 0), "task");
 
     assertThat(Files.readString(startFile)).contains(prefix + "background\n");
-    assertThat(ChildProcesses.waitUntil(() -> areAllThreadsInGroup(tasks, prefix + "0\n"), TIMEOUT))
+    assertThat(
+            ChildProcesses.waitUntil(
+                () -> areAllThreadsInGroup(tasks, prefix + "0_" + endpoint + "\n"), TIMEOUT))
         .isTrue();
   }
 
@@ -156,10 +156,11 @@ class IsolationTest {
   @Test
   void predecessorsFilesAreReadableButDoNotCountAgainstTheUsersQuota() throws Exception {
     LocalCell cell = getIsolatedCell();
+    Object oldUserId = Files.getAttribute(getProbedDirectory(cell), "unix:uid");
     rebuildProbedReplica(cell);
-    Path directory = getProbedHost(cell).getBundle().getReplicaDirectory(0);
+    Path directory = getProbedDirectory(cell);
     assertThat(Files.readAllLines(directory.resolve(ProbingReplicaMain.PREDECESSOR_FILE)))
-        .containsOnly("uid=0 readable=true");
+        .containsOnly("uid=" + oldUserId + " readable=true");
   }
 
   @Test
@@ -205,8 +206,7 @@ class IsolationTest {
     cell.waitForStatus(
         status ->
             status.isReady()
-                && status.groups().get(0).replicas().get(0).committed().rebuildCount()
-                    > rebuildCount,
+                && status.groups().get(0).replicas().get(0).isRebuiltSince(rebuildCount),
         TIMEOUT);
   }
 
@@ -220,11 +220,11 @@ class IsolationTest {
         "read /proc/" + wormholePid + "/environ",
         "list " + own.dataDirectory(),
         "list " + own.logDirectory(),
-        "list " + other.getReplicaDirectory(0),
+        "list " + other.getReplicaDirectory(new ReplicaEndpoint(0, 0)),
         "create " + own.getImageDirectory(own.imageDigest()).resolve("a.jar"),
         "create " + own.getImageDirectory(own.imageDigest()) + ImageCaches.CACHE_SUFFIX + "/a.so",
         "connect " + own.getAdminSocket(),
-        "run test -S '" + other.getReplicaSocket(0) + "'",
+        "run test -S '" + other.getReplicaSocket(new ReplicaEndpoint(0, 0)) + "'",
         "run kill -0 " + wormholePid);
   }
 
@@ -247,7 +247,7 @@ class IsolationTest {
 
   /** Returns the operations that succeeded in the replica of slot 0. */
   static List<String> runProbes(LocalCell cell, List<String> operations) throws IOException {
-    Path replicaDirectory = getProbedHost(cell).getBundle().getReplicaDirectory(0);
+    Path replicaDirectory = getProbedDirectory(cell);
     Path result = replicaDirectory.resolve(ProbingReplicaMain.RESULT_FILE);
     Files.deleteIfExists(result);
     Path request = Files.write(replicaDirectory.resolve("partial-request"), operations);
@@ -258,6 +258,14 @@ class IsolationTest {
         StandardCopyOption.ATOMIC_MOVE);
     ChildProcesses.waitUntil(() -> Files.exists(result), TIMEOUT);
     return Files.readAllLines(result);
+  }
+
+  static Path getProbedDirectory(LocalCell cell) throws IOException {
+    return getProbedReplica(cell).dataDirectory();
+  }
+
+  private static ReplicaReport getProbedReplica(LocalCell cell) throws IOException {
+    return cell.getStatus().groups().get(0).replicas().get(0);
   }
 
   private static Host getProbedHost(LocalCell cell) {

@@ -34,7 +34,7 @@ class RosterCollectorTest {
     Identity signer = Identity.parsePrivateKey(administrator.privateKey());
     Credential credential = administrator.getGroup(0).credential();
     Path file =
-        Files.createDirectories(host.getReplicaDirectory(0)).resolve(RosterExporter.FILE_NAME);
+        Files.createDirectories(host.getReplicaDirectory(0, 1)).resolve(RosterExporter.FILE_NAME);
     RosterStore store = RosterStore.open(host, 0);
     int initialCount = store.readUpdates().size();
 

@@ -71,7 +71,7 @@ class GroupReportTest {
     assertThat(isReady(remote)).isTrue();
 
     ReplicaReport local =
-        new ReplicaReport(remote.replicas().get(6).committed(), null, Path.of("d"), null);
+        new ReplicaReport(remote.replicas().get(6).committed(), null, Path.of("d"), null, null);
     assertThat(isReady(new GroupReport(0, remote.committed(), true, List.of(local), List.of())))
         .isFalse();
   }
@@ -117,7 +117,7 @@ class GroupReportTest {
             null,
             Optional.empty()),
         current,
-        slots.stream().map(slot -> new ReplicaReport(slot, null, null, null)).toList(),
+        slots.stream().map(slot -> new ReplicaReport(slot, null, null, null, null)).toList(),
         List.of());
   }
 }

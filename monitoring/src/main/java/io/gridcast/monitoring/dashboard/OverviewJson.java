@@ -113,5 +113,9 @@ final class OverviewJson {
     node.put("ordered", slot.ordered()).put("overdue", slot.overdue());
     node.put("remaining_bytes", replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES));
     node.put("missing_batch", replica.getCounter(ReplicaCounter.MISSING_BATCH) != 0);
+    ReplicaReport.Successor successor = replica.successor();
+    if (successor != null) {
+      StatusJson.writeSuccessor(successor, node.putObject("successor"));
+    }
   }
 }

@@ -42,6 +42,7 @@ final class HostMetrics {
         "wormhole_up", "1 if the wormhole answers status calls.", labels, wormhole != null);
     if (wormhole != null) {
       addWormhole(metrics, labels, wormhole);
+      addAlarms(metrics, labels, wormhole);
       for (GroupReport group : status.groups()) {
         Labels groupLabels = labels.add("group", String.valueOf(group.getGroup()));
         // Without a coordinator the views are stale, and would contradict the other hosts'.
@@ -91,6 +92,11 @@ final class HostMetrics {
         "The longest log sync since the wormhole started.",
         labels,
         lateness.maxSyncMicros() / 1e6);
+    metrics.addGauge(
+        "transfer_bytes_per_second",
+        "The measured rate at which the host can receive and store state.",
+        labels,
+        (double) status.transferBytesPerSecond());
     WormholeStatus.Channel channel = status.channel();
     metrics.addCounter(
         "control_sent_bytes", "Bytes sent on the control channel.", labels, channel.sentBytes());
@@ -114,6 +120,9 @@ final class HostMetrics {
         "The longest that a compromise lasts; 0 without a schedule.",
         labels,
         status.cell().exposureBoundMillis() / 1e3);
+  }
+
+  private static void addAlarms(MetricsBuilder metrics, Labels labels, WormholeStatus status) {
     for (CellStatus.AlarmType type : CellStatus.AlarmType.values()) {
       long alarmCount =
           status.cell().alarms().stream().filter(alarm -> alarm.type() == type).count();
@@ -147,6 +156,11 @@ final class HostMetrics {
         "Slots that await a reactive rebuild.",
         labels,
         (double) slots.stream().filter(slot -> !slot.suspicion().isEmpty()).count());
+    metrics.addGauge(
+        "group_successors",
+        "Slots in which a successor is being built.",
+        labels,
+        (double) slots.stream().filter(slot -> slot.successor().isPresent()).count());
     metrics.addGauge(
         "group_overdue_slots",
         "Slots that are past their rebuild deadline.",
@@ -211,11 +225,15 @@ final class HostMetrics {
         "The size of the state, as the replica reports.",
         labels,
         (double) replica.getCounter(ReplicaCounter.STATE_BYTES));
+    ReplicaReport.Successor successor = replica.successor();
     metrics.addGauge(
         "replica_transfer_remaining_bytes",
-        "State still to fetch, as the replica reports.",
+        "State still to fetch, as the replica or its successor reports.",
         labels,
-        (double) replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES));
+        (double)
+            (successor == null
+                ? replica.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES)
+                : successor.getCounter(ReplicaCounter.TRANSFER_REMAINING_BYTES)));
     metrics.addFlag(
         "replica_missing_batch",
         "1 while no peer supplies a committed batch, as the replica reports.",

@@ -41,6 +41,11 @@ function describeSlot(slot, exposureBoundSeconds) {
   const age = formatDuration(slot.age_s);
   if (slot.overdue) return ["unavailable", "overdue", `${slot.state}, ${age}`];
   if (slot.suspicion) return ["degraded", "suspect", slot.suspicion.replaceAll("_", " ")];
+  if (slot.successor) {
+    const { age_s, remaining_bytes } = slot.successor;
+    const detail = remaining_bytes > 0 ? `${Math.ceil(remaining_bytes / 2 ** 20)} MiB left` : `${slot.state}, ${age}`;
+    return ["rebuilding", `successor ${formatDuration(Math.floor(age_s))}`, detail];
+  }
   if (slot.rebuild && slot.remaining_bytes > 0) {
     return ["rebuilding", `rebuilding ${age}`, `${Math.ceil(slot.remaining_bytes / 2 ** 20)} MiB left`];
   }

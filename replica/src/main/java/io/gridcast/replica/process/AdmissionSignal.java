@@ -34,7 +34,7 @@ final class AdmissionSignal {
     if (!isAdmitted
         && notice instanceof LogEntry.ViewCommitted change
         && change.view().isMember(slot)
-        && change.view().hasKey(slot, key)) {
+        && change.view().slots().get(slot).hasKey(key)) {
       isAdmitted = true;
       if (Files.exists(PIPE)) {
         try {

@@ -1,7 +1,6 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -57,9 +56,9 @@ final class HeapGovernor {
         BootClock.getNanos());
   }
 
-  void updateView(View view, int ownSlot) {
-    isMember = view.isMember(ownSlot);
-    hasJoiner = view.slots().stream().anyMatch(member -> member.state() == Member.State.JOINING);
+  void updateView(View view, boolean isAdmitted) {
+    isMember = isAdmitted;
+    hasJoiner = !view.listJoiners().isEmpty();
   }
 
   /** Collects if the heap exceeds twice the last live size by more than the allowance. */

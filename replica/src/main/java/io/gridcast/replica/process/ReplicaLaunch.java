@@ -1,6 +1,7 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,7 +51,7 @@ public record ReplicaLaunch(
             options.take("--config", Path::of),
             (int) options.takeNumber("--group", 0, Integer.MAX_VALUE),
             (int) options.takeNumber("--slot", 0, Thresholds.SLOT_COUNT - 1),
-            (int) options.takeNumber("--endpoint", 0, Thresholds.ENDPOINT_COUNT - 1),
+            (int) options.takeNumber("--endpoint", 0, Member.ENDPOINT_COUNT - 1),
             options.takeNumber("--incarnation", 0, Long.MAX_VALUE),
             options.take("--socket", Path::of),
             options.take("--directory", Path::of),

@@ -20,7 +20,7 @@ import io.gridcast.replica.transfer.StateRuntime;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
@@ -91,7 +91,7 @@ public final class ReplicaProcess {
             ? null
             : FileSystemDisk.openReadOnly(launch.previousDirectory());
     List<InetSocketAddress> addresses = config.descriptor().listEndpointAddresses();
-    int addressIndex = launch.endpoint() * Thresholds.SLOT_COUNT + launch.slot();
+    int addressIndex = Member.getAddressIndex(launch.slot(), launch.endpoint());
     StateRuntime.Settings stateSettings =
         new StateRuntime.Settings(
             launch.slot(),
@@ -163,13 +163,14 @@ public final class ReplicaProcess {
 
   private void deliverNotice(WormholeNotice notice) {
     long nowNanos = BootClock.getNanos();
+    admissionSignal.onNotice(notice);
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
       Objects.requireNonNull(callMonitor).startMonitoring();
     } else if (notice instanceof LogEntry.ViewCommitted change) {
-      heapGovernor.updateView(change.view(), launch.slot());
+      heapGovernor.updateView(change.view(), admissionSignal.isAdmitted());
     }
-    admissionSignal.onNotice(notice);
+
     if (admissionSignal.isAdmitted()) {
       Objects.requireNonNull(callMonitor).stopMarking();
     }

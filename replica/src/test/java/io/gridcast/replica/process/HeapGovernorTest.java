@@ -60,7 +60,7 @@ class HeapGovernorTest {
 
   private void promoteFor300Seconds(int mibPerSecond) {
     HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, scale, 0);
-    governor.updateView(view, 0);
+    governor.updateView(view, view.isMember(0));
     for (int second = 1; second <= 300; second++) {
       usedMib += mibPerSecond;
       maxUsedMib = Math.max(maxUsedMib, usedMib);

@@ -11,9 +11,6 @@ public final class Thresholds {
   /** Slots in a group, and hosts in a cell. */
   public static final int SLOT_COUNT = 2 * MAX_HOSTILE + 2 * MAX_REBUILDING + 1;
 
-  /** The incarnations of one slot that can run at once: a member and its successor. */
-  public static final int ENDPOINT_COUNT = 2;
-
   /** Votes, progress reports or accusations that decide; also a majority of a cell's wormholes. */
   public static final int QUORUM = MAX_HOSTILE + MAX_REBUILDING + 1;
 

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.admin;
 
 import io.gridcast.wormhole.api.Digest;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -71,6 +72,14 @@ public record AdminClient(Path socket, Duration timeout) {
         Long.class);
   }
 
+  /** Reports the rate at which this host can receive and store state. */
+  public void setTransferRate(long bytesPerSecond) throws IOException {
+    sendRequest(
+        new AdminRequest(
+            AdminRequest.Operation.SET_TRANSFER_RATE, 0, 0, false, Digest.ZERO, bytesPerSecond),
+        Long.class);
+  }
+
   /** The answer is the text of a refusal, and if that is empty, the result. */
   private <T> T sendRequest(AdminRequest request, Class<T> resultType) throws IOException {
     try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
@@ -90,7 +99,7 @@ public record AdminClient(Path socket, Duration timeout) {
   }
 
   /** Bounds the blocking calls on {@code channel}, since Unix sockets have no read timeout. */
-  public static void closeAfter(SocketChannel channel, Duration timeout) {
+  public static void closeAfter(Closeable channel, Duration timeout) {
     CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
         .execute(
             () -> {

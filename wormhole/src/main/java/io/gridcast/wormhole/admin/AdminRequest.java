@@ -8,13 +8,19 @@ import io.gridcast.wormhole.api.Digest;
  * @param force whether a rebuild that would cost the quorum waits instead of being refused, or
  *     whether a rollout continues after a failure
  */
-public record AdminRequest(Operation operation, int group, int slot, boolean force, Digest image) {
+public record AdminRequest(
+    Operation operation, int group, int slot, boolean force, Digest image, long bytesPerSecond) {
+  public AdminRequest(Operation operation, int group, int slot, boolean force, Digest image) {
+    this(operation, group, slot, force, image, 0);
+  }
+
   /** The methods of {@link AdminClient}. */
   public enum Operation {
     GET_STATUS,
     ORDER_REBUILD,
     PIN_IMAGE,
     FORCE_COLD_START,
-    ORDER_REPLAY
+    ORDER_REPLAY,
+    SET_TRANSFER_RATE
   }
 }

@@ -58,6 +58,7 @@ public record CellStatus(
     REBUILD_SKIPPED,
     EXPOSURE_EXCEEDED,
     CRASH_LOOP,
+    RESOURCE_LIMIT,
     DISK_LOW,
     FILES_LOST,
     FILES_RESTORED,

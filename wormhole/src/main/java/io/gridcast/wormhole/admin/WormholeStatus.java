@@ -10,19 +10,25 @@ public record WormholeStatus(
     CellStatus cell,
     List<ReplicaProcess> replicas,
     Channel channel,
-    Lateness lateness) {
+    Lateness lateness,
+    long transferBytesPerSecond) {
   public boolean isCoordinator() {
     return cell.log().coordinatorHost() == host;
   }
 
   /**
-   * This host's replica of one group.
+   * This host's replica of one group, or its successor, which follows it in the list.
    *
    * @param pid the replica itself, below any wrapper; the wrapper until it has connected; or 0
    * @param backpressureCount how often its socket was not read because it exceeded its call rate
    */
   public record ReplicaProcess(
-      int group, long incarnation, long pid, String dataDirectory, long backpressureCount) {}
+      int group,
+      int endpoint,
+      long incarnation,
+      long pid,
+      String dataDirectory,
+      long backpressureCount) {}
 
   /**
    * The control channel. Bytes are UDP payload, authentication included.

@@ -9,6 +9,10 @@ public record ReplicaEndpoint(int group, int index) {
     return "group-" + group + (index == 0 ? "" : "_" + index);
   }
 
+  public ReplicaEndpoint getOther() {
+    return new ReplicaEndpoint(group, 1 - index);
+  }
+
   @Override
   public String toString() {
     return group + "_" + index;

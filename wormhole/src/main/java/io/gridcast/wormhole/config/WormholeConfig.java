@@ -64,13 +64,13 @@ public record WormholeConfig(
     return runDirectory.resolve("admin").resolve("socket");
   }
 
-  /** Returns the socket of the group's replica, which is alone in its directory. */
-  public Path getReplicaSocket(int group) {
-    return runDirectory.resolve("g" + group).resolve("socket");
+  /** Returns the socket of an endpoint, which is alone in its directory. */
+  public Path getReplicaSocket(ReplicaEndpoint endpoint) {
+    return runDirectory.resolve(endpoint.toString()).resolve("socket");
   }
 
-  public Path getReplicaDirectory(int group) {
-    return replicasDirectory.resolve("group-" + group);
+  public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
+    return replicasDirectory.resolve(endpoint.getDirectoryName());
   }
 
   /** Returns the captured output of the group's replicas. Older output has the suffix ".1". */

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.api.DataFile;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -14,20 +14,20 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Moves replicas' directories out of reach, and then to the eraser. */
+/** Creates replicas' directories, and passes those that are discarded to the eraser. */
 final class ReplicaDirectories {
   private static final long MIN_FREE_BYTES = 16 << 20;
 
   private final WormholeConfig config;
   private final Executor eraser;
-  private final Path retiredDirectory;
+
   private final Path trashDirectory;
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
     this.config = config;
     this.eraser = eraser;
-    retiredDirectory = config.replicasDirectory().resolve("previous");
+
     trashDirectory = config.replicasDirectory().resolve("trash");
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
       startErasure(path);
@@ -52,41 +52,23 @@ final class ReplicaDirectories {
                     + config.cellId());
   }
 
-  /** Creates the data directory, after a wipe if one is due. Returns the previous directory. */
-  Optional<Path> prepareDirectory(ReplicaLaunch launch) throws IOException {
-    PrivateFiles.createDirectory(retiredDirectory);
-    Path directory = Files.createDirectories(config.getReplicaDirectory(launch.group()));
-    if (launch.wipesDirectory()) {
-      TreeEraser.grantOwnerAccess(directory);
-      Path previous = retiredDirectory.resolve("group-" + launch.group() + "-1");
-      if (Files.exists(previous)) {
-        discardTree(directory);
-      } else {
-        erasePreviousDirectory(launch.group());
-        Files.move(directory, previous, StandardCopyOption.ATOMIC_MOVE);
-      }
-      Files.createDirectory(directory);
-      DataFile.syncDirectory(retiredDirectory);
-    }
+  /** Creates the endpoint's directory unless it exists. This makes an earlier erasure durable. */
+  void createDirectory(ReplicaEndpoint endpoint) throws IOException {
+    PrivateFiles.createDirectory(config.replicasDirectory());
+    Files.createDirectories(config.getReplicaDirectory(endpoint));
     DataFile.syncDirectory(config.replicasDirectory());
-    return listPreviousDirectories(launch.group()).stream().findFirst();
   }
 
   boolean isDiskFull() {
     return config.replicasDirectory().toFile().getUsableSpace() < MIN_FREE_BYTES;
   }
 
-  void erasePreviousDirectory(int group) throws IOException {
-    for (Path previous : listPreviousDirectories(group)) {
-      discardTree(previous);
+  void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {
+    Path root = config.getReplicaDirectory(endpoint);
+    if (Files.notExists(root)) {
+      return;
     }
-  }
-
-  private List<Path> listPreviousDirectories(int group) throws IOException {
-    return listDirectory(retiredDirectory, "group-" + group + "-*");
-  }
-
-  private void discardTree(Path root) throws IOException {
+    TreeEraser.grantOwnerAccess(root);
     Path container =
         Files.createTempDirectory(PrivateFiles.createDirectory(trashDirectory), "erased");
     Files.move(root, container.resolve("data"), StandardCopyOption.ATOMIC_MOVE);

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,12 +29,12 @@ final class ReplicaSocket {
   private static final int CALLS_PER_READ = 64;
   private static final int OUTPUT_BYTES = 16 << 10;
 
+  final ReplicaEndpoint endpoint;
   final long incarnation;
 
   /** When reading resumes after the replica exceeded its call rate. */
   long resumeAtNanos = Long.MAX_VALUE;
 
-  private final int group;
   private final WormholeCore core;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
@@ -44,15 +45,14 @@ final class ReplicaSocket {
   private boolean closed;
 
   ReplicaSocket(
-      int group, long incarnation, WormholeCore core, Consumer<ReplicaSocket> onBackpressure) {
-    this.group = group;
+      ReplicaEndpoint endpoint,
+      long incarnation,
+      WormholeCore core,
+      Consumer<ReplicaSocket> onBackpressure) {
+    this.endpoint = endpoint;
     this.incarnation = incarnation;
     this.core = core;
     this.onBackpressure = onBackpressure;
-  }
-
-  int getGroup() {
-    return group;
   }
 
   void acceptOneConnection(EventLoop loop, ServerSocketChannel listener, Runnable onConnected)
@@ -125,10 +125,10 @@ final class ReplicaSocket {
     if (readyKey.isWritable()) {
       setInterest(SelectionKey.OP_WRITE, false);
       flushNotices();
-      core.onReplicaWritable(group);
+      core.onReplicaWritable(endpoint.group());
     }
     if (readyKey.isReadable() && !readCalls((SocketChannel) readyKey.channel())) {
-      core.onReplicaExited(group, incarnation);
+      core.onReplicaExited(endpoint.group(), incarnation);
       close();
     }
   }
@@ -145,7 +145,8 @@ final class ReplicaSocket {
       byte[] frame = new byte[WormholeCall.FRAME_BYTES];
       while (input.remaining() >= frame.length) {
         input.get(frame);
-        core.onReplicaCall(group, incarnation, WormholeCall.readFrom(new Decoder(frame)));
+        core.onReplicaCall(
+            endpoint.group(), incarnation, WormholeCall.readFrom(new Decoder(frame)));
       }
       input.compact();
     } catch (IOException e) {
@@ -153,7 +154,7 @@ final class ReplicaSocket {
     } catch (MalformedDataException e) {
       System.err.println(
           "wormhole: malformed call from group="
-              + group
+              + endpoint.group()
               + " incarnation="
               + incarnation
               + ": "

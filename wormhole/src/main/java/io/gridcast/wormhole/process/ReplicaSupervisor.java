@@ -5,6 +5,7 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -26,8 +27,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * Kills, wipes and starts each group's replica, in the order of the calls. Each group has a thread,
- * so that a slow exit delays no other group, and it never ends, because a parent-death signal is
+ * Kills, wipes and starts each endpoint's replica, in the order of the calls. Each endpoint has a
+ * thread, so that a slow exit delays no other, and it never ends, because a parent-death signal is
  * tied to the thread that spawned the child. Starts take turns, since they run at real-time
  * priority.
  */
@@ -38,9 +39,9 @@ final class ReplicaSupervisor {
 
   private final WormholeConfig config;
   private final EventLoop loop;
-  private final Map<Integer, Executor> workers = new ConcurrentHashMap<>();
+  private final Map<ReplicaEndpoint, Executor> workers = new ConcurrentHashMap<>();
   final ReplicaDirectories directories;
-  private final Map<Integer, ProcessTree> processes = new ConcurrentHashMap<>();
+  private final Map<ReplicaEndpoint, ProcessTree> processes = new ConcurrentHashMap<>();
 
   private Digest verifiedImage = Digest.ZERO;
   private long verifiedAtNanos;
@@ -61,7 +62,7 @@ final class ReplicaSupervisor {
         new BoundedFile(config.getReplicaOutputFile(launch.group()), MAX_OUTPUT_FILE_BYTES);
     long orderedAtNanos = BootClock.getNanos();
     Runnable reportExit = () -> loop.execute(onExit);
-    getWorker(launch.group())
+    getWorker(socket.endpoint)
         .execute(
             () -> {
               Digest image = launch.image();
@@ -75,10 +76,16 @@ final class ReplicaSupervisor {
               try {
                 output.appendLine(
                     "wormhole: " + Instant.now() + " starting incarnation=" + launch.incarnation());
-                ProcessTree predecessor = processes.get(launch.group());
-                if (predecessor != null) {
-                  // Before the bind, so that it cannot connect as its successor.
-                  predecessor.awaitExit();
+                // Before the bind, so that the old process cannot connect as the new one.
+                awaitExit(socket.endpoint);
+                if (launch
+                    .wipesDirectory()) { // Until the core alternates endpoints, the old directory
+                  // is kept on the other one.
+                  config
+                      .getReplicaDirectory(socket.endpoint)
+                      .toFile()
+                      .renameTo(config.getReplicaDirectory(socket.endpoint.getOther()).toFile());
+                  directories.eraseDirectory(socket.endpoint);
                 }
                 ProcessTree process =
                     spawnProcess(launch, config.getImageDirectory(image), socket, reportExit);
@@ -96,9 +103,10 @@ final class ReplicaSupervisor {
             });
   }
 
-  void killReplica(int group) {
-    getWorker(group)
-        .execute(() -> Optional.ofNullable(processes.get(group)).ifPresent(ProcessTree::killTree));
+  void killReplica(ReplicaEndpoint endpoint) {
+    getWorker(endpoint)
+        .execute(
+            () -> Optional.ofNullable(processes.get(endpoint)).ifPresent(ProcessTree::killTree));
   }
 
   /** Kills every replica from the calling thread, as the wormhole exits. */
@@ -106,22 +114,23 @@ final class ReplicaSupervisor {
     processes.values().forEach(ProcessTree::killTree);
   }
 
-  void erasePreviousDirectory(int group) {
-    getWorker(group)
+  void eraseDirectory(ReplicaEndpoint endpoint) {
+    getWorker(endpoint)
         .execute(
             () -> {
               try {
-                directories.erasePreviousDirectory(group);
+                awaitExit(endpoint);
+                directories.eraseDirectory(endpoint);
               } catch (IOException e) {
                 System.err.println(
-                    "wormhole: cannot erase the previous directory of group=" + group + ": " + e);
+                    "wormhole: cannot erase the directory of endpoint=" + endpoint + ": " + e);
               }
             });
   }
 
   /** Returns 0 if that incarnation has no process. */
-  long getReplicaPid(int group, long incarnation) {
-    ProcessTree process = processes.get(group);
+  long getReplicaPid(ReplicaEndpoint endpoint, long incarnation) {
+    ProcessTree process = processes.get(endpoint);
     return process != null && process.incarnation == incarnation ? process.getPid() : 0;
   }
 
@@ -155,8 +164,15 @@ final class ReplicaSupervisor {
     }
   }
 
-  private Executor getWorker(int group) {
-    return workers.computeIfAbsent(group, key -> EventLoop.startWorker("supervisor-" + key));
+  private void awaitExit(ReplicaEndpoint endpoint) throws IOException {
+    ProcessTree process = processes.get(endpoint);
+    if (process != null) {
+      process.awaitExit();
+    }
+  }
+
+  private Executor getWorker(ReplicaEndpoint endpoint) {
+    return workers.computeIfAbsent(endpoint, key -> EventLoop.startWorker("supervisor-" + key));
   }
 
   /** One check serves all starts that were ordered before it began, as after a mass failure. */
@@ -173,11 +189,14 @@ final class ReplicaSupervisor {
   private synchronized ProcessTree spawnProcess(
       ReplicaLaunch launch, Path imageDirectory, ReplicaSocket socket, Runnable reportExit)
       throws IOException {
-    Optional<Path> previousDirectory = directories.prepareDirectory(launch);
+    ReplicaEndpoint endpoint = socket.endpoint;
+    directories.createDirectory(endpoint);
     // The replica may run as another user. Only its sandbox is given a path to the socket.
-    ServerSocketChannel listener = bindSocket(config.getReplicaSocket(launch.group()), "rw-rw-rw-");
+    ServerSocketChannel listener = bindSocket(config.getReplicaSocket(endpoint), "rw-rw-rw-");
     Runnable onConnected =
-        () -> getWorker(launch.group()).execute(() -> watchReplica(launch, reportExit));
+        () ->
+            getWorker(endpoint)
+                .execute(() -> watchReplica(endpoint, launch.incarnation(), reportExit));
     loop.execute(
         () -> {
           try {
@@ -186,34 +205,36 @@ final class ReplicaSupervisor {
             throw new UncheckedIOException(e);
           }
         });
-    ProcessBuilder builder =
-        new ProcessBuilder(buildCommand(launch, imageDirectory, previousDirectory));
+    ProcessBuilder builder = new ProcessBuilder(buildCommand(launch, imageDirectory, endpoint));
     builder.redirectInput(new File("/dev/null")).redirectErrorStream(true);
     builder.environment().put("GRIDCAST_WIPED", launch.wipesDirectory() ? "1" : "0");
     ProcessTree process = new ProcessTree(launch.incarnation(), builder.start());
-    processes.put(launch.group(), process);
+    processes.put(endpoint, process);
     return process;
   }
 
-  private void watchReplica(ReplicaLaunch launch, Runnable reportExit) {
-    ProcessTree process = processes.get(launch.group());
-    if (process != null && process.incarnation == launch.incarnation()) {
-      process.findReplica(config.getReplicaSocket(launch.group()));
+  private void watchReplica(ReplicaEndpoint endpoint, long incarnation, Runnable reportExit) {
+    ProcessTree process = processes.get(endpoint);
+    if (process != null && process.incarnation == incarnation) {
+      process.findReplica(config.getReplicaSocket(endpoint));
       exitWatcher.watchProcess(process.getPid(), reportExit);
     }
   }
 
   private List<String> buildCommand(
-      ReplicaLaunch launch, Path imageDirectory, Optional<Path> previousDirectory) {
+      ReplicaLaunch launch, Path imageDirectory, ReplicaEndpoint endpoint) {
     Map<String, Object> options = new LinkedHashMap<>();
     options.put("group", launch.group());
     options.put("slot", config.core().host());
-    options.put("endpoint", 0);
+    options.put("endpoint", launch.endpoint());
     options.put("incarnation", launch.incarnation());
-    options.put("socket", config.getReplicaSocket(launch.group()));
-    options.put("directory", config.getReplicaDirectory(launch.group()));
+    options.put("socket", config.getReplicaSocket(endpoint));
+    options.put("directory", config.getReplicaDirectory(endpoint));
     options.put("image", imageDirectory);
-    previousDirectory.ifPresent(path -> options.put("previous-directory", path));
+    Path keptDirectory = config.getReplicaDirectory(endpoint.getOther());
+    if (launch.readsKeptDirectory() && Files.exists(keptDirectory)) {
+      options.put("previous-directory", keptDirectory);
+    }
     List<String> command = new ArrayList<>(config.replicaCommand());
     options.forEach(
         (name, value) ->

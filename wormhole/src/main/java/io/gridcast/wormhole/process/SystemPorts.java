@@ -9,6 +9,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -45,7 +46,7 @@ final class SystemPorts implements WormholePorts {
   private final Executor signingWorker;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
-  private final Map<Integer, ReplicaSocket> sockets = new HashMap<>();
+  private final Map<ReplicaEndpoint, ReplicaSocket> sockets = new HashMap<>();
   private final Map<Integer, Long> backpressureCounts = new HashMap<>();
   private final List<ReplicaSocket> unflushedSockets = new ArrayList<>();
   private final Queue<ReplicaSocket> pausedSockets =
@@ -122,7 +123,8 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
-    ReplicaSocket socket = Objects.requireNonNull(sockets.get(group));
+    ReplicaSocket socket =
+        Objects.requireNonNull(sockets.get(new ReplicaEndpoint(group, endpoint)));
     if (unflushedSockets.isEmpty() || unflushedSockets.get(unflushedSockets.size() - 1) != socket) {
       unflushedSockets.add(socket);
     }
@@ -136,7 +138,7 @@ final class SystemPorts implements WormholePorts {
           () -> {
             ViewCertificate certificate = unsigned.signWith(signer);
             signingPermits.release();
-            loop.execute(() -> deliverCertificate(incarnation, certificate));
+            loop.execute(() -> deliverCertificate(endpoint, incarnation, certificate));
           });
     }
   }
@@ -154,9 +156,10 @@ final class SystemPorts implements WormholePorts {
   @Override
   public void startReplica(ReplicaLaunch launch) {
     WormholeCore startedCore = Objects.requireNonNull(core);
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(launch.group(), launch.endpoint());
     ReplicaSocket socket =
-        new ReplicaSocket(launch.group(), launch.incarnation(), startedCore, this::onBackpressure);
-    sockets.put(launch.group(), socket);
+        new ReplicaSocket(endpoint, launch.incarnation(), startedCore, this::onBackpressure);
+    sockets.put(endpoint, socket);
     supervisor.startReplica(
         launch,
         socket,
@@ -166,13 +169,14 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void killReplica(int group, int endpoint) {
-    Optional.ofNullable(sockets.remove(group)).ifPresent(ReplicaSocket::close);
-    supervisor.killReplica(group);
+    ReplicaEndpoint key = new ReplicaEndpoint(group, endpoint);
+    Optional.ofNullable(sockets.remove(key)).ifPresent(ReplicaSocket::close);
+    supervisor.killReplica(key);
   }
 
   @Override
   public void eraseDirectory(int group, int endpoint) {
-    supervisor.erasePreviousDirectory(group);
+    supervisor.eraseDirectory(new ReplicaEndpoint(group, endpoint));
   }
 
   @Override
@@ -180,16 +184,16 @@ final class SystemPorts implements WormholePorts {
     auditLog.recordEvent(event);
   }
 
-  private void deliverCertificate(long incarnation, ViewCertificate certificate) {
-    ReplicaSocket socket = sockets.get(certificate.group());
+  private void deliverCertificate(int endpoint, long incarnation, ViewCertificate certificate) {
+    ReplicaSocket socket = sockets.get(new ReplicaEndpoint(certificate.group(), endpoint));
     if (socket != null && socket.incarnation == incarnation) {
-      trySendNotice(certificate.group(), 0, new WormholeNotice.Certificate(certificate));
+      trySendNotice(certificate.group(), endpoint, new WormholeNotice.Certificate(certificate));
     }
   }
 
   private void onBackpressure(ReplicaSocket socket) {
     pausedSockets.add(socket);
-    backpressureCounts.merge(socket.getGroup(), 1L, Long::sum);
+    backpressureCounts.merge(socket.endpoint.group(), 1L, Long::sum);
   }
 
   @Override

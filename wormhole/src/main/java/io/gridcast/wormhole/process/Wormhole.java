@@ -9,6 +9,7 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.admin.WormholeStatus.ReplicaProcess;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.DataFileWatcher;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -38,6 +39,7 @@ public final class Wormhole {
   private final SystemPorts ports;
   private final FileStorage storage;
   private final WormholeCore core;
+  private long transferBytesPerSecond;
 
   Wormhole(WormholeConfig config, ControlFilter filter) throws IOException {
     this.config = config;
@@ -130,8 +132,14 @@ public final class Wormhole {
         yield callOnLoop(() -> core.pinImage(image, request.force()));
       }
       case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.group()));
+      case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
       case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
     };
+  }
+
+  private void setTransferRate(long bytesPerSecond) {
+    transferBytesPerSecond = bytesPerSecond;
+    core.setTransferRate(bytesPerSecond);
   }
 
   private WormholeStatus getStatus() {
@@ -142,14 +150,12 @@ public final class Wormhole {
     }
     List<ReplicaProcess> replicas = new ArrayList<>();
     for (GroupStatus group : cell.groups()) {
-      int id = group.group();
-      replicas.add(
-          new ReplicaProcess(
-              id,
-              group.local().incarnation(),
-              supervisor.getReplicaPid(id, group.local().incarnation()),
-              config.getReplicaDirectory(id).toString(),
-              ports.getBackpressureCount(id)));
+      ReplicaEndpoint endpoint =
+          new ReplicaEndpoint(group.group(), group.slots().get(config.core().host()).endpoint());
+      replicas.add(describeProcess(endpoint, group.local()));
+      group
+          .localSuccessor()
+          .ifPresent(local -> replicas.add(describeProcess(endpoint.getOther(), local)));
     }
     return new WormholeStatus(
         config.core().host(),
@@ -158,7 +164,18 @@ public final class Wormhole {
         cell,
         replicas,
         channel.getStatus(),
-        loop.getLateness());
+        loop.getLateness(),
+        transferBytesPerSecond);
+  }
+
+  private ReplicaProcess describeProcess(ReplicaEndpoint endpoint, GroupStatus.Local local) {
+    return new ReplicaProcess(
+        endpoint.group(),
+        endpoint.index(),
+        local.incarnation(),
+        supervisor.getReplicaPid(endpoint, local.incarnation()),
+        config.getReplicaDirectory(endpoint).toString(),
+        ports.getBackpressureCount(endpoint.group()));
   }
 
   private long runOnLoop(Runnable task) {

@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -117,7 +118,7 @@ final class CommitBenchmark {
     groups.add(group);
     List<SocketChannel> sockets = group.sockets;
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
-      Path path = cell.configs.get(host).getReplicaSocket(groupId);
+      Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(groupId, 0));
       ProcessCell.waitUntil(
           () -> {
             sockets.add(SocketChannel.open(UnixDomainSocketAddress.of(path)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,11 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReplicaSupervisorTest {
+  private static final ReplicaEndpoint ENDPOINT = new ReplicaEndpoint(0, 0);
+
   private WormholeConfig config;
   private ReplicaSupervisor supervisor;
 
   @Test
-  void slowExitDelaysOnlyItsOwnSuccessor(@TempDir Path root) throws Exception {
+  void slowExitDelaysOnlyItsOwnEndpoint(@TempDir Path root) throws Exception {
     assumeTrue(runScript("unshare --pid --fork true") == 0, "this machine lacks PID namespaces");
     List<String> command = List.of("sh", "-c", "exec unshare --pid --fork sleep 300", "replica");
     try (ProcessCell cell = new ProcessCell(root, List.of(0, 1), command)) {
@@ -26,29 +29,31 @@ class ReplicaSupervisorTest {
     }
     PrivateFiles.createDirectory(config.logDirectory());
     supervisor = new ReplicaSupervisor(config, startLoop());
-    startReplica(0, 1);
-    waitUntil(() -> supervisor.getReplicaPid(0, 1) != 0);
-    Process blocker = blockExit(ProcessHandle.of(supervisor.getReplicaPid(0, 1)).orElseThrow());
+    startReplica(ENDPOINT, 1);
+    waitUntil(() -> supervisor.getReplicaPid(ENDPOINT, 1) != 0);
+    Process blocker =
+        blockExit(ProcessHandle.of(supervisor.getReplicaPid(ENDPOINT, 1)).orElseThrow());
     try {
-      supervisor.killReplica(0);
-      startReplica(0, 2);
-      startReplica(1, 1);
+      supervisor.killReplica(ENDPOINT);
+      startReplica(ENDPOINT, 2);
+      startReplica(ENDPOINT.getOther(), 1);
 
-      waitUntil(() -> supervisor.getReplicaPid(1, 1) != 0);
+      waitUntil(() -> supervisor.getReplicaPid(ENDPOINT.getOther(), 1) != 0);
       assertThat(config.getReplicaOutputFile(0)).content().doesNotContain("is still running");
-      assertThat(supervisor.getReplicaPid(0, 2)).isZero();
+      assertThat(supervisor.getReplicaPid(ENDPOINT, 2)).isZero();
       runScript("kill -CONT " + blocker.pid());
-      waitUntil(() -> supervisor.getReplicaPid(0, 2) != 0);
+      waitUntil(() -> supervisor.getReplicaPid(ENDPOINT, 2) != 0);
     } finally {
       blocker.destroyForcibly();
       supervisor.killAllReplicas();
     }
   }
 
-  private void startReplica(int group, long incarnation) {
+  private void startReplica(ReplicaEndpoint endpoint, long incarnation) {
     supervisor.startReplica(
-        new ReplicaLaunch(group, incarnation, 0, false, false, config.imageDigest()),
-        new ReplicaSocket(group, incarnation, null, socket -> {}),
+        new ReplicaLaunch(
+            endpoint.group(), incarnation, endpoint.index(), false, false, config.imageDigest()),
+        new ReplicaSocket(endpoint, incarnation, null, socket -> {}),
         () -> {},
         reason -> {});
   }

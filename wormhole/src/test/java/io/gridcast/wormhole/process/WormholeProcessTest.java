@@ -76,9 +76,9 @@ class WormholeProcessTest {
   void rebuildKillsTreeAndErasesOldDirectoryWithoutFollowingLinks(@TempDir Path outside)
       throws Exception {
     WormholeConfig config = cell.configs.get(2);
-    writeFile(2, "marker");
+    Path oldDirectory = writeFile(2, "marker").getParent();
     Path linkTarget = Files.writeString(outside.resolve("kept"), "kept");
-    Files.createSymbolicLink(config.getReplicaDirectory(5).resolve("link"), outside);
+    Files.createSymbolicLink(oldDirectory.resolve("link"), outside);
     ProcessHandle oldReplica = getReplicaProcess(2);
     waitUntil(() -> cell.getClient(0).orderRebuild(5, 2, true) == 0);
     waitForMember(2, 2);
@@ -87,7 +87,12 @@ class WormholeProcessTest {
     assertThat(getCounter(2, JoiningReplicaMain.MARKER_IN_PREVIOUS_DIRECTORY)).isEqualTo(1);
     waitUntil(
         () ->
-            isEmpty(config.replicasDirectory().resolve("previous"))
+            config
+                        .replicasDirectory()
+                        .toFile()
+                        .list((parent, name) -> name.startsWith("group-5"))
+                        .length
+                    == 1
                 && isEmpty(config.replicasDirectory().resolve("trash")));
     assertThat(linkTarget).hasContent("kept");
     waitUntil(
@@ -187,7 +192,8 @@ class WormholeProcessTest {
   }
 
   private static Path writeFile(int host, String name) throws IOException {
-    return Files.writeString(cell.configs.get(host).getReplicaDirectory(5).resolve(name), name);
+    return Files.writeString(
+        Path.of(cell.getClient(host).getStatus().replicas().get(0).dataDirectory(), name), name);
   }
 
   private static List<AuditEvent> readAudit(int host) throws IOException {
