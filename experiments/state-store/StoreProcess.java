@@ -40,7 +40,6 @@ final class StoreProcess implements AutoCloseable {
         StateRuntime.start(
             new StateRuntime.Settings(
                 slot,
-                slot,
                 addresses,
                 new TlsContext(identity),
                 FileSystemDisk.openWritable(directory),

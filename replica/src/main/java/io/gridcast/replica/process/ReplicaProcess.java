@@ -94,13 +94,7 @@ public final class ReplicaProcess {
     int addressIndex = Member.getAddressIndex(launch.slot(), launch.endpoint());
     StateRuntime.Settings stateSettings =
         new StateRuntime.Settings(
-            launch.slot(),
-            addressIndex,
-            addresses,
-            tls,
-            disk,
-            predecessorDisk,
-            orderingHandle::wake);
+            addressIndex, addresses, tls, disk, predecessorDisk, orderingHandle::wake);
     StateStore stateStore = StateRuntime.start(stateSettings, assembly).getStore();
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);

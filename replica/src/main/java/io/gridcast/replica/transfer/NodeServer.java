@@ -22,9 +22,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves nodes by digest to the keys of the current view, under its lease. Each slot has one link,
- * a bounded number of requests and reads, and its own rate limit, so no peer can delay another or
- * ordering.
+ * Serves nodes by digest to the keys of the current view, under its lease. Each endpoint has one
+ * link, a bounded number of requests and reads, and its own rate limit, so no peer can delay
+ * another or ordering.
  */
 final class NodeServer implements LinkListener {
   private static final int MAX_CONCURRENT_READS = 2;
@@ -38,21 +38,21 @@ final class NodeServer implements LinkListener {
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final TransferContext context;
-  private final @Nullable Peer[] peers = new Peer[Thresholds.SLOT_COUNT];
+  private final @Nullable Peer[] peers = new Peer[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
   private ViewLease lease = ViewLease.NONE;
 
-  /** One slot. Its limits outlive its links, so that reconnecting does not reset them. */
+  /** One endpoint. Its limits outlive its links, so that reconnecting does not reset them. */
   private static final class Peer {
-    final int slot;
+    final int addressIndex;
     final TokenBucket byteBudget;
     final Deque<NodeRequest> requests = new ArrayDeque<>();
     @Nullable Link link;
     int readCount;
     long lastSentNanos;
 
-    Peer(int slot, TokenBucket byteBudget) {
-      this.slot = slot;
+    Peer(int addressIndex, TokenBucket byteBudget) {
+      this.addressIndex = addressIndex;
       this.byteBudget = byteBudget;
     }
 
@@ -72,7 +72,9 @@ final class NodeServer implements LinkListener {
   void updateView(View newView) {
     view = newView;
     for (Peer peer : peers) {
-      if (peer != null && peer.link != null && !view.hasKey(peer.slot, peer.link.getRemoteKey())) {
+      if (peer != null
+          && peer.link != null
+          && !hasKey(peer.addressIndex, peer.link.getRemoteKey())) {
         peer.closeLink();
       }
     }
@@ -84,9 +86,9 @@ final class NodeServer implements LinkListener {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    for (int slot = 0; slot < peers.length; slot++) {
-      if (view.hasKey(slot, link.getRemoteKey())) {
-        Peer peer = getOrCreatePeer(slot, nowNanos);
+    for (int addressIndex = 0; addressIndex < peers.length; addressIndex++) {
+      if (hasKey(addressIndex, link.getRemoteKey())) {
+        Peer peer = getOrCreatePeer(addressIndex, nowNanos);
         peer.closeLink();
         peer.link = link;
         link.setMaxFrameBytes(NodeRequest.MAX_FRAME_BYTES);
@@ -201,20 +203,28 @@ final class NodeServer implements LinkListener {
 
   /** Looks at every slot, since a hostile incarnation can announce a joiner's key as its own. */
   private boolean isJoiner(VerificationKey key) {
-    return view.slots().stream()
-        .anyMatch(member -> member.state() == Member.State.JOINING && member.key().equals(key));
+    return view.listJoiners().stream().anyMatch(joiner -> joiner.hasKey(key));
   }
 
-  private Peer getOrCreatePeer(int slot, long nowNanos) {
-    Peer peer = peers[slot];
+  private boolean hasKey(int addressIndex, VerificationKey key) {
+    int slot = addressIndex % Thresholds.SLOT_COUNT;
+    return view.listIncarnations(slot).stream()
+        .anyMatch(
+            member ->
+                Member.getAddressIndex(slot, member.endpoint()) == addressIndex
+                    && member.hasKey(key));
+  }
+
+  private Peer getOrCreatePeer(int addressIndex, long nowNanos) {
+    Peer peer = peers[addressIndex];
     if (peer == null) {
       double burstBytes = NodeRequest.WINDOW * NodeResponse.MAX_FRAME_BYTES;
       peer =
           new Peer(
-              slot,
+              addressIndex,
               new TokenBucket(
                   (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos));
-      peers[slot] = peer;
+      peers[addressIndex] = peer;
     }
     return peer;
   }

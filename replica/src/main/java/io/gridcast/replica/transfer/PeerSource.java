@@ -33,6 +33,7 @@ final class PeerSource implements LinkListener {
   private final Map<Integer, PendingRequest> unansweredRequests = new LinkedHashMap<>();
   private final Deque<byte[]> idleBuffers = new ArrayDeque<>();
   private VerificationKey key = VerificationKey.NONE;
+  private int addressIndex;
   private boolean faulty;
   private @Nullable Link link;
   private boolean open;
@@ -58,6 +59,11 @@ final class PeerSource implements LinkListener {
   /** Returns this source's bit in a mask of slots if it is connected, and otherwise 0. */
   int getConnectedMask() {
     return open ? 1 << slot : 0;
+  }
+
+  /** Returns whether the slot has an occupant other than this replica. */
+  boolean isInView() {
+    return !key.equals(VerificationKey.NONE);
   }
 
   long getLastResponseNanos() {
@@ -87,8 +93,11 @@ final class PeerSource implements LinkListener {
 
   void updateView(View view, long nowNanos) {
     Member member = view.slots().get(slot);
+    addressIndex = Member.getAddressIndex(slot, member.endpoint());
     VerificationKey newKey =
-        member.state() == Member.State.DOWN ? VerificationKey.NONE : member.key();
+        member.state() == Member.State.DOWN || addressIndex == context.addressIndex()
+            ? VerificationKey.NONE
+            : member.key();
     if (!newKey.equals(key)) {
       disconnect(nowNanos);
       key = newKey;
@@ -103,8 +112,8 @@ final class PeerSource implements LinkListener {
   void pollLink(long nowNanos) {
     boolean due = nowNanos - deadlineNanos >= 0;
     if (link == null) {
-      if (due && !faulty && !key.equals(VerificationKey.NONE) && queue.hasMissingNodes()) {
-        link = context.ports().network().connect(slot, this);
+      if (due && !faulty && isInView() && queue.hasMissingNodes()) {
+        link = context.ports().network().connect(addressIndex, this);
       }
     } else if (due && !unansweredRequests.isEmpty()) {
       disconnect(nowNanos);
@@ -246,7 +255,10 @@ final class PeerSource implements LinkListener {
   private void rejectSource(long nowNanos) {
     faulty = true;
     disconnect(nowNanos);
-    context.counters().reportFaultySlot(slot);
+    context.counters().rejectedCount.incrementAndGet();
+    if (slot != context.getOwnSlot()) { // A slot cannot accuse itself.
+      context.counters().reportFaultySlot(slot);
+    }
     context.ports().wakeOrdering().run();
   }
 }

@@ -31,6 +31,7 @@ final class Restore {
   private final RestoreQueue queue;
   private final List<PeerSource> peers = new ArrayList<>();
   private final @Nullable PredecessorSource predecessor;
+  private final PeerSource livePredecessor;
   private final long startNanos;
   private int nextPeerIndex;
   private long lastRetryNanos;
@@ -41,10 +42,9 @@ final class Restore {
     queue = new RestoreQueue(context, root);
 
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      if (slot != context.ownSlot()) {
-        peers.add(new PeerSource(context, queue, slot, nowNanos));
-      }
+      peers.add(new PeerSource(context, queue, slot, nowNanos));
     }
+    livePredecessor = peers.get(context.getOwnSlot());
     Disk predecessorDisk = context.ports().predecessorDisk();
     predecessor =
         predecessorDisk == null ? null : new PredecessorSource(context, queue, predecessorDisk);
@@ -67,7 +67,10 @@ final class Restore {
     peers.forEach(peer -> peer.pollLink(nowNanos));
     sendRequests(nowNanos);
 
-    if (predecessor != null && nowNanos - startNanos >= PREDECESSOR_DELAY_NANOS) {
+    // A running predecessor serves its directory itself, and its writes would outdate a scan.
+    if (predecessor != null
+        && !livePredecessor.isInView()
+        && nowNanos - startNanos >= PREDECESSOR_DELAY_NANOS) {
       predecessor.poll(
           peers.stream()
               .allMatch(peer -> nowNanos - peer.getLastResponseNanos() >= PREDECESSOR_DELAY_NANOS));

@@ -32,7 +32,6 @@ public final class StateRuntime implements AutoCloseable {
    * @param wakeOrdering makes the ordering thread poll soon; called from any thread
    */
   public record Settings(
-      int slot,
       int addressIndex,
       List<InetSocketAddress> replicaAddresses,
       TlsContext tls,
@@ -57,7 +56,7 @@ public final class StateRuntime implements AutoCloseable {
             settings.wakeOrdering(),
             handle::wake,
             new SecureRandom().nextLong());
-    service = new StateService(settings.slot(), StoreOptions.DEFAULT, ports);
+    service = new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports);
     TransferHandler handler = decorator.decorateHandler(service);
     new TlsNetwork(handle, settings.tls(), addresses)
         .listen(addresses.get(settings.addressIndex()), handler);

@@ -33,13 +33,14 @@ public final class StateService implements TransferHandler {
   private @Nullable Restore restore;
   private long nextScrubNanos = Long.MAX_VALUE;
 
-  /** Opens the node file, and starts to verify what it holds. */
-  public StateService(int slot, StoreOptions options, StatePorts ports) {
+  /** Opens the node file of the endpoint {@code addressIndex}, and starts to verify its content. */
+  public StateService(int addressIndex, StoreOptions options, StatePorts ports) {
     NodeFile nodeFile = new NodeFile(ports.disk(), options, ports.seed());
     BackgroundTasks tasks = new BackgroundTasks(ports.workers(), ports.wakeOrdering());
     Mailbox mailbox = new Mailbox(ports.wakeTransfer());
     context =
-        new TransferContext(slot, options, ports, nodeFile, tasks, mailbox, new TransferCounters());
+        new TransferContext(
+            addressIndex, options, ports, nodeFile, tasks, mailbox, new TransferCounters());
     NodeCache cache = new NodeCache(nodeFile, options.cacheBytes());
     writer = new CheckpointWriter(nodeFile, cache, options, tasks, ports.wakeOrdering());
     store = new MerkleStateStore(nodeFile, cache, tasks, writer, new OrderingCalls());

@@ -10,11 +10,10 @@ final class TransferCounters {
   final AtomicLong storedBytes = new AtomicLong();
   final AtomicLong fetchedBytes = new AtomicLong();
 
-  private final AtomicLong rejectedCount = new AtomicLong();
+  final AtomicLong rejectedCount = new AtomicLong();
   private final AtomicInteger faultySlotMask = new AtomicInteger();
 
   void reportFaultySlot(int slot) {
-    rejectedCount.incrementAndGet();
     faultySlotMask.updateAndGet(mask -> mask | 1 << slot);
   }
 

@@ -97,7 +97,7 @@ class StateRuntimeTest {
     StateRuntime runtime =
         StateRuntime.start(
             new StateRuntime.Settings(
-                slot, slot, addresses, new TlsContext(identity), disk, null, wakeups::release),
+                slot, addresses, new TlsContext(identity), disk, null, wakeups::release),
             TransferDecorator.NONE);
     runtimes.add(runtime);
     view =

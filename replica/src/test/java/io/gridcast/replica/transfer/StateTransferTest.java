@@ -178,6 +178,32 @@ class StateTransferTest {
     assertThat(joiner.store.getStatistics().fetchedBytes()).isEqualTo(stateBytes);
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void fetchesMostNodesFromFasterLivePredecessor(long seed) {
+    startSources(seed, 5);
+    sources.subList(1, 5).forEach(source -> source.responseDelayNanos = 2 * MILLISECOND);
+
+    Replica successor = cluster.startSuccessor(0, checkpoint);
+    cluster.runUntil(successor.store::isRestored);
+
+    model.assertStateMatches(successor.store);
+    assertThat(sources.get(0).servedBytes).isGreaterThan(stateBytes * 3 / 4);
+  }
+
+  @Test
+  void dropsLyingLivePredecessorWithoutAccusingOwnSlot() {
+    startSources(1, 3);
+    sources.get(0).responseFilter = frame -> Arrays.copyOf(frame, frame.length + 1);
+
+    Replica successor = cluster.startSuccessor(0, checkpoint);
+    cluster.runUntil(successor.store::isRestored);
+
+    model.assertStateMatches(successor.store);
+    assertThat(successor.store.getStatistics().rejectedCount()).isEqualTo(1);
+    assertThat(successor.store.pollFaultySlot()).isEqualTo(-1);
+  }
+
   @Test
   void usesPredecessorForNodesThatPeersLack() {
     startSources(1, 2);

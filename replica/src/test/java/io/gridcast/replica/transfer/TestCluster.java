@@ -38,7 +38,7 @@ final class TestCluster {
       new PriorityQueue<>(
           Comparator.comparingLong(ScheduledEvent::timeNanos)
               .thenComparingLong(ScheduledEvent::sequence));
-  private final Replica[] replicas = new Replica[Thresholds.SLOT_COUNT];
+  private final Replica[] replicas = new Replica[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
   private long nowNanos;
   private long eventCount;
@@ -62,8 +62,8 @@ final class TestCluster {
     private boolean running = true;
     private long pollNanos = Long.MAX_VALUE;
 
-    private Replica(int slot, MemoryDisk disk, Disk predecessorDisk) {
-      this.slot = slot;
+    private Replica(int addressIndex, MemoryDisk disk, Disk predecessorDisk) {
+      this.slot = addressIndex % Thresholds.SLOT_COUNT;
       this.disk = disk;
       Network network =
           new Network() {
@@ -84,7 +84,7 @@ final class TestCluster {
               () -> {},
               () -> schedulePoll(nowNanos),
               random.nextLong());
-      service = new StateService(slot, options, ports);
+      service = new StateService(addressIndex, options, ports);
       store = service.getStore();
     }
 
@@ -146,6 +146,18 @@ final class TestCluster {
     return replica;
   }
 
+  /** Starts a joiner on endpoint 1 of {@code slot}, beside the slot's running occupant. */
+  Replica startSuccessor(int slot, Checkpoint checkpoint) {
+    int addressIndex = Member.getAddressIndex(slot, 1);
+    Replica replica = new Replica(addressIndex, new MemoryDisk(), replicas[slot].disk);
+    replicas[addressIndex] = replica;
+    publishView(
+        view.replaceSuccessor(
+            slot, new Member(Member.State.JOINING, view.number() + 1, replica.key, 1)));
+    replica.store.startRestore(checkpoint);
+    return replica;
+  }
+
   Replica restoreReplica(int slot, MemoryDisk disk, Checkpoint checkpoint) {
     Replica replica = startReplica(slot, disk, null, checkpoint);
     runUntil(replica.store::isRestored);
@@ -153,7 +165,11 @@ final class TestCluster {
   }
 
   void changeView(int slot, Member.State state, VerificationKey key) {
-    view = view.replaceSlot(slot, new Member(state, view.number() + 1, key));
+    publishView(view.replaceSlot(slot, new Member(state, view.number() + 1, key)));
+  }
+
+  private void publishView(View newView) {
+    view = newView;
     Arrays.stream(replicas)
         .filter(Objects::nonNull)
         .forEach(replica -> replica.store.updateView(view));
