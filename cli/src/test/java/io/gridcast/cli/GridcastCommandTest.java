@@ -62,7 +62,7 @@ class GridcastCommandTest {
     Installation.Outcome refused =
         runCommand("plan --inventory ../packaging/inventory.toml --link-mbit 1000");
     assertThat(refused.exitCode()).isEqualTo(1);
-    assertThat(refused.output()).contains("refused: the schedule of 60 groups", "TB a day");
+    assertThat(refused.output()).contains("refused: the schedule of 30 groups", "TB a day");
   }
 
   private void checkHelp(CommandLine command, String prefix) {
