@@ -29,7 +29,7 @@ public final class FramingTargets {
 
   /** The frames must not depend on how the stream is cut into reads. */
   private static byte[] readFrames(byte[] input, int readBytes) throws ProtocolException {
-    FrameReader reader = new FrameReader();
+    FrameReader reader = new FrameReader(byte[]::new);
     Encoder frames = new Encoder(input.length);
     for (int offset = 0; offset < input.length; offset += readBytes) {
       ByteBuffer source =

@@ -1,6 +1,7 @@
 package io.gridcast.protocol.link;
 
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.Arrays;
 
 /** An ordered, authenticated stream of frames. Only the thread that owns its core may use it. */
 public interface Link {
@@ -15,6 +16,15 @@ public interface Link {
    * queue with {@link #getQueuedBytes}. On a closed link it does nothing.
    */
   void send(byte[] frame);
+
+  /**
+   * Sends the first {@code length} bytes of {@code buffer} as a frame. {@code onReleased} runs once
+   * the buffer may change, or never if the link closes first. It must not use the link.
+   */
+  default void sendBuffer(byte[] buffer, int length, Runnable onReleased) {
+    send(Arrays.copyOf(buffer, length));
+    onReleased.run();
+  }
 
   /** Returns the bytes that are queued and that the operating system has not yet taken. */
   int getQueuedBytes();

@@ -11,6 +11,16 @@ public interface LinkListener {
   /** A frame has arrived, and now belongs to the listener. Links are read round-robin. */
   void onFrame(Link link, byte[] frame, long nowNanos);
 
+  /** Returns the array for an arriving frame. A longer one needs {@link #onBuffer} overridden. */
+  default byte[] allocateBuffer(int frameBytes) {
+    return new byte[frameBytes];
+  }
+
+  /** A frame has arrived at the start of an array from {@link #allocateBuffer}. */
+  default void onBuffer(Link link, byte[] buffer, int frameBytes, long nowNanos) {
+    onFrame(link, buffer, nowNanos);
+  }
+
   /** The link failed or the other end closed it, possibly before it opened. */
   void onClose(Link link, long nowNanos);
 }

@@ -3,18 +3,30 @@ package io.gridcast.protocol.transport;
 import io.gridcast.protocol.Limits;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reassembles the frames of a {@link FrameWriter} from arbitrary pieces of its output. */
 final class FrameReader {
+  private final IntFunction<byte[]> allocator;
   private int maxFrameBytes = Limits.MAX_HELLO_BYTES;
   private int length;
   private int lengthByteCount;
   private byte @Nullable [] body;
   private int bodyOffset;
 
+  /** {@code allocator} returns an array of at least the given length. */
+  FrameReader(IntFunction<byte[]> allocator) {
+    this.allocator = allocator;
+  }
+
   boolean hasPartialFrame() {
     return body != null;
+  }
+
+  /** Returns the length of the frame that {@link #readFrame} has just returned. */
+  int getFrameBytes() {
+    return length;
   }
 
   int getMaxFrameBytes() {
@@ -46,13 +58,13 @@ final class FrameReader {
       if (length < 0 || length > maxFrameBytes) {
         throw new ProtocolException("frameBytes=" + length + " is outside 0.." + maxFrameBytes);
       }
-      body = new byte[length];
+      body = allocator.apply(length);
       bodyOffset = 0;
     }
-    int byteCount = Math.min(body.length - bodyOffset, source.remaining());
+    int byteCount = Math.min(length - bodyOffset, source.remaining());
     source.get(body, bodyOffset, byteCount);
     bodyOffset += byteCount;
-    if (bodyOffset < body.length) {
+    if (bodyOffset < length) {
       return null;
     }
     byte[] frame = body;

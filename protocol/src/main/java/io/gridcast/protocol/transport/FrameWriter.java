@@ -9,16 +9,18 @@ final class FrameWriter {
   /** The length that marks a heartbeat, which has no body and is not delivered. */
   static final int HEARTBEAT_LENGTH = -1;
 
-  private final Queue<byte[]> frames = new ArrayDeque<>(2);
+  private record Frame(byte[] buffer, int length, Runnable onReleased) {}
+
+  private final Queue<Frame> frames = new ArrayDeque<>(2);
   private long queuedBytes;
   private boolean heartbeatQueued;
 
   /** The serialized bytes of the first frame's body, or -1 before its length. */
   private int bodyOffset = -1;
 
-  void add(byte[] frame) {
-    frames.add(frame);
-    queuedBytes += Integer.BYTES + frame.length;
+  void add(byte[] buffer, int length, Runnable onReleased) {
+    frames.add(new Frame(buffer, length, onReleased));
+    queuedBytes += Integer.BYTES + length;
   }
 
   /** Queues a heartbeat, unless a frame is waiting to serve as one. */
@@ -49,16 +51,16 @@ final class FrameWriter {
     }
     int startPosition = target.position();
     while (!frames.isEmpty() && target.remaining() >= Integer.BYTES) {
-      byte[] frame = frames.element();
+      Frame frame = frames.element();
       if (bodyOffset < 0) {
         target.putInt(frame.length);
         bodyOffset = 0;
       }
       int byteCount = Math.min(frame.length - bodyOffset, target.remaining());
-      target.put(frame, bodyOffset, byteCount);
+      target.put(frame.buffer, bodyOffset, byteCount);
       bodyOffset += byteCount;
       if (bodyOffset == frame.length) {
-        frames.remove();
+        frames.remove().onReleased.run();
         bodyOffset = -1;
       }
     }

@@ -25,10 +25,19 @@ final class ScratchBuffers {
 
   /** Returns the remaining bytes of {@code buffer} in a buffer that is not shared. */
   ByteBuffer retainRemaining(ByteBuffer buffer) {
+    return retainRemaining(buffer, EMPTY);
+  }
+
+  /** The same, but copies into {@code spare} if that is large enough. */
+  ByteBuffer retainRemaining(ByteBuffer buffer, ByteBuffer spare) {
     if (!buffer.hasRemaining()) {
       return EMPTY;
     }
-    return isShared(buffer) ? ByteBuffer.allocate(buffer.remaining()).put(buffer).flip() : buffer;
+    if (!isShared(buffer)) {
+      return buffer;
+    }
+    boolean fitsSpare = buffer.remaining() <= spare.capacity();
+    return (fitsSpare ? spare.clear() : ByteBuffer.allocate(buffer.remaining())).put(buffer).flip();
   }
 
   @SuppressWarnings("ReferenceEquality") // ByteBuffer.equals compares contents.

@@ -21,6 +21,10 @@ final class TlsChannel {
   private ByteBuffer input = ScratchBuffers.EMPTY;
   private ByteBuffer unsent = ScratchBuffers.EMPTY;
 
+  // A busy link leaves a remainder at nearly every read and write, so it reuses their buffers.
+  private ByteBuffer spareInput = ScratchBuffers.EMPTY;
+  private ByteBuffer spareOutput = ScratchBuffers.EMPTY;
+
   TlsChannel(SocketChannel socket, SSLEngine engine) {
     this.socket = socket;
     this.engine = engine;
@@ -50,7 +54,13 @@ final class TlsChannel {
   }
 
   void retainInput(ScratchBuffers scratch) {
-    input = scratch.retainRemaining(input);
+    input = scratch.retainRemaining(input, spareInput);
+    spareInput = input.hasRemaining() ? input : spareInput;
+  }
+
+  void releaseSpareBuffers() {
+    spareInput = ScratchBuffers.EMPTY;
+    spareOutput = ScratchBuffers.EMPTY;
   }
 
   /** Returns whether a whole record has been received and not yet decrypted. */
@@ -100,7 +110,8 @@ final class TlsChannel {
   int finishWrite(ScratchBuffers scratch) throws IOException {
     ByteBuffer records = scratch.outgoingRecords.flip();
     int byteCount = records.hasRemaining() ? socket.write(records) : 0;
-    unsent = scratch.retainRemaining(records);
+    unsent = scratch.retainRemaining(records, spareOutput);
+    spareOutput = unsent.hasRemaining() ? unsent : spareOutput;
     return byteCount;
   }
 

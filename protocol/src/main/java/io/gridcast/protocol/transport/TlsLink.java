@@ -35,7 +35,7 @@ final class TlsLink implements Link, ChannelHandler {
   private final LinkScheduler scheduler;
   private final ScratchBuffers scratch;
   private final LinkListener listener;
-  private final FrameReader reader = new FrameReader();
+  private final FrameReader reader;
   private final FrameWriter writer = new FrameWriter();
   private @Nullable Connection connection;
   private ByteBuffer plaintext = ScratchBuffers.EMPTY;
@@ -55,6 +55,7 @@ final class TlsLink implements Link, ChannelHandler {
     this.scheduler = scheduler;
     this.scratch = scheduler.getScratch();
     this.listener = listener;
+    this.reader = new FrameReader(listener::allocateBuffer);
   }
 
   @Override
@@ -64,8 +65,13 @@ final class TlsLink implements Link, ChannelHandler {
 
   @Override
   public void send(byte[] frame) {
+    sendBuffer(frame, frame.length, () -> {});
+  }
+
+  @Override
+  public void sendBuffer(byte[] buffer, int length, Runnable onReleased) {
     if (!closed && !writeFailed) {
-      writer.add(frame);
+      writer.add(buffer, length, onReleased);
       scheduleFlush();
     }
   }
@@ -174,6 +180,7 @@ final class TlsLink implements Link, ChannelHandler {
     }
     idleIntervalCount++;
     controlRecordCount = 0;
+    connection.channel().releaseSpareBuffers();
   }
 
   void runScheduledRead() {
@@ -256,7 +263,7 @@ final class TlsLink implements Link, ChannelHandler {
         byte[] frame = reader.readFrame(plaintext);
         if (frame != null) {
           network.requestPoll();
-          listener.onFrame(this, frame, BootClock.getNanos());
+          listener.onBuffer(this, frame, reader.getFrameBytes(), BootClock.getNanos());
         }
       } else {
         plaintext = channel.unwrapRecord(scratch);
