@@ -1,0 +1,41 @@
+# Admission by measured capacity
+
+## Problem
+
+A host ran up to 4 transfers at once, because `link_mbit_s` defaulted to 10,000. Nobody measured it, and
+the disk was not in the model. On 7 loaded hosts, rebuilds of 4 GB took 42 to 260 s against a deadline of
+60 s, and `plan` called that deployment feasible.
+
+## Options
+
+| source of the rate | why, or why not |
+| --- | --- |
+| the inventory alone | the fault above |
+| the interface's `speed` in sysfs | virtual interfaces report -1, and it shows no shaping between sites |
+| the mean of recent transfers, as joiners report it | a hostile joiner or source lowers it, and so delays every other group's rebuilds |
+| the duration of rebuilds in the cell log | trusted times, but the same attack: a joiner only has to stall |
+| **probes by the launcher, raised by kernel counters** | chosen |
+
+The first four were rejected by argument, and not built.
+
+- **Disk**: direct writes of random data for 250 ms or 256 MiB, and a sync, before any replica runs.
+- **Link**: the host reads zeros from all its peers at once for 300 ms. It needs 3 senders, so it runs once
+  the cell has a coordinator, and again every 30 s until it has had them. The root process interprets no
+  byte, serves only its cell's addresses, and each at most once in 30 s.
+- **Refinement**: every 2 s the kernel's counts of written sectors and received bytes give a rate that the
+  device has really reached. Every measurement is a lower bound, so the highest counts. A replica can add
+  traffic, which at most reveals capacity, and can lower nothing.
+
+The wormhole gets 80% of the lowest of disk, link and `link_mbit_s`.
+
+## Refuse or alarm
+
+The first design had `start` refuse slow rates. That turns one noisy probe on a returning host into a lost
+member of every group. So only `format` refuses, when no data is at stake, and only if the best of 5 probes
+cannot store one state of `state_mib` within T_D. A running host prints a warning, and the wormhole raises the alarm.
+
+## Limits
+
+- A probe of 250 ms sees a disk's burst rate. An SSD's write cache or a cloud volume's burst credit makes it
+  too high, and so does a device that degrades later. `overdue` then shows it, and `link_mbit_s` caps it.
+- The rate is of the devices. A transfer that is short of CPU is slower.
