@@ -47,7 +47,8 @@ mount --no-mtab -t proc -o ro,hidepid=2,nosuid,nodev,noexec,X-mount.mkdir proc "
 for path in /dev/null /dev/random /dev/urandom; do
   bind_path noexec "$path"
 done
-for path in /usr /bin /lib /lib64 /sys/devices/system/cpu \
+# The JVM uses no huge pages unless it can read the kernel's setting.
+for path in /usr /bin /lib /lib64 /sys/devices/system/cpu /sys/kernel/mm/transparent_hugepage \
   /etc/hosts /etc/resolv.conf /etc/nsswitch.conf /etc/ld.so.cache /etc/java* /etc/crypto-policies; do
   [ ! -e "$path" ] || bind_path ro,nodev "$path"
 done
