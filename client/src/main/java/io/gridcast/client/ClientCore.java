@@ -25,7 +25,7 @@ public final class ClientCore {
   private final MessageBudget budget;
   private final Completions completions;
   private final Lease lease;
-  private final ProposerRanking ranking;
+  
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
   private final RequestPipeline pipeline;
@@ -56,7 +56,7 @@ public final class ClientCore {
     budget = new MessageBudget(settings);
     completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random);
-    ranking = new ProposerRanking(access.getGroup(), settings.hedgeDelayNanos(), nowNanos);
+    
     links = new ReplicaLinks(credential, network, lease, random, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, random);
     pipeline =
@@ -65,7 +65,7 @@ public final class ClientCore {
             signer,
             lease,
             links,
-            ranking,
+            
             new RequestPacer(settings.hedgeDelayNanos()),
             completions,
             random,
@@ -142,7 +142,7 @@ public final class ClientCore {
     int memberMask = links.getMemberMask();
     return new ClientStatus(
         lease.getView(),
-        ranking.getOrder(memberMask, nowNanos),
+        
         lease.isValid(nowNanos),
         Integer.bitCount(memberMask));
   }
@@ -204,14 +204,11 @@ public final class ClientCore {
       subscriptions.restartAll(slotMask, nowNanos);
     }
 
-    @Override
-    public void onMemberFailed(int slot) {
-      ranking.demoteFaultySlot(slot);
-    }
+    
 
     @Override
     public void onMemberLeft(int slot) {
-      ranking.demoteFaultySlot(slot);
+      
       pipeline.discardVotes(slot);
       subscriptions.discardVotes(slot);
     }

@@ -27,8 +27,7 @@ final class InFlightRequest {
   final List<PendingMessage> messages;
   final long sentAtNanos;
 
-  /** The slots that got the first transmission. */
-  final int recipientMask;
+
 
   /** A log position that was committed before the first transmission. */
   final long priorIndex;
@@ -41,7 +40,7 @@ final class InFlightRequest {
   InFlightRequest(
       SignedRequest signed,
       List<PendingMessage> messages,
-      int recipientMask,
+      
       long priorIndex,
       long resendDelayNanos,
       long nowNanos) {
@@ -50,7 +49,7 @@ final class InFlightRequest {
     this.frame =
         new Encoder(1 + signed.getEncodedSize()).put(new ClientFrame.Submit(signed)).toBytes();
     this.messages = messages;
-    this.recipientMask = recipientMask;
+    
     this.priorIndex = priorIndex;
     this.sentAtNanos = nowNanos;
     this.resendDelayNanos = resendDelayNanos;
@@ -76,8 +75,7 @@ final class InFlightRequest {
               reply.timestampMicros(),
               request.session(),
               request.sequence(),
-              index,
-              reply.lane());
+              index);
       if (reply.status() == ReplicaFrame.Status.EXPIRED) {
         completions.failMessage(message, new ExpiredException(position));
       } else if (reply.outcomes().size() != messages.size()) {

@@ -8,12 +8,10 @@ package io.gridcast.client;
  * @param session the session of its request
  * @param sequence its request's number in the session
  * @param operationIndex its index among the messages of that request
- * @param lane the slot that proposed the batch, or 7 if the members voted for it directly
  */
 public record MessagePosition(
     long logIndex,
     long timestampMicros,
     long session,
     long sequence,
-    int operationIndex,
-    int lane) {}
+    int operationIndex) {}

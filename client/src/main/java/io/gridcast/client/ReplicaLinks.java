@@ -37,8 +37,7 @@ final class ReplicaLinks implements LinkListener {
     /** These slots may have missed frames, or sent frames that did not count. */
     void onSlotsActivated(int slotMask, long nowNanos);
 
-    /** A member's link failed, or the member misbehaved. */
-    void onMemberFailed(int slot);
+    
 
     /** The incarnation that was the member in {@code slot} is no longer in the view. */
     void onMemberLeft(int slot);
@@ -206,9 +205,7 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private void dropLink(int slot, long minDelayNanos, long nowNanos) {
-    if (Slots.contains(activeMask, slot)) {
-      listener.onMemberFailed(slot);
-    }
+    
     links[slot].close(minDelayNanos, nowNanos);
     updateLinkMasks();
   }

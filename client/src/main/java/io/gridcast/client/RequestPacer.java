@@ -26,10 +26,12 @@ final class RequestPacer {
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
 
-  /** The baseline is that of direct votes. A lane's further hop and a hedge are not queueing. */
+  /** The baseline is that of direct votes. A proposal's further hop and a hedge are not queueing. */
   private final long slackNanos;
 
-  private final LatencyEstimate latency = new LatencyEstimate();
+  /** Smoothed with the gain of TCP's round-trip estimator, and 0 before the first sample. */
+private long meanNanos;
+
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodMinNanos = MAX_SAMPLE_NANOS;
   private long baselineNanos = MAX_SAMPLE_NANOS;
@@ -57,13 +59,13 @@ final class RequestPacer {
     baselineNanos = Math.min(baselineNanos, latencyNanos);
     lastLatencyNanos = latencyNanos;
     // An outage says nothing about load.
-    latency.addSample(Math.min(latencyNanos, MAX_SAMPLE_NANOS));
+    meanNanos += (Math.min(latencyNanos, MAX_SAMPLE_NANOS) - meanNanos) / (meanNanos == 0 ? 1 : 8);
     long queueingNanos =
-        Math.max(0, latency.getMeanNanos() - baselineNanos - baselineNanos / 4 - slackNanos);
+        Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(
             GAIN * queueingNanos,
-            latency.getMeanNanos() + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
+            meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
   }
 
   /**
@@ -91,7 +93,7 @@ final class RequestPacer {
    * Links are reliable, so a resend is rarely the cure, and in an overload it adds to the cause.
    */
   long getResendDelayNanos() {
-    long expectedNanos = Math.max(latency.getMeanNanos(), lastLatencyNanos);
+    long expectedNanos = Math.max(meanNanos, lastLatencyNanos);
     return Math.min(MAX_RESEND_DELAY_NANOS, Math.max(MIN_RESEND_DELAY_NANOS, 3 * expectedNanos));
   }
 }

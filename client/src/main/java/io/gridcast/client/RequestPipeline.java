@@ -29,9 +29,9 @@ final class RequestPipeline {
   private final Signer signer;
   private final Lease lease;
   private final ReplicaLinks links;
-  private final ProposerRanking ranking;
+  
   private final Completions completions;
-  private final ReplyAudit audit;
+  
   private final MessageQueue queue;
   private final Session session;
   private final RequestPacer pacer;
@@ -44,7 +44,7 @@ final class RequestPipeline {
       Signer signer,
       Lease lease,
       ReplicaLinks links,
-      ProposerRanking ranking,
+      
       RequestPacer pacer,
       Completions completions,
       RandomGenerator random,
@@ -53,10 +53,10 @@ final class RequestPipeline {
     this.signer = signer;
     this.lease = lease;
     this.links = links;
-    this.ranking = ranking;
+    
     this.pacer = pacer;
     this.completions = completions;
-    this.audit = new ReplyAudit(ranking);
+    
     this.queue = new MessageQueue(completions);
     this.session = new Session(credential, queue, completions, random);
 
@@ -69,7 +69,7 @@ final class RequestPipeline {
       completions.failMessage(message, refusal);
       return;
     }
-    ranking.countMessage(message.submittedAtNanos);
+    
     queue.addLast(message);
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
   }
@@ -77,7 +77,7 @@ final class RequestPipeline {
   void onReply(int slot, ReplicaFrame.Reply reply, byte[] frame, long nowNanos) {
     InFlightRequest request = session.findUnanswered(reply.requestDigest());
     if (request == null) {
-      audit.recordTrailingReply(slot, reply.requestDigest(), frame, nowNanos);
+      
       return;
     }
     Digest replyDigest = Digest.compute(frame);
@@ -85,19 +85,14 @@ final class RequestPipeline {
       return;
     }
     request.acceptedReply = reply;
-    lease.observeReply(reply, request.sentAtNanos, nowNanos);
-    // Correct members may differ in a refusal, which is ordered anew for each retry.
+    
     if (reply.status() == ReplicaFrame.Status.APPLIED
         || reply.status() == ReplicaFrame.Status.EXPIRED) {
-      request.completeMessages(reply, completions);
+      lease.observeReply(reply, request.sentAtNanos, nowNanos);
+request.completeMessages(reply, completions);
       pacer.addSample(nowNanos - request.sentAtNanos, nowNanos);
-      ranking.recordCommit(
-          request.request.proposerOrder(),
-          reply.lane(),
-          links.getMemberMask(),
-          request.sentAtNanos,
-          nowNanos);
-      audit.recordAccepted(request, replyDigest, nowNanos);
+      
+      
     } else {
       scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
     }
@@ -194,22 +189,20 @@ final class RequestPipeline {
   }
 
   private void sendRequest(List<PendingMessage> messages, long nowNanos) {
-    audit.countLateReplies(nowNanos);
-    ProposerOrder order = ranking.getOrder(links.getMemberMask(), nowNanos);
+    
+    
     SignedRequest signed =
         SignedRequest.sign(
-            session.createRequest(messages, order, lease.getClock(), nowNanos),
+            session.createRequest(messages, lease.getClock(), nowNanos),
             lease.getHistoryId(),
             signer);
     long resendDelayNanos = pacer.getResendDelayNanos();
-    int activeMask = links.getActiveMask();
+    
     InFlightRequest request =
         new InFlightRequest(
-            signed, messages, activeMask, lease.getCommittedIndex(), resendDelayNanos, nowNanos);
+            signed, messages, lease.getCommittedIndex(), resendDelayNanos, nowNanos);
     session.addRequest(request);
     pacer.recordRequest(messages.size(), nowNanos);
-    int proposerMask = 1 << order.getSlot(0); // The proposer's copy is on the critical path.
-    links.send(activeMask & proposerMask, request.frame, true, nowNanos);
-    links.send(activeMask & ~proposerMask, request.frame, true, nowNanos);
+    links.send(links.getActiveMask(), request.frame, true, nowNanos);
   }
 }

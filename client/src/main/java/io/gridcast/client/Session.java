@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers requests, retires them in order, and decides what an evicted session's requests did. */
+/** Numbers requests, retires them in and decides what an evicted session's requests did. */
 final class Session {
   /** A session id is the cell's time in milliseconds above this many random bits. */
   private static final int RANDOM_BITS = 20;
@@ -58,7 +58,7 @@ final class Session {
    * Numbers the next request. The id is chosen at the first, so that it is above a recent floor.
    */
   Request createRequest(
-      List<PendingMessage> messages, ProposerOrder order, CellClock clock, long nowNanos) {
+      List<PendingMessage> messages,  CellClock clock, long nowNanos) {
     if (nextSequence == 0) {
       long timeBits = (clock.getEarliestMicros(nowNanos) / 1000) << RANDOM_BITS;
       id = Math.max(timeBits, Math.max(floor, id) + 1) + random.nextInt(1 << RANDOM_BITS);
@@ -79,7 +79,6 @@ final class Session {
         clock.getEarliestMicros(expiryNanos),
         clock.getEpochMicros(),
         urgent,
-        order,
         operations);
   }
 

@@ -157,9 +157,9 @@ final class ScriptedGroup {
   }
 
   /**
-   * Commits {@code signed} in {@code lane}. A request that is not its session's next is skipped.
+   * Commits {@code signed}. A request that is not its session's next is skipped.
    */
-  void commitRequest(SignedRequest signed, int lane) {
+  void commitRequest(SignedRequest signed) {
     Request request = signed.request();
     if (!isCommitting || replies.containsKey(signed.digest())) {
       return;
@@ -186,7 +186,7 @@ final class ScriptedGroup {
     }
     ReplicaFrame.Reply reply =
         new ReplicaFrame.Reply(
-            signed.digest(), ++logIndex, getCellMicros(), lane, status, outcomes);
+            signed.digest(), ++logIndex, getCellMicros(), status, outcomes);
     if (!isRevoked && !isEvicted) {
       replies.put(signed.digest(), reply);
     }

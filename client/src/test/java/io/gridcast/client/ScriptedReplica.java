@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
 
 /** One incarnation of a {@link ScriptedGroup}. It is correct until a test sets its fields. */
 final class ScriptedReplica implements LinkListener {
-  static final long NEVER = Long.MAX_VALUE;
 
   final Identity identity = Identity.generate();
   final List<ClientFrame> receivedFrames = new ArrayList<>();
@@ -25,8 +24,8 @@ final class ScriptedReplica implements LinkListener {
   UnaryOperator<ReplicaFrame> outputFilter = frame -> frame;
 
   long sendDelayNanos;
-  long proposalDelayNanos;
-  boolean isFrontRunning;
+  boolean isOrdering = true;
+  
   boolean isReachable = true;
   boolean isDenying;
   int connectionCount;
@@ -44,7 +43,7 @@ final class ScriptedReplica implements LinkListener {
 
   void becomeSilent() {
     outputFilter = frame -> null;
-    proposalDelayNanos = NEVER;
+    isOrdering = false;
   }
 
   void disconnect() {
@@ -143,16 +142,8 @@ final class ScriptedReplica implements LinkListener {
     ReplicaFrame.Reply reply = group.replies.get(signed.digest());
     if (reply != null) {
       send(reply);
-    } else if (proposalDelayNanos != NEVER && isInView()) {
-      int rank = 0;
-      while (!isFrontRunning && signed.request().proposerOrder().getSlot(rank) != slot) {
-        rank++;
-      }
-      // A front-runner skips the signature check, and so beats rank 0.
-      long waitNanos =
-          rank * ScriptedGroup.HEDGE_NANOS + proposalDelayNanos - (isFrontRunning ? 1000 : 0);
-      group.scheduler.schedule(
-          waitNanos + group.commitNanos.getAsLong(), () -> group.commitRequest(signed, slot));
+    } else if (isOrdering && isInView()) {
+      group.scheduler.schedule( group.commitNanos.getAsLong(), () -> group.commitRequest(signed));
     }
   }
 }

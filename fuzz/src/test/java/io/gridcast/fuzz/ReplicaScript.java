@@ -307,7 +307,7 @@ final class ReplicaScript implements Network {
             getMicros() + 10_000_000,
             0,
             false,
-            ProposerOrder.startAt(OWN_SLOT),
+            
             List.of(new Operation(kind, payload)))
         .encode();
   }

@@ -40,7 +40,7 @@ public final class Samples {
           Map.entry(String.class, "text"),
           Map.entry(Digest.class, DIGEST),
           Map.entry(View.class, View.INITIAL),
-          Map.entry(ProposerOrder.class, ProposerOrder.startAt(0)),
+          
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

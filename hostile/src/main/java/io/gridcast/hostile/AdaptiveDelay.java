@@ -1,5 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
@@ -13,7 +16,7 @@ import java.util.concurrent.TimeUnit;
  * {@code SLOW} without a given delay. Votes are always late, so a quorum needs 4 correct members.
  *
  * <p>While clients rank it among the first 4, it answers promptly and delays only its proposals.
- * That delay rises too slowly to be an outlier, and falls when a hedge wins. The two correct
+ * That delay rises too slowly to be an outlier, and falls when a member hedges. The two correct
  * members that would hedge first get each proposal at once: too few to commit it, but they then
  * wait longer. Once no client prefers it, it delays everything to just below the ping limit.
  */
@@ -42,14 +45,13 @@ final class AdaptiveDelay implements Behaviour {
   }
 
   @Override
-  public boolean allowRequest(Connection client, SignedRequest request) {
-    ProposerOrder order = request.request().proposerOrder();
+  public boolean allowRequest(Connection client, SignedRequest signed) { Request request = signed.request();
     long nowNanos = attacker.getNowNanos();
-    if (Coalition.isInFirstQuorum(attacker.getSlot(), order, attacker.view)) {
+    if (Coalition.isInFirstQuorum(attacker.getSlot(), request, attacker.view)) {
       inLineUntilNanos = nowNanos + PREFERENCE_NANOS;
     }
-    if (order.getSlot(0) == attacker.getSlot()) {
-      ownRequests.add(request.digest());
+    if (ProposerOrder.getSlot(request, 0) == attacker.getSlot()) {
+      ownRequests.add(signed.digest());
       proposalDelayNanos +=
           (double) attacker.settings.hedgeDelayNanos()
               * (double) Math.min(nowNanos - rampedAtNanos, PREFERENCE_NANOS)
@@ -59,8 +61,8 @@ final class AdaptiveDelay implements Behaviour {
       for (int rank = 1, count = 0;
           rank < Thresholds.SLOT_COUNT && count < EARLY_RECIPIENT_COUNT;
           rank++) {
-        if (attacker.isCorrectMember(order.getSlot(rank))) {
-          earlyRecipientMask |= 1 << order.getSlot(rank);
+        if (attacker.isCorrectMember(ProposerOrder.getSlot(request, rank))) {
+          earlyRecipientMask |= 1 << ProposerOrder.getSlot(request, rank);
           count++;
         }
       }
@@ -69,10 +71,8 @@ final class AdaptiveDelay implements Behaviour {
   }
 
   @Override
-  public boolean allowClientOutput(Connection client, ReplicaFrame frame) {
-    if (frame instanceof ReplicaFrame.Reply reply
-        && ownRequests.remove(reply.requestDigest())
-        && reply.lane() != attacker.getSlot()) {
+  public boolean allowPeerInput(Connection peer, PeerFrame frame) {
+ if (frame instanceof PeerFrame.Proposal proposal && Decoder.decode(proposal.batch(), Batch::readFrom).requests().stream().anyMatch(signed -> ownRequests.remove(signed.digest()))) {
       proposalDelayNanos *= BACKOFF_FACTOR;
     }
     return true;

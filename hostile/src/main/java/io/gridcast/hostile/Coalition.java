@@ -1,5 +1,6 @@
 package io.gridcast.hostile;
 
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
@@ -33,10 +34,10 @@ record Coalition(int slotMask, long seed) {
    * Returns whether {@code slot} is among the first quorum of {@code order}. Those members propose
    * first, and the others may wait for their direct votes.
    */
-  static boolean isInFirstQuorum(int slot, ProposerOrder order, View view) {
+  static boolean isInFirstQuorum(int slot, Request request, View view) {
     int earlierCount = 0;
-    for (int rank = 0; order.getSlot(rank) != slot; rank++) {
-      earlierCount += view.isMember(order.getSlot(rank)) ? 1 : 0;
+    for (int rank = 0; ProposerOrder.getSlot(request, rank) != slot; rank++) {
+      earlierCount += view.isMember(ProposerOrder.getSlot(request, rank)) ? 1 : 0;
     }
     return earlierCount < Thresholds.QUORUM;
   }

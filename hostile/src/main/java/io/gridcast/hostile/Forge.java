@@ -85,7 +85,7 @@ final class Forge implements Behaviour {
             request.expiryMicros(),
             request.epochMicros(),
             request.urgent(),
-            request.proposerOrder(),
+            
             request.operations().stream()
                 .map(
                     operation ->

@@ -88,9 +88,7 @@ final class Garbage implements Behaviour {
       template =
           new ReplicaFrame.Reply(
               digest,
-              1,
-              1,
-              0,
+              1, 1,
               ReplicaFrame.Status.APPLIED,
               List.of(new Outcome(true, digest.encode())));
     } else {

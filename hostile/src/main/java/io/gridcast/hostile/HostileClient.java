@@ -194,25 +194,24 @@ public final class HostileClient implements LinkListener {
     long sequence = ++sequences[slot];
     long session = firstSession + slot;
     return switch (tactic) {
-      case SPREAD -> createSubmission(session, sequence, slot, createUpdates(1, 0));
-      case EQUIVOCATE -> createSubmission(firstSession, sequence, slot, createUpdates(1, 0));
-      case PARTIAL -> createSubmission(session, sequence, slot + 1, createUpdates(1, 0));
+      case SPREAD -> createSubmission(session, sequence, createUpdates(1, 0));
+      case EQUIVOCATE -> createSubmission(firstSession, sequence, createUpdates(1, 0));
+      case PARTIAL -> createSubmission(session, sequence, createUpdates(1, 0));
       case SPLIT -> createSplitSubmission(sequence, slot < Thresholds.QUORUM ? 0 : 1);
       case MINORITY ->
           Corruption.flipLastBit(
-              createSubmission(session + sequence * links.length, 1, slot, createUpdates(1, 0)));
-      case INVALID -> createInvalidFrame(session, slot);
+              createSubmission(session + sequence * links.length, 1, createUpdates(1, 0)));
+      case INVALID -> createInvalidFrame(session);
       case MANY_OPERATIONS ->
           createSubmission(
-              session, sequence, slot, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
+              session, sequence, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
       case LARGE ->
           createSubmission(
               session,
               sequence,
-              slot,
               createUpdates(LARGE_OPERATION_COUNT, GridFormat.MAX_ATTACHMENT_BYTES));
       case NEW_SESSIONS ->
-          createSubmission(session + sequence * links.length, 1, slot, createUpdates(1, 0));
+          createSubmission(session + sequence * links.length, 1, createUpdates(1, 0));
       case REPEAT -> createRepeatedFrame(sequence, slot);
     };
   }
@@ -221,14 +220,14 @@ public final class HostileClient implements LinkListener {
   private byte[] createSplitSubmission(long sequence, int side) {
     byte[] update = new PointUpdate(PointId.ofNumber(side), (double) sequence).encode();
     return createSubmission(
-        firstSession + side, sequence, 0, List.of(new Operation(Operation.Kind.UPDATE, update)));
+        firstSession + side, sequence, List.of(new Operation(Operation.Kind.UPDATE, update)));
   }
 
-  private byte[] createInvalidFrame(long session, int slot) {
+  private byte[] createInvalidFrame(long session) {
     int choice = random.nextInt(64);
     byte[] frame =
         createSubmission(
-            session, choice == 0 ? 2 + random.nextInt(1000) : 1, slot, createUpdates(1, 0));
+            session, choice == 0 ? 2 + random.nextInt(1000) : 1, createUpdates(1, 0));
     if (choice == 0) {
       return frame;
     }
@@ -240,7 +239,7 @@ public final class HostileClient implements LinkListener {
   private byte[] createRepeatedFrame(long sequence, int slot) {
     if (sequence == 1) {
       return createSubmission(
-          firstSession + slot, 1, slot, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
+          firstSession + slot, 1, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
     }
     return switch (random.nextInt(3)) {
       case 0 -> lastSubmission;
@@ -253,7 +252,7 @@ public final class HostileClient implements LinkListener {
   }
 
   private byte[] createSubmission(
-      long session, long sequence, int firstSlot, List<Operation> operations) {
+      long session, long sequence,  List<Operation> operations) {
     Request request =
         new Request(
             credential,
@@ -262,7 +261,7 @@ public final class HostileClient implements LinkListener {
             Long.MAX_VALUE,
             0,
             true,
-            ProposerOrder.startAt(firstSlot),
+            
             operations);
     lastSubmission =
         new ClientFrame.Submit(

@@ -48,7 +48,7 @@ final class Lie implements Behaviour {
               signed.digest(),
               anchor.index(),
               anchor.timestampMicros(),
-              signed.request().proposerOrder().getSlot(0),
+              
               ReplicaFrame.Status.APPLIED,
               outcomes));
       attacker.ports.network().flush();

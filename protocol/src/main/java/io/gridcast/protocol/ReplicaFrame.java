@@ -37,18 +37,17 @@ public sealed interface ReplicaFrame extends Encodable {
    * that a refusal (REVOKED or SESSION_EVICTED) is ordered anew each time.
    *
    * @param requestDigest covers the group, client, session and sequence number
-   * @param lane the slot whose batch carried the request, or {@code Vote.DIRECT_LANE}
    */
   record Reply(
       Digest requestDigest,
       long logIndex,
       long timestampMicros,
-      int lane,
+      
       Status status,
       List<Outcome> outcomes)
       implements ReplicaFrame {
     public Reply withoutOutcomes() {
-      return new Reply(requestDigest, logIndex, timestampMicros, lane, status, List.of());
+      return new Reply(requestDigest, logIndex, timestampMicros, status, List.of());
     }
 
     @Override
@@ -58,7 +57,7 @@ public sealed interface ReplicaFrame extends Encodable {
           .put(requestDigest)
           .putLong(logIndex)
           .putLong(timestampMicros)
-          .putByte(lane)
+          
           .putEnum(status)
           .putList(outcomes);
     }
@@ -113,7 +112,7 @@ public sealed interface ReplicaFrame extends Encodable {
               Digest.readFrom(decoder),
               decoder.getCounter(),
               decoder.getCounter(),
-              decoder.getLane(),
+              
               decoder.getEnum(Status.values()),
               decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
       case 1 ->

@@ -39,7 +39,7 @@ public final class RosterUpdate implements Encodable {
       List<Operation> operations = chunk.stream().map(RosterEntry::toOperation).toList();
       Request request =
           new Request(
-              credential, 0, 0, Long.MAX_VALUE, 0, false, ProposerOrder.startAt(0), operations);
+              credential, 0, 0, Long.MAX_VALUE, 0, false,  operations);
       updates.add(new RosterUpdate(SignedRequest.sign(request, ANY_HISTORY, signer), chunk));
     }
     return updates;

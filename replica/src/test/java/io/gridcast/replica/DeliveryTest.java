@@ -174,7 +174,7 @@ class DeliveryTest {
             2 * CHECKPOINT_INTERVAL_MICROS,
             0,
             false,
-            ProposerOrder.startAt(0),
+            
             List.of(new Operation(kind, new byte[] {(byte) key})));
     byte[] batch =
         new Batch(

@@ -61,13 +61,13 @@ final class AttackedGroup {
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
     }
-    // They start after those rebuilds, so that they still rank slot 0 first.
+    // The hostile slots are the first two proposers of substation 14 and of the console.
     for (int index = 1; index < clientCount; index++) {
       clients.add(
           new SimulatedClient(
               scenario.environment, scenario.group, ClientId.ofSubstation(10 + index)));
     }
-    clients.add(new SimulatedClient(scenario.environment, scenario.group, ClientId.ofConsole(10)));
+    clients.add(new SimulatedClient(scenario.environment, scenario.group, ClientId.ofConsole(7)));
     scenario.waitUntil(
         "leases", () -> clients.stream().allMatch(client -> client.getStatus().leased()));
     measureLatencies(Nanos.SECOND);

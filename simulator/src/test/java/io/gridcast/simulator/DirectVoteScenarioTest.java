@@ -47,10 +47,12 @@ class DirectVoteScenarioTest {
   @Test
   void laneCarriesARequestThatReachesNoQuorum() {
     RawClient client = scenario.createRawClient();
-    client.sendRequest(List.of(0, 1, 2), scenario.signUpdate(client, 1, 0, 0));
+    client.sendRequest(List.of(0, 1, 2), scenario.signUpdate(client, 1, 0));
     scenario.cell.runFor(Scenario.DEADLINE_NANOS);
 
-    assertThat(client.getReplies()).extracting(ReplicaFrame.Reply::lane).containsExactly(0, 0, 0);
+    assertThat(client.getReplies()).hasSize(3);
+assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
+assertThat(sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
   }
 
   @Test
@@ -58,8 +60,8 @@ class DirectVoteScenarioTest {
     List<SimulatedReplica> hostiles =
         List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
     RawClient client = scenario.createRawClient();
-    SignedRequest first = scenario.signUpdate(client, 1, 0, 0);
-    SignedRequest second = scenario.signUpdate(client, 2, 0, 0);
+    SignedRequest first = scenario.signUpdate(client, 1, 0);
+    SignedRequest second = scenario.signUpdate(client, 2, 0);
     Digest digest = Digest.compute(new Batch(List.of(second)).encode());
     LogChecker log = scenario.group.getLog();
     for (SimulatedReplica hostile : hostiles) {

@@ -181,7 +181,7 @@ class DivergenceScenarioTest {
   private List<ReplicaFrame.Reply> sendUpdate(int value) {
     int replyCount = client.getReplies().size();
     Operation update = new Operation(Operation.Kind.UPDATE, new byte[] {(byte) value});
-    client.sendRequest(Faults.ALL_HOSTS, client.signRequest(1, ++sequence, 0, update));
+    client.sendRequest(Faults.ALL_HOSTS, client.signRequest(1, ++sequence, update));
     scenario.cell.runFor(Nanos.SECOND);
     return client.getReplies().stream().skip(replyCount).toList();
   }

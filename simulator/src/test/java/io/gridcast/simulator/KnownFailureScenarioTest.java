@@ -1,5 +1,6 @@
 package io.gridcast.simulator;
 
+import io.gridcast.protocol.ReplicaCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.hostile.Attack;
@@ -79,7 +80,7 @@ class KnownFailureScenarioTest {
   void requestIsNotRunAgainByReplicasThatGotTheirSessionsByTransfer() {
     Scenario scenario = new Scenario();
     RawClient client = scenario.createRawClient();
-    SignedRequest request = scenario.signUpdate(client, 1, 0, 0);
+    SignedRequest request = scenario.signUpdate(client, 1, 0);
     client.sendRequest(Faults.ALL_HOSTS, request);
     scenario.runTraffic(20, 3 * Nanos.SECOND);
     Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
@@ -99,7 +100,7 @@ class KnownFailureScenarioTest {
   void decidedBatchThatIsProposedAgainIsNotAppliedAgain() {
     Scenario scenario = new Scenario();
     RawClient client = scenario.createRawClient();
-    SignedRequest request = scenario.signUpdate(client, 1, 0, 0);
+    SignedRequest request = scenario.signUpdate(client, 1, 0);
     byte[] batch = new Batch(List.of(request)).encode();
     client.sendRequest(List.of(0), request);
     scenario.waitUntil("the first commit", () -> scenario.countCommits(Digest.compute(batch)) == 1);
@@ -215,7 +216,7 @@ class KnownFailureScenarioTest {
     int peakQueuedBytes = 0;
 
     for (int sequence = 1; sequence <= 100; sequence++) {
-      client.sendRequest(List.of(0), scenario.signUpdate(client, sequence, 0, 60_000));
+      client.sendRequest(List.of(0), scenario.signUpdate(client, sequence, 60_000));
       scenario.cell.runFor(10 * Nanos.MILLISECOND);
       for (SimulatedLink link : scenario.environment.getLinks().getLinks(proposer.getProcess())) {
         peakQueuedBytes = Math.max(peakQueuedBytes, link.getQueuedBytes());
@@ -260,14 +261,13 @@ class KnownFailureScenarioTest {
     List.of(4, 5, 6).forEach(slot -> scenario.faults.pauseReplica(0, slot));
     RawClient client = scenario.createRawClient();
 
-    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 0, 0));
+    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 0));
     scenario.sendMessages(50);
 
     scenario.assertTimely();
     assertThat(client.getReplies())
-        .singleElement()
-        .extracting(ReplicaFrame.Reply::lane)
-        .isEqualTo(0);
+        .hasSize(1);
+assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.PROPOSED_BATCHES)).isPositive();
   }
 
   @Test

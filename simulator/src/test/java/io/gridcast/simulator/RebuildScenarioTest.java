@@ -55,7 +55,7 @@ class RebuildScenarioTest {
   void threeRebuildsOfEverySlotUnderLoadLoseNothingAndRepeatNothing() {
     Scenario scenario = new Scenario(SCHEDULED);
     RawClient client = scenario.createRawClient();
-    SignedRequest oldRequest = scenario.signUpdate(client, 1, 0, 0);
+    SignedRequest oldRequest = scenario.signUpdate(client, 1, 0);
     client.sendRequest(Faults.ALL_HOSTS, oldRequest);
     scenario.workload.setRate(60);
 
@@ -120,12 +120,13 @@ class RebuildScenarioTest {
     scenario.cell.runFor(5 * Nanos.SECOND);
     RawClient client = scenario.createRawClient();
     Operation operation = Operations.createLocate(StreamId.OUTBOX);
-    client.sendRequest(List.of(0), client.signRequest(1, 1, 0, operation));
+    client.sendRequest(List.of(0), client.signRequest(1, 1, operation));
     scenario.cell.runFor(3 * Nanos.SECOND);
-    SignedRequest favoured = client.signRequest(2, 1, 2, operation);
+    RawClient favouredClient = scenario.createRawClient(2);
+SignedRequest favoured = favouredClient.signRequest(1, 1, operation);
     Digest digest = Digest.compute(new Batch(List.of(favoured)).encode());
 
-    client.sendRequest(List.of(2), favoured);
+    favouredClient.sendRequest(List.of(2), favoured);
     for (SimulatedReplica hostile : hostiles) {
       hostile.injectCall(
           new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, 0, digest));
@@ -141,10 +142,10 @@ class RebuildScenarioTest {
   @Test
   void wipeDoesNotDestroyTheLastCopyOfABatch() {
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
-    RawClient client = scenario.createRawClient();
-    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 0));
+    RawClient client = scenario.createRawClient(2);
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 0));
     scenario.sendMessages(10);
-    SignedRequest request = scenario.signUpdate(client, 2, 2, 0);
+    SignedRequest request = scenario.signUpdate(client, 2, 0);
     Digest digest = Digest.compute(new Batch(List.of(request)).encode());
     List<Fault> partitions = new ArrayList<>();
     scenario.group.addCommitListener(
@@ -195,11 +196,11 @@ class RebuildScenarioTest {
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     List<Integer> voters = List.of(1, 2, 3);
     SimulatedReplica hostile = scenario.compromiseReplica(4);
-    RawClient client = scenario.createRawClient();
+    RawClient client = scenario.createRawClient(2);
     // Each of these requests fills a segment, so no committed batch shares that of the second.
-    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 2, 10_000));
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 10_000));
     scenario.cell.runFor(Nanos.SECOND);
-    SignedRequest request = scenario.signUpdate(client, 2, 2, 10_000);
+    SignedRequest request = scenario.signUpdate(client, 2, 10_000);
     Digest digest = Digest.compute(new Batch(List.of(request)).encode());
     Fault block =
         Faults.blockTraffic(
@@ -236,14 +237,14 @@ class RebuildScenarioTest {
     List<Integer> others = List.of(0, 4, 5, 6);
     SimulatedReplica hostile = scenario.compromiseReplica(4);
     RawClient client = scenario.createRawClient();
-    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 0, 10_000)); // Fills a segment.
+    client.sendRequest(List.of(0), scenario.signUpdate(client, 1, 10_000)); // Fills a segment.
     scenario.cell.runFor(Nanos.SECOND);
 
     // The voters learn of a checkpoint, but lack the batch before it, so they truncate later.
     Fault block =
         Faults.blockTraffic(scenario.environment.getLinks().getConditions(), others, voters);
     long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
-    client.sendRequest(others, scenario.signUpdate(client, 2, 0, 10_000));
+    client.sendRequest(others, scenario.signUpdate(client, 2, 10_000));
     scenario.waitUntil(
         "the checkpoint", () -> scenario.getCoverage("CHECKPOINT_COMMITTED") > checkpointCount);
     scenario.cell.runFor(5 * Nanos.MILLISECOND);
@@ -255,7 +256,7 @@ class RebuildScenarioTest {
     List<SignedRequest> requests = new ArrayList<>();
     for (int session = 1; session <= Limits.SESSION_WINDOW; session++) {
       requests.add(
-          sender.signRequest(session, 1, 0, new Operation(Operation.Kind.QUERY, new byte[3000])));
+          sender.signRequest(session, 1, new Operation(Operation.Kind.QUERY, new byte[3000])));
     }
     requests.forEach(request -> sender.sendRequest(voters, request));
     Digest digest = Digest.compute(new Batch(List.of(requests.get(0))).encode());

@@ -141,22 +141,22 @@ final class Scenario {
   }
 
   /** Creates a client whose requests the test sends itself, with the integrity check in force. */
-  RawClient createRawClient() {
-    return RawClient.createWithNewKey(environment, group, ClientId.ofSubstation(50));
-  }
+  RawClient createRawClient() { return createRawClient(0); }
+
+RawClient createRawClient(int firstProposer) { return RawClient.createWithNewKey(environment, group, ClientId.ofSubstation(7 * Thresholds.SLOT_COUNT + firstProposer)); }
 
   /** Signs an update of the client from {@link #createRawClient}, in session 1. */
-  SignedRequest signUpdate(RawClient client, long sequence, int preferredSlot, int paddingBytes) {
+  SignedRequest signUpdate(RawClient client, long sequence,  int paddingBytes) {
     HistoryChecker.Submission submission =
         group
             .getHistory()
             .createSubmission(
-                new HistoryChecker.Sender(ClientId.ofSubstation(50), 1),
+                new HistoryChecker.Sender(client.getId(), 1),
                 Operation.Kind.UPDATE,
                 TestMessage.Action.PUT,
                 1,
                 new byte[paddingBytes]);
-    return client.signRequest(1, sequence, preferredSlot, submission.getOperation());
+    return client.signRequest(1, sequence,  submission.getOperation());
   }
 
   /** Returns the status as the last host alone sees it. */

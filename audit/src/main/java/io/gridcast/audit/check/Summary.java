@@ -26,12 +26,12 @@ public final class Summary {
     history.calls().forEach(call -> callsById.put(call.id(), call));
     StringBuilder text =
         new StringBuilder(
-            "%-44s %8s %7s %7s %7s %6s %8s %8s\n"
+            "%-44s %8s %7s %7s %6s %8s %8s\n"
                 .formatted(
                     "PHASE (* = deadline promised)",
                     "SECONDS",
                     "CALLS",
-                    "DIRECT",
+                    
                     "FAILED",
                     "LATE",
                     "P99 MS",
@@ -64,24 +64,24 @@ public final class Summary {
   private static String formatPhase(Phase phase, History history, Map<Long, Call> callsById) {
     List<Long> latenciesMicros = new ArrayList<>();
     int failedCount = 0;
-    int directCount = 0;
+    
     for (Completion completion : history.completions()) {
       long invokeMicros = Objects.requireNonNull(callsById.get(completion.id())).invokeMicros();
       if (phase.containsTime(invokeMicros)) {
         latenciesMicros.add(completion.returnMicros() - invokeMicros);
         failedCount += completion.isApplied() ? 0 : 1;
-        directCount += completion.directlyVoted() ? 1 : 0;
+        
       }
     }
     Collections.sort(latenciesMicros);
     int callCount = latenciesMicros.size();
     return String.format(
         Locale.ROOT,
-        "%-44s %8.1f %7d %7d %7d %6d %8.1f %8.1f\n",
+        "%-44s %8.1f %7d %7d %6d %8.1f %8.1f\n",
         (phase.deadlinePromised() ? "* " : "  ") + phase.name(),
         (phase.endMicros() - phase.startMicros()) / 1e6,
         callCount,
-        directCount,
+        
         failedCount,
         latenciesMicros.stream().filter(latency -> latency > Checker.DEADLINE_MICROS).count(),
         callCount == 0 ? 0 : latenciesMicros.get(callCount * 99 / 100) / 1e3,

@@ -7,7 +7,6 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
  *
  * @param version the version of the point or record (0 if absent), or the command's number
  * @param value the value that was read, or that a point update replaced
- * @param directlyVoted whether it was applied through direct votes, and not through a lane
  * @param error the exception, or empty
  */
 public record Completion(
@@ -18,7 +17,7 @@ public record Completion(
     long timestampMicros,
     long version,
     long value,
-    boolean directlyVoted,
+    
     String error) {
   /** What the client's documentation says of the message after this completion. */
   public enum Outcome {

@@ -35,8 +35,7 @@ import java.util.function.Function;
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
 
-  /** See {@link MessagePosition#lane}. */
-  private static final int DIRECT_LANE = 7;
+  
 
   private record Answer(long version, long value) {}
 
@@ -187,7 +186,7 @@ final class CallRecorder {
         result.timestampMicros(),
         answer.version,
         answer.value,
-        result.position().lane() == DIRECT_LANE,
+        
         error);
   }
 
@@ -203,7 +202,6 @@ final class CallRecorder {
           position.timestampMicros(),
           0,
           0,
-          false,
           "RejectedException");
     }
     boolean notApplied =
@@ -221,7 +219,6 @@ final class CallRecorder {
         0,
         0,
         0,
-        false,
         failure.getClass().getSimpleName());
   }
 }

@@ -1,5 +1,7 @@
 package io.gridcast.audit.scenario;
 
+import io.gridcast.protocol.ReplicaCounter;
+import java.util.EnumSet;
 import static io.gridcast.hostile.AttackKind.CENSOR;
 import static io.gridcast.hostile.AttackKind.CORRUPT_STATE;
 import static io.gridcast.hostile.AttackKind.EQUIVOCATE;
@@ -55,6 +57,7 @@ public final class Scenario {
   private static final int REBUILD_INTERVAL_SECONDS = 20;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
   private static final long POLL_MILLIS = 100;
+private static final int MIN_BATCHES_PER_PATH = 20;
 
   /**
    * The result of a run.
@@ -72,7 +75,8 @@ public final class Scenario {
   private final StallReporter stallReporter = new StallReporter();
   private final List<Phase> phases = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private long phaseStartMicros = Clock.readMicros();
+  private final Set<ReplicaCounter> unusedPaths = EnumSet.of(ReplicaCounter.DIRECT_VOTES, ReplicaCounter.PROPOSED_BATCHES);
+private long phaseStartMicros = Clock.readMicros();
 
   private Scenario(LocalCell cell, Adversary adversary) {
     this.cell = cell;
@@ -119,7 +123,7 @@ public final class Scenario {
       }
       scenario.checkAttackEffects();
       History history = recorder.finishRecording(scenario.phases);
-      scenario.checkOrderingPaths(history);
+      scenario.checkOrderingPaths();
       return new Outcome(history, scenario.failures);
     }
   }
@@ -373,6 +377,7 @@ public final class Scenario {
     while (Clock.readMicros() < deadlineMicros) {
       DeploymentStatus status = cell.getStatus();
       adversary.updateOrders(status.groups());
+recordOrderingPaths(status);
       if (condition.test(status)) {
         return true;
       }
@@ -381,15 +386,13 @@ public final class Scenario {
     return false;
   }
 
-  private void checkOrderingPaths(History history) {
-    long appliedCount = history.completions().stream().filter(Completion::isApplied).count();
-    long directCount = history.completions().stream().filter(Completion::directlyVoted).count();
-    if (Math.min(directCount, appliedCount - directCount) < appliedCount / 10) {
-      failures.add(
-          "directCount=%d of appliedCount=%d: each ordering path must carry a tenth"
-              .formatted(directCount, appliedCount));
-    }
-  }
+  private void recordOrderingPaths(DeploymentStatus status) {
+status.groups().stream().flatMap(group -> group.replicas().stream()).forEach(replica -> unusedPaths.removeIf(counter -> replica.getCounter(counter) >= MIN_BATCHES_PER_PATH));
+}
+
+private void checkOrderingPaths() {
+unusedPaths.forEach(counter -> failures.add("no replica's counter=" + counter + " reached " + MIN_BATCHES_PER_PATH));
+}
 
   private void checkAttackEffects() {
     System.err.println("most actions of one hostile replica: " + adversary.getMaxActionCounts());

@@ -307,9 +307,7 @@ class CheckerTest {
             id,
             timeMicros,
             version,
-            value,
-            false,
-            ""));
+            value, ""));
     if (!kind.isQuery()) {
       addEvent(groupStream, id, client, 0);
     }

@@ -1,5 +1,6 @@
 package io.gridcast.bench.load;
 
+import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.bench.RunClock;
@@ -164,20 +165,10 @@ final class GroupDriver {
         && !hasPendingCalls();
   }
 
-  /** Returns all slots, ordered by their mean rank among the clients; non-members come last. */
-  List<Integer> rankSlots() {
-    long[] rankSums = new long[Thresholds.SLOT_COUNT];
-    for (GroupClient client : clients.values()) {
-      ClientStatus status = client.getStatus();
-      for (int rank = 0; rank < Thresholds.SLOT_COUNT; rank++) {
-        int slot = status.proposerOrder().getSlot(rank);
-        rankSums[slot] += status.view().isMember(slot) ? rank : Thresholds.SLOT_COUNT;
-      }
-    }
-    return IntStream.range(0, Thresholds.SLOT_COUNT)
-        .boxed()
-        .sorted(Comparator.comparingLong(slot -> rankSums[slot]))
-        .toList();
+  /** Returns the slots in the order in which they propose the first console's requests, with non-members last. */
+List<Integer> rankSlots() {
+View view = clients.values().iterator().next().getStatus().view();
+return IntStream.range(0, Thresholds.SLOT_COUNT).mapToObj(rank -> ProposerOrder.getSlot(group, ClientId.ofConsole(0), rank)).sorted(Comparator.comparing(slot -> !view.isMember(slot))).toList();
   }
 
   CompletableFuture<Call> submitNow(PlannedMessage message) {

@@ -239,7 +239,7 @@ public final class Executor {
                 signed.digest(),
                 entry.index(),
                 entry.timestampMicros(),
-                entry.lane(),
+                
                 status,
                 outcomes)
             .encode();

@@ -132,7 +132,7 @@ public final class DirectVotePolicy {
   }
 
   /** Returns how long this member delays its vote for a request that is not a probe. */
-  long takeStandbyNanos(ProposerOrder order, long nowNanos) {
+  long takeStandbyNanos(Request request, long nowNanos) {
     if (promptVoteCount > 0) {
       promptVoteCount--;
       return 0;
@@ -142,8 +142,8 @@ public final class DirectVotePolicy {
     }
     int earlierCount = 0;
 
-    for (int rank = 0; order.getSlot(rank) != context.getSlot(); rank++) {
-      int slot = order.getSlot(rank);
+    for (int rank = 0; ProposerOrder.getSlot(request, rank) != context.getSlot(); rank++) {
+      int slot = ProposerOrder.getSlot(request, rank);
       earlierCount +=
           context.getView().isMember(slot) && peers.isResponsive(slot, nowNanos) ? 1 : 0;
     }

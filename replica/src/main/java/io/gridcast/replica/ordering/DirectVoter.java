@@ -188,7 +188,7 @@ public final class DirectVoter {
     Request request = candidate.entry.signed.request();
     candidate.dueNanos =
         nowNanos
-            + (candidate.isProbe ? 0 : policy.takeStandbyNanos(request.proposerOrder(), nowNanos));
+            + (candidate.isProbe ? 0 : policy.takeStandbyNanos(request, nowNanos));
     candidate.isStandby = candidate.dueNanos > nowNanos;
     nextDueNanos = Math.min(nextDueNanos, candidate.dueNanos);
     for (Candidate earlier : candidates.values()) {

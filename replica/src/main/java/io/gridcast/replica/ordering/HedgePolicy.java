@@ -52,7 +52,7 @@ final class HedgePolicy {
   /** Returns the first member in the request's order, or -1. */
   static int findPreferredSlot(Request request, View view) {
     for (int rank = 0; rank < Thresholds.SLOT_COUNT; rank++) {
-      int slot = request.proposerOrder().getSlot(rank);
+      int slot = ProposerOrder.getSlot(request, rank);
       if (view.isMember(slot)) {
         return slot;
       }
@@ -126,10 +126,10 @@ final class HedgePolicy {
    * @param readyNanos until when its client's budget has held back every proposer
    */
   long getDueNanos(RequestPool.Entry entry, long readyNanos) {
-    ProposerOrder order = entry.signed.request().proposerOrder();
+    Request request = entry.signed.request();
     int earlierSlots = 0;
-    for (int rank = 0; order.getSlot(rank) != context.getSlot(); rank++) {
-      earlierSlots |= 1 << order.getSlot(rank);
+    for (int rank = 0; ProposerOrder.getSlot(request, rank) != context.getSlot(); rank++) {
+      earlierSlots |= 1 << ProposerOrder.getSlot(request, rank);
     }
     earlierSlots &= reliableSlots;
     long startNanos =

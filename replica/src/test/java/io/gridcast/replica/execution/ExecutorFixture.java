@@ -77,7 +77,7 @@ final class ExecutorFixture implements StateMachine, Executor.Listener {
             Transaction.NO_EXPIRY,
             0,
             false,
-            ProposerOrder.startAt(0),
+            
             Collections.nCopies(count, new Operation(kind, payload)));
     byte[] body = request.encode();
     return new SignedRequest(request, body, Digest.compute(body), signature);

@@ -393,7 +393,7 @@ class ExecutorTest {
             nowMicros + 1_000_000,
             0,
             false,
-            ProposerOrder.startAt(0),
+            
             List.of(new Operation(kind, payload)));
     return new SignedRequest(
         request, request.encode(), Digest.compute(request.encode()), signature);

@@ -24,7 +24,7 @@ class AuthenticatorTest {
     SignedRequest signed =
         SignedRequest.sign(
             new Request(
-                credential, 1, 1, Long.MAX_VALUE, 0, false, ProposerOrder.startAt(0), List.of()),
+                credential, 1, 1, Long.MAX_VALUE, 0, false,  List.of()),
             new HistoryId(1),
             identity);
     Authenticator authenticator =

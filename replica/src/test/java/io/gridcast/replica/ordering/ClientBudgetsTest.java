@@ -161,7 +161,7 @@ class ClientBudgetsTest {
             Long.MAX_VALUE,
             0,
             false,
-            ProposerOrder.startAt(0),
+            
             Collections.nCopies(
                 operationCount, new Operation(Operation.Kind.UPDATE, new byte[payloadBytes])));
     return new SignedRequest(

@@ -152,7 +152,6 @@ public final class Impostors {
                     submit.request().digest(),
                     certificate.logIndex() + 1,
                     certificate.timestampMicros(),
-                    0,
                     ReplicaFrame.Status.APPLIED,
                     outcomes)
                 .encode());

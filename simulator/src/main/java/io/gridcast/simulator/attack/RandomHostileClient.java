@@ -110,7 +110,7 @@ public final class RandomHostileClient {
                 .encode()
             : random.nextBytes(random.nextInt(16));
     return client.signRequest(
-        session, sequence, random.nextInt(Thresholds.SLOT_COUNT), new Operation(kind, payload));
+        session, sequence, new Operation(kind, payload));
   }
 
   private byte[] createOtherFrame() {

@@ -51,7 +51,9 @@ public final class RawClient {
     return new RawClient(environment, group, group.issueCredential(id, signer.getKey()), signer);
   }
 
-  public SimulatedProcess getProcess() {
+  public ClientId getId() { return credential.client(); }
+
+public SimulatedProcess getProcess() {
     return process;
   }
 
@@ -62,7 +64,7 @@ public final class RawClient {
 
   /** Signs a request that never expires. */
   public SignedRequest signRequest(
-      long session, long sequence, int preferredSlot, Operation operation) {
+      long session, long sequence,  Operation... operations) {
     return SignedRequest.sign(
         new Request(
             credential,
@@ -71,8 +73,8 @@ public final class RawClient {
             Long.MAX_VALUE,
             0,
             false,
-            ProposerOrder.startAt(preferredSlot),
-            List.of(operation)),
+            
+            List.of(operations)),
         group.getHistoryId(),
         signer);
   }

@@ -136,7 +136,7 @@ public final class SimulatedClient {
       long session = environment.getMachine(slot).toEpochMicros(environment.getNowNanos()) + count;
       sibling.sendRequest(
           List.of(slot),
-          sibling.signRequest(session, 1, slot, Operations.createLocate(StreamId.OUTBOX)));
+          sibling.signRequest(session, 1, Operations.createLocate(StreamId.OUTBOX)));
     }
     environment.getScheduler().scheduleAfter(Nanos.SECOND, sibling.getProcess()::kill);
   }

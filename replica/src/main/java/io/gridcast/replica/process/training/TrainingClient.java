@@ -61,7 +61,7 @@ final class TrainingClient implements LinkListener {
   }
 
   /** Sends one request with a message of each kind, and waits for its first reply. */
-  void submitRequest(int proposerSlot, List<byte[]> updates) throws InterruptedException {
+  void submitRequest( List<byte[]> updates) throws InterruptedException {
     List<Operation> operations = new ArrayList<>();
     for (byte[] update : updates) {
       operations.add(new Operation(Operation.Kind.UPDATE, update));
@@ -82,7 +82,7 @@ final class TrainingClient implements LinkListener {
             Long.MAX_VALUE,
             0,
             false,
-            ProposerOrder.startAt(proposerSlot),
+            
             operations);
     byte[] frame =
         new ClientFrame.Submit(SignedRequest.sign(request, HistoryId.UPGRADED, identity)).encode();

@@ -90,7 +90,7 @@ public final class TrainingRun {
   /** The first ranks include absent slots, so the members also hedge. */
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
-      clients.get(index % clients.size()).submitRequest(index % Thresholds.SLOT_COUNT, updates);
+      clients.get(index % clients.size()).submitRequest(updates);
     }
   }
 
