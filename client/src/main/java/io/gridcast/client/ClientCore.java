@@ -25,7 +25,7 @@ public final class ClientCore {
   private final MessageBudget budget;
   private final Completions completions;
   private final Lease lease;
-  
+
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
   private final RequestPipeline pipeline;
@@ -56,7 +56,7 @@ public final class ClientCore {
     budget = new MessageBudget(settings);
     completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random);
-    
+
     links = new ReplicaLinks(credential, network, lease, random, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, random);
     pipeline =
@@ -65,7 +65,6 @@ public final class ClientCore {
             signer,
             lease,
             links,
-            
             new RequestPacer(settings.hedgeDelayNanos()),
             completions,
             random,
@@ -140,11 +139,7 @@ public final class ClientCore {
 
   public ClientStatus getStatus(long nowNanos) {
     int memberMask = links.getMemberMask();
-    return new ClientStatus(
-        lease.getView(),
-        
-        lease.isValid(nowNanos),
-        Integer.bitCount(memberMask));
+    return new ClientStatus(lease.getView(), lease.isValid(nowNanos), Integer.bitCount(memberMask));
   }
 
   /** Closes the links. The next poll fails all pending messages and subscriptions. */
@@ -204,11 +199,9 @@ public final class ClientCore {
       subscriptions.restartAll(slotMask, nowNanos);
     }
 
-    
-
     @Override
     public void onMemberLeft(int slot) {
-      
+
       pipeline.discardVotes(slot);
       subscriptions.discardVotes(slot);
     }

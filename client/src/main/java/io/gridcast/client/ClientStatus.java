@@ -1,6 +1,5 @@
 package io.gridcast.client;
 
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 
@@ -11,8 +10,7 @@ import io.gridcast.wormhole.api.View;
  * @param leased whether the view is under a valid lease
  * @param connectedMemberCount members of the view with an open link
  */
-public record ClientStatus(
-    View view,  boolean leased, int connectedMemberCount) {
+public record ClientStatus(View view, boolean leased, int connectedMemberCount) {
   /** Returns whether the client has a lease and links to a quorum of members. */
   public boolean isReady() {
     return leased && connectedMemberCount >= Thresholds.QUORUM;

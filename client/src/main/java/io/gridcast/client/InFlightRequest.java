@@ -27,8 +27,6 @@ final class InFlightRequest {
   final List<PendingMessage> messages;
   final long sentAtNanos;
 
-
-
   /** A log position that was committed before the first transmission. */
   final long priorIndex;
 
@@ -40,7 +38,6 @@ final class InFlightRequest {
   InFlightRequest(
       SignedRequest signed,
       List<PendingMessage> messages,
-      
       long priorIndex,
       long resendDelayNanos,
       long nowNanos) {
@@ -49,7 +46,7 @@ final class InFlightRequest {
     this.frame =
         new Encoder(1 + signed.getEncodedSize()).put(new ClientFrame.Submit(signed)).toBytes();
     this.messages = messages;
-    
+
     this.priorIndex = priorIndex;
     this.sentAtNanos = nowNanos;
     this.resendDelayNanos = resendDelayNanos;

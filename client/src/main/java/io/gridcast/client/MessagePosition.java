@@ -10,8 +10,4 @@ package io.gridcast.client;
  * @param operationIndex its index among the messages of that request
  */
 public record MessagePosition(
-    long logIndex,
-    long timestampMicros,
-    long session,
-    long sequence,
-    int operationIndex) {}
+    long logIndex, long timestampMicros, long session, long sequence, int operationIndex) {}

@@ -37,8 +37,6 @@ final class ReplicaLinks implements LinkListener {
     /** These slots may have missed frames, or sent frames that did not count. */
     void onSlotsActivated(int slotMask, long nowNanos);
 
-    
-
     /** The incarnation that was the member in {@code slot} is no longer in the view. */
     void onMemberLeft(int slot);
 
@@ -205,7 +203,7 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private void dropLink(int slot, long minDelayNanos, long nowNanos) {
-    
+
     links[slot].close(minDelayNanos, nowNanos);
     updateLinkMasks();
   }

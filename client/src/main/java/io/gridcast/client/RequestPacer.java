@@ -26,11 +26,13 @@ final class RequestPacer {
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
 
-  /** The baseline is that of direct votes. A proposal's further hop and a hedge are not queueing. */
+  /**
+   * The baseline is that of direct votes. A proposal's further hop and a hedge are not queueing.
+   */
   private final long slackNanos;
 
   /** Smoothed with the gain of TCP's round-trip estimator, and 0 before the first sample. */
-private long meanNanos;
+  private long meanNanos;
 
   private long periodEndNanos = Long.MIN_VALUE;
   private long periodMinNanos = MAX_SAMPLE_NANOS;
@@ -60,12 +62,9 @@ private long meanNanos;
     lastLatencyNanos = latencyNanos;
     // An outage says nothing about load.
     meanNanos += (Math.min(latencyNanos, MAX_SAMPLE_NANOS) - meanNanos) / (meanNanos == 0 ? 1 : 8);
-    long queueingNanos =
-        Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
+    long queueingNanos = Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
-        Math.min(
-            GAIN * queueingNanos,
-            meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
+        Math.min(GAIN * queueingNanos, meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
   }
 
   /**

@@ -2,7 +2,6 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
@@ -29,9 +28,9 @@ final class RequestPipeline {
   private final Signer signer;
   private final Lease lease;
   private final ReplicaLinks links;
-  
+
   private final Completions completions;
-  
+
   private final MessageQueue queue;
   private final Session session;
   private final RequestPacer pacer;
@@ -44,7 +43,6 @@ final class RequestPipeline {
       Signer signer,
       Lease lease,
       ReplicaLinks links,
-      
       RequestPacer pacer,
       Completions completions,
       RandomGenerator random,
@@ -53,10 +51,10 @@ final class RequestPipeline {
     this.signer = signer;
     this.lease = lease;
     this.links = links;
-    
+
     this.pacer = pacer;
     this.completions = completions;
-    
+
     this.queue = new MessageQueue(completions);
     this.session = new Session(credential, queue, completions, random);
 
@@ -69,7 +67,7 @@ final class RequestPipeline {
       completions.failMessage(message, refusal);
       return;
     }
-    
+
     queue.addLast(message);
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
   }
@@ -77,7 +75,7 @@ final class RequestPipeline {
   void onReply(int slot, ReplicaFrame.Reply reply, byte[] frame, long nowNanos) {
     InFlightRequest request = session.findUnanswered(reply.requestDigest());
     if (request == null) {
-      
+
       return;
     }
     Digest replyDigest = Digest.compute(frame);
@@ -85,14 +83,13 @@ final class RequestPipeline {
       return;
     }
     request.acceptedReply = reply;
-    
+
     if (reply.status() == ReplicaFrame.Status.APPLIED
         || reply.status() == ReplicaFrame.Status.EXPIRED) {
       lease.observeReply(reply, request.sentAtNanos, nowNanos);
-request.completeMessages(reply, completions);
+      request.completeMessages(reply, completions);
       pacer.addSample(nowNanos - request.sentAtNanos, nowNanos);
-      
-      
+
     } else {
       scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
     }
@@ -189,15 +186,14 @@ request.completeMessages(reply, completions);
   }
 
   private void sendRequest(List<PendingMessage> messages, long nowNanos) {
-    
-    
+
     SignedRequest signed =
         SignedRequest.sign(
             session.createRequest(messages, lease.getClock(), nowNanos),
             lease.getHistoryId(),
             signer);
     long resendDelayNanos = pacer.getResendDelayNanos();
-    
+
     InFlightRequest request =
         new InFlightRequest(
             signed, messages, lease.getCommittedIndex(), resendDelayNanos, nowNanos);

@@ -2,7 +2,6 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Decoder;
@@ -57,8 +56,7 @@ final class Session {
   /**
    * Numbers the next request. The id is chosen at the first, so that it is above a recent floor.
    */
-  Request createRequest(
-      List<PendingMessage> messages,  CellClock clock, long nowNanos) {
+  Request createRequest(List<PendingMessage> messages, CellClock clock, long nowNanos) {
     if (nextSequence == 0) {
       long timeBits = (clock.getEarliestMicros(nowNanos) / 1000) << RANDOM_BITS;
       id = Math.max(timeBits, Math.max(floor, id) + 1) + random.nextInt(1 << RANDOM_BITS);

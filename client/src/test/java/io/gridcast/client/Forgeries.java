@@ -27,10 +27,7 @@ final class Forgeries {
 
   static ReplicaFrame createReply(Digest requestDigest) {
     return new ReplicaFrame.Reply(
-        requestDigest,
-        1, 1,
-        ReplicaFrame.Status.APPLIED,
-        List.of(new Outcome(true, FORGED_VALUE)));
+        requestDigest, 1, 1, ReplicaFrame.Status.APPLIED, List.of(new Outcome(true, FORGED_VALUE)));
   }
 
   static ReplicaFrame createDelivery(StreamId stream, long sequence) {

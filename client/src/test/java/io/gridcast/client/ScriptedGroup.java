@@ -156,9 +156,7 @@ final class ScriptedGroup {
     }
   }
 
-  /**
-   * Commits {@code signed}. A request that is not its session's next is skipped.
-   */
+  /** Commits {@code signed}. A request that is not its session's next is skipped. */
   void commitRequest(SignedRequest signed) {
     Request request = signed.request();
     if (!isCommitting || replies.containsKey(signed.digest())) {
@@ -185,8 +183,7 @@ final class ScriptedGroup {
       return;
     }
     ReplicaFrame.Reply reply =
-        new ReplicaFrame.Reply(
-            signed.digest(), ++logIndex, getCellMicros(), status, outcomes);
+        new ReplicaFrame.Reply(signed.digest(), ++logIndex, getCellMicros(), status, outcomes);
     if (!isRevoked && !isEvicted) {
       replies.put(signed.digest(), reply);
     }

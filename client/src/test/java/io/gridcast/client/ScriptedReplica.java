@@ -25,7 +25,7 @@ final class ScriptedReplica implements LinkListener {
 
   long sendDelayNanos;
   boolean isOrdering = true;
-  
+
   boolean isReachable = true;
   boolean isDenying;
   int connectionCount;
@@ -143,7 +143,7 @@ final class ScriptedReplica implements LinkListener {
     if (reply != null) {
       send(reply);
     } else if (isOrdering && isInView()) {
-      group.scheduler.schedule( group.commitNanos.getAsLong(), () -> group.commitRequest(signed));
+      group.scheduler.schedule(group.commitNanos.getAsLong(), () -> group.commitRequest(signed));
     }
   }
 }

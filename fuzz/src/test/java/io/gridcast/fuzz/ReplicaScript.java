@@ -13,7 +13,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -46,11 +45,11 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -79,15 +78,13 @@ final class ReplicaScript implements Network {
   }
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
-  private final Map<List<Long>, Digest> votes = new HashMap<>();
-  private final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
+  private final Set<Digest> votes = new LinkedHashSet<>();
   private final StateService stateService;
   private final ReplicaCore core;
   private View view = View.INITIAL;
   private long nowNanos;
   private long logIndex;
   private long sequence;
-  private long proposalCount;
   private Credential credential;
   private ScriptedLink peerLink;
   private ScriptedLink clientLink;
@@ -264,9 +261,11 @@ final class ReplicaScript implements Network {
       case PROPOSE_OPERATION ->
           peerLink.deliverFrame(
               new PeerFrame.Proposal(
-                      view.number(),
-                      proposalCount++,
-                      new Batch(List.of(Samples.wrapRequest(encodeRequest(step)))).encode())
+                      new Batch(
+                              HOSTILE_SLOT,
+                              logIndex,
+                              List.of(Samples.wrapRequest(encodeRequest(step))))
+                          .encode())
                   .encode(),
               nowNanos);
       case COMMIT_VOTES -> commitVotes();
@@ -307,7 +306,6 @@ final class ReplicaScript implements Network {
             getMicros() + 10_000_000,
             0,
             false,
-            
             List.of(new Operation(kind, payload)))
         .encode();
   }
@@ -317,20 +315,18 @@ final class ReplicaScript implements Network {
   }
 
   private void commitVotes() {
-    for (int lane = 0; lane < Thresholds.SLOT_COUNT; lane++) {
-      for (Digest digest;
-          (digest = votes.get(List.of(view.number(), (long) lane, nextNumbers[lane]))) != null; ) {
-        core.onNotice(
-            new LogEntry.BatchCommitted(++logIndex, getMicros(), lane, nextNumbers[lane]++, digest),
-            nowNanos);
-      }
+    for (Digest digest : votes) {
+      core.onNotice(
+          new LogEntry.BatchCommitted(
+              ++logIndex, getMicros(), WormholeCall.Vote.DIRECT_LANE, 0, digest),
+          nowNanos);
     }
+    votes.clear();
   }
 
   private void commitView() {
     view = view.replaceSlot(OWN_SLOT, new Member(Member.State.MEMBER, 1, getKey(OWN_SLOT)));
-    Arrays.fill(nextNumbers, 0);
-    proposalCount = 0;
+    votes.clear();
     core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view, 0), nowNanos);
   }
 
@@ -349,11 +345,9 @@ final class ReplicaScript implements Network {
   }
 
   private void checkCall(WormholeCall call) {
-    if (call instanceof WormholeCall.Vote vote && !vote.isDirect()) {
-      Digest first =
-          votes.computeIfAbsent(
-              List.of(vote.viewNumber(), (long) vote.lane(), vote.number()), key -> vote.digest());
-      assertThat(vote.digest()).as("a repeated vote").isEqualTo(first);
+    if (call instanceof WormholeCall.Vote vote) {
+      assertThat(vote.viewNumber()).isEqualTo(view.number());
+      votes.add(vote.digest());
     } else if (call instanceof WormholeCall.Accusation accusation
         && accusation.slot() != HOSTILE_SLOT) {
       // The other members never answer in this script.

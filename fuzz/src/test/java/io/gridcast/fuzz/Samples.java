@@ -3,7 +3,6 @@ package io.gridcast.fuzz;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
@@ -40,7 +39,6 @@ public final class Samples {
           Map.entry(String.class, "text"),
           Map.entry(Digest.class, DIGEST),
           Map.entry(View.class, View.INITIAL),
-          
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
           Map.entry(

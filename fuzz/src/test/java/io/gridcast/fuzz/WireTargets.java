@@ -29,7 +29,7 @@ final class WireTargets {
         FuzzTarget.createCodec("replica-frame", ReplicaFrame.class, ReplicaFrame::readFrom),
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
         FuzzTarget.createCodec("request", Request.class, Request::readFrom),
-        FuzzTarget.createCodec("batch", Batch.class, Batch::readFrom),
+        FuzzTarget.createCodec("batch", Batch.class, Batch::readProposal),
         createAdminTarget("admin-request", AdminRequest.class),
         createAdminTarget("admin-status", WormholeStatus.class));
   }

@@ -1,12 +1,11 @@
 package io.gridcast.hostile;
 
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.protocol.Batch;
-import io.gridcast.protocol.Request;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ProposerOrder;
-import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -15,10 +14,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * {@code SLOW} without a given delay. Votes are always late, so a quorum needs 4 correct members.
  *
- * <p>While clients rank it among the first 4, it answers promptly and delays only its proposals.
- * That delay rises too slowly to be an outlier, and falls when a member hedges. The two correct
- * members that would hedge first get each proposal at once: too few to commit it, but they then
- * wait longer. Once no client prefers it, it delays everything to just below the ping limit.
+ * <p>While it is among the first 4 proposers of an active client, it answers promptly and delays
+ * only its proposals. That delay rises too slowly to be an outlier, and falls when a member hedges.
+ * The two correct members that would hedge first get each proposal at once: too few to commit it,
+ * but they then wait longer. Otherwise it delays everything to just below the ping limit.
  */
 final class AdaptiveDelay implements Behaviour {
   static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(190);
@@ -29,7 +28,7 @@ final class AdaptiveDelay implements Behaviour {
   private static final double BACKOFF_FACTOR = 0.7;
   private static final long PREFERENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int EARLY_RECIPIENT_COUNT = 2;
-  private static final byte PROPOSAL_TYPE = new PeerFrame.Proposal(0, 0, new byte[0]).encode()[0];
+  private static final byte PROPOSAL_TYPE = new PeerFrame.Proposal(new byte[0]).encode()[0];
 
   private final Attacker attacker;
   private final RecentSet<Digest> ownRequests = new RecentSet<>();
@@ -45,7 +44,8 @@ final class AdaptiveDelay implements Behaviour {
   }
 
   @Override
-  public boolean allowRequest(Connection client, SignedRequest signed) { Request request = signed.request();
+  public boolean allowRequest(Connection client, SignedRequest signed) {
+    Request request = signed.request();
     long nowNanos = attacker.getNowNanos();
     if (Coalition.isInFirstQuorum(attacker.getSlot(), request, attacker.view)) {
       inLineUntilNanos = nowNanos + PREFERENCE_NANOS;
@@ -72,7 +72,9 @@ final class AdaptiveDelay implements Behaviour {
 
   @Override
   public boolean allowPeerInput(Connection peer, PeerFrame frame) {
- if (frame instanceof PeerFrame.Proposal proposal && Decoder.decode(proposal.batch(), Batch::readFrom).requests().stream().anyMatch(signed -> ownRequests.remove(signed.digest()))) {
+    if (frame instanceof PeerFrame.Proposal proposal
+        && Decoder.decode(proposal.batch(), Batch::readProposal).requests().stream()
+            .anyMatch(signed -> ownRequests.remove(signed.digest()))) {
       proposalDelayNanos *= BACKOFF_FACTOR;
     }
     return true;

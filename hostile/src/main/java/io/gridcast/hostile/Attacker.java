@@ -1,7 +1,6 @@
 package io.gridcast.hostile;
 
 import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.PeerFrame;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.api.Digest;
@@ -28,11 +27,11 @@ final class Attacker {
   final ReplicaPorts ports;
   final ActionCounters counters;
   final DelayQueue delayQueue = new DelayQueue();
-  final CapturedLane lane = new CapturedLane(this);
+  final HostileProposer proposer = new HostileProposer(this);
   final Probes probes;
   View view = View.INITIAL;
 
-  /** The last committed checkpoint, which direct votes name. */
+  /** The last committed checkpoint, which votes name. */
   long checkpointIndex;
 
   Coalition coalition;
@@ -114,18 +113,7 @@ final class Attacker {
     return true;
   }
 
-  /** Votes for a peer's proposal at once, without validating or storing it. */
-  void voteBlindly(AttackKind kind, int proposerSlot, PeerFrame.Proposal proposal) {
-    injectCall(
-        kind,
-        new WormholeCall.Vote(
-            proposal.viewNumber(),
-            proposerSlot,
-            proposal.number(),
-            Digest.compute(proposal.batch())));
-  }
-
-  WormholeCall.Vote createDirectVote(Digest digest) {
+  WormholeCall.Vote createVote(Digest digest) {
     return new WormholeCall.Vote(
         view.number(), WormholeCall.Vote.DIRECT_LANE, checkpointIndex, digest);
   }
@@ -145,7 +133,7 @@ final class Attacker {
       delayNanos += behaviour.chooseFrameDelayNanos(connection, frame);
     }
     long nowNanos = getNowNanos();
-    // A client expects the events of a stream in order, whereas peers number their proposals.
+    // A client expects the events of a stream in order, whereas proposals need no order.
     long dueNanos =
         Math.max(
             nowNanos + delayNanos,

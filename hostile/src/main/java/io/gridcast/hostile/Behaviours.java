@@ -16,7 +16,7 @@ final class Behaviours {
         .toList();
   }
 
-  static boolean capturesLane(AttackOrder order) {
+  static boolean replacesProposer(AttackOrder order) {
     return order.hasKind(AttackKind.EQUIVOCATE)
         || order.hasKind(AttackKind.FORGE)
         || order.hasKind(AttackKind.FLOOD);

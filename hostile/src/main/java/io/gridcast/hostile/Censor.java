@@ -8,10 +8,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 
-/**
- * Proposes no console's request, and votes for no batch that holds one. It still answers consoles,
- * to keep its rank.
- */
+/** Proposes no console's request, and votes for no batch that holds one. */
 final class Censor implements Behaviour {
   private final Attacker attacker;
   private final RecentSet<Digest> censoredBatches = new RecentSet<>();
@@ -28,7 +25,7 @@ final class Censor implements Behaviour {
   @Override
   public boolean allowPeerInput(Connection peer, PeerFrame frame) {
     if (frame instanceof PeerFrame.Proposal proposal
-        && Decoder.decode(proposal.batch(), Batch::readFrom).requests().stream()
+        && Decoder.decode(proposal.batch(), Batch::readProposal).requests().stream()
             .anyMatch(Censor::isFromConsole)) {
       censoredBatches.add(Digest.compute(proposal.batch()));
     }

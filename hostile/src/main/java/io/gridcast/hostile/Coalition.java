@@ -1,7 +1,7 @@
 package io.gridcast.hostile;
 
-import io.gridcast.protocol.Request;
 import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.function.IntPredicate;

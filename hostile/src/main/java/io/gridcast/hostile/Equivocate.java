@@ -3,44 +3,29 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 
 /**
- * Proposes every request ahead of its rank, as two valid batches under one number.
+ * Proposes every request ahead of its rank, and shows different batches to different members.
  *
- * <p>One batch goes to a bare quorum and commits. The other goes to 3 victims, which must fetch,
- * and are too few to exclude it. At some checkpoints and at each announced rebuild it splits the
- * members so that neither batch commits. For a correct lane it votes for two digests, the wrong one
- * first.
+ * <p>Each batch that commits goes to a bare quorum, so the others must fetch it. Those others get
+ * batches that never commit, until their room for this proposer is full. Its own votes for correct
+ * batches name a wrong digest.
  */
 final class Equivocate implements Behaviour {
-  private static final int CHECKPOINTS_PER_DEADLOCK = 3;
 
   private final Attacker attacker;
-  private boolean isDeadlockDue;
 
   Equivocate(Attacker attacker) {
     this.attacker = attacker;
   }
 
   @Override
-  public void onEntry(LogEntry entry) {
-    isDeadlockDue |=
-        entry instanceof LogEntry.RebuildAnnounced
-            || (entry instanceof LogEntry.CheckpointCommitted
-                && attacker.random.nextInt(CHECKPOINTS_PER_DEADLOCK) == 0);
-  }
-
-  @Override
   public boolean allowCall(WormholeCall call) {
-    if (call instanceof WormholeCall.Vote vote && !attacker.coalition.contains(vote.lane())) {
-      attacker.injectCall(
-          AttackKind.EQUIVOCATE,
-          new WormholeCall.Vote(
-              vote.viewNumber(), vote.lane(), vote.number(), corruptDigest(vote.digest())));
-      return vote.lane() != WormholeCall.Vote.DIRECT_LANE; // There the second vote would count too.
+    if (call instanceof WormholeCall.Vote vote) {
+      attacker.injectCall(AttackKind.EQUIVOCATE, attacker.createVote(corruptDigest(vote.digest())));
+      return false;
     } else if (call instanceof WormholeCall.CheckpointVote vote) {
       attacker.injectCall(
           AttackKind.EQUIVOCATE,
@@ -52,27 +37,18 @@ final class Equivocate implements Behaviour {
 
   @Override
   public long poll(long nowNanos) {
-    CapturedLane lane = attacker.lane;
-    while (lane.hasWindow()) {
-      List<SignedRequest> requests = lane.takeRequests();
+    HostileProposer proposer = attacker.proposer;
+    int quorumMask =
+        attacker.coalition.selectBareQuorum(attacker.view) | attacker.coalition.slotMask();
+    while (proposer.hasWindow(quorumMask)) {
+      List<SignedRequest> requests = proposer.takeRequests();
       if (requests.isEmpty()) {
         break;
       }
-      List<SignedRequest> variant =
-          requests.size() > 1 ? requests.subList(0, 1) : List.of(requests.get(0), requests.get(0));
-      int quorumMask = attacker.coalition.selectBareQuorum(attacker.view);
-      if (isDeadlockDue) {
-        isDeadlockDue = false;
-        int firstMask = attacker.coalition.selectCorrectSlots(2, 0, 1, attacker.view::isMember);
-        lane.sendVariant(
-            AttackKind.EQUIVOCATE, variant, ~(firstMask | attacker.coalition.slotMask()));
-        lane.proposeBatch(AttackKind.EQUIVOCATE, requests, firstMask);
-      } else {
-        lane.sendVariant(
-            AttackKind.EQUIVOCATE, variant, attacker.coalition.selectVictims() & ~quorumMask);
-        lane.proposeBatch(
-            AttackKind.EQUIVOCATE, requests, quorumMask | attacker.coalition.slotMask());
+      if (proposer.hasWindow(~quorumMask)) {
+        proposer.sendBatch(AttackKind.EQUIVOCATE, requests, ~quorumMask);
       }
+      proposer.proposeBatch(AttackKind.EQUIVOCATE, requests, quorumMask);
     }
     return Long.MAX_VALUE;
   }

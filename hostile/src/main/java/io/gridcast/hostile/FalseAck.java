@@ -1,19 +1,16 @@
 package io.gridcast.hostile;
 
-import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
-import java.util.List;
 
 /**
  * Votes for every request and proposal, and confirms every rebuild on arrival, and serves no batch.
  * Its own batches go to a bare quorum, so that they commit with the fewest correct copies. It
- * withholds as many replies in a row as clients tolerate, so that they wait for a member that had
- * to fetch.
+ * withholds most replies, so that clients wait for a member that had to fetch.
  */
 final class FalseAck implements Behaviour {
   private static final int REPLIES_PER_SENT_REPLY = 3;
@@ -26,16 +23,15 @@ final class FalseAck implements Behaviour {
 
   @Override
   public boolean allowRequest(Connection client, SignedRequest request) {
-    attacker.injectCall(
-        AttackKind.FALSE_ACK,
-        attacker.createDirectVote(Digest.compute(new Batch(List.of(request)).encode())));
+    attacker.injectCall(AttackKind.FALSE_ACK, attacker.createVote(request.digest()));
     return true;
   }
 
   @Override
   public boolean allowPeerInput(Connection peer, PeerFrame frame) {
     if (frame instanceof PeerFrame.Proposal proposal) {
-      attacker.voteBlindly(AttackKind.FALSE_ACK, peer.slot, proposal);
+      attacker.injectCall(
+          AttackKind.FALSE_ACK, attacker.createVote(Digest.compute(proposal.batch())));
     }
     return !(frame instanceof PeerFrame.Fetch) || attacker.suppress(AttackKind.FALSE_ACK);
   }

@@ -3,7 +3,6 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
@@ -12,15 +11,16 @@ import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Floods each correct replica, and the wormhole, with a multiple of the group's message rate.
  *
- * <p>Most frames fetch committed batches, which costs a read. Its lane carries every request ahead
- * of its rank, replays, and all that hostile clients give it, free of their limits. At full speed
- * it also opens links, each of which costs a handshake.
+ * <p>Most frames fetch committed batches, which costs a read. It proposes every request ahead of
+ * its rank, replays, and all that hostile clients give it, free of their limits. At full speed it
+ * also opens links, each of which costs a handshake.
  */
 final class Flood implements Behaviour {
   /** The attacker shares its host's processors, so it sends a few frames for each wake-up. */
@@ -45,16 +45,6 @@ final class Flood implements Behaviour {
     this.isFullSpeed = isFullSpeed;
     this.budget = new TokenBucket(framesPerSecond, MAX_FRAMES_PER_ROUND, attacker.getNowNanos());
     this.padding = new byte[isFullSpeed ? FULL_SPEED_PADDING_BYTES : Request.OVERHEAD_BYTES];
-  }
-
-  @Override
-  public boolean allowRequest(Connection client, SignedRequest request) {
-    if (!HostileClient.isAccomplice(request.request())) {
-      return true;
-    }
-    attacker.lane.addRequest(request);
-    client.wire.setReading(attacker.lane.hasRoom());
-    return false;
   }
 
   @Override
@@ -87,7 +77,7 @@ final class Flood implements Behaviour {
 
   @Override
   public long poll(long nowNanos) {
-    attacker.lane.proposePending(AttackKind.FLOOD);
+    attacker.proposer.proposePending(AttackKind.FLOOD);
     if (nowNanos >= nextRoundNanos) {
       nextRoundNanos = nowNanos + (isFullSpeed ? FULL_SPEED_ROUND_NANOS : ROUND_NANOS);
       runRound(nowNanos);
@@ -109,11 +99,11 @@ final class Flood implements Behaviour {
       }
       attacker.injectCall(AttackKind.FLOOD, createCall());
     }
-    if (frameCount > 0 && attacker.lane.hasWindow()) {
-      List<SignedRequest> replays = attacker.lane.selectReplays();
+    if (frameCount > 0 && attacker.proposer.hasWindow(Attacker.ALL_SLOTS)) {
+      List<SignedRequest> replays = attacker.proposer.selectReplays();
       if (!replays.isEmpty()) {
         budget.take(1, nowNanos);
-        attacker.lane.proposeBatch(
+        attacker.proposer.proposeBatch(
             AttackKind.FLOOD,
             replays.subList(0, isFullSpeed ? replays.size() : 1),
             Attacker.ALL_SLOTS);
@@ -123,18 +113,15 @@ final class Flood implements Behaviour {
     if (isFullSpeed && attacker.isCorrectMember(slot)) {
       attacker.sendProbe(AttackKind.FLOOD, slot, List.of(new byte[1]));
     }
-    if (attacker.lane.hasRoom()) {
-      attacker.listConnections().stream()
-          .filter(connection -> connection.credential != null)
-          .forEach(client -> client.wire.setReading(true));
-    }
   }
 
   private PeerFrame createFrame() {
     return switch (attacker.random.nextInt(10)) {
       case 0 -> new PeerFrame.Ping(attacker.random.nextLong());
       case 1 -> new PeerFrame.Fetched(attacker.createRandomDigest(), padding);
-      case 2 -> attacker.lane.createUselessProposal(padding);
+      case 2 ->
+          Objects.requireNonNullElse(
+              attacker.proposer.createVoidedProposal(), new PeerFrame.Pong(0));
       default ->
           new PeerFrame.Fetch(
               committedDigests.isEmpty()
@@ -145,19 +132,10 @@ final class Flood implements Behaviour {
 
   private WormholeCall createCall() {
     long index = lastCommit == null ? 0 : lastCommit.index();
-    int lane = attacker.random.nextInt(Thresholds.SLOT_COUNT);
+
     int choice = attacker.random.nextInt(8);
-    if (choice < 2) {
-      return attacker.createDirectVote(attacker.createRandomDigest());
-    }
-    if (choice < 5 && lastCommit != null && !attacker.coalition.contains(lane)) {
-      // Inside the lane's window, so that the wormhole forwards it.
-      long firstNumber = lane == lastCommit.lane() ? lastCommit.number() + 1 : 0;
-      return new WormholeCall.Vote(
-          attacker.view.number(),
-          lane,
-          firstNumber + attacker.random.nextInt(Budgets.LANE_WINDOW),
-          attacker.createRandomDigest());
+    if (choice < 5) {
+      return attacker.createVote(attacker.createRandomDigest());
     }
     return switch (choice % 3) {
       case 0 -> new WormholeCall.CertificateRequest(attacker.createRandomDigest());

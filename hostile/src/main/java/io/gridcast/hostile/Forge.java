@@ -11,12 +11,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replays old requests in its lane, and opens links under clients' credentials. After a while it
- * proposes a client's next request with other content, to 3 victims: with its own vote a quorum if
- * they accept it, and too few to exclude it if they do not.
+ * Replays old requests in its proposals, and opens links under clients' credentials. After a while
+ * it proposes a client's next request with other content, to 3 victims: with its own vote a quorum
+ * if they accept it, and too few to exclude it if they do not.
  */
 final class Forge implements Behaviour {
-  /** The rate at which a lane's needless batches get votes. */
+  /** The rate at which a proposer's needless batches get votes. */
   private static final long REPLAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int REPLAYS_PER_FORGERY = 60;
@@ -39,9 +39,9 @@ final class Forge implements Behaviour {
 
   @Override
   public long poll(long nowNanos) {
-    CapturedLane lane = attacker.lane;
+    HostileProposer proposer = attacker.proposer;
     if (!isForgeryDue) {
-      lane.proposePending(AttackKind.FORGE);
+      proposer.proposePending(AttackKind.FORGE);
     }
     if (lastRequest == null) {
       return Long.MAX_VALUE;
@@ -58,17 +58,17 @@ final class Forge implements Behaviour {
                 new ClientFrame.Hello(forged.request().credential()).encode(),
                 new ClientFrame.Submit(forged).encode()));
       }
-      List<SignedRequest> replays = lane.selectReplays();
+      List<SignedRequest> replays = proposer.selectReplays();
       isForgeryDue |= moveCount % REPLAYS_PER_FORGERY == 0;
-      if (lane.hasWindow() && isForgeryDue) {
+      if (proposer.hasWindow(Attacker.ALL_SLOTS) && isForgeryDue) {
         isForgeryDue = false;
-        // The first could apply. The second is still unused when a delayed lane gets its votes.
-        lane.proposeBatch(
+        // The first could apply. The second is still unused when a delayed proposal gets its votes.
+        proposer.proposeBatch(
             AttackKind.FORGE,
             List.of(forged, forgeRequest(lastRequest, 1000)),
             attacker.coalition.selectVictims() | attacker.coalition.slotMask());
-      } else if (lane.hasWindow() && !replays.isEmpty()) {
-        lane.proposeBatch(AttackKind.FORGE, replays, Attacker.ALL_SLOTS);
+      } else if (proposer.hasWindow(Attacker.ALL_SLOTS) && !replays.isEmpty()) {
+        proposer.proposeBatch(AttackKind.FORGE, replays, Attacker.ALL_SLOTS);
       }
     }
     return nextMoveNanos;
@@ -85,7 +85,6 @@ final class Forge implements Behaviour {
             request.expiryMicros(),
             request.epochMicros(),
             request.urgent(),
-            
             request.operations().stream()
                 .map(
                     operation ->

@@ -88,13 +88,14 @@ final class Garbage implements Behaviour {
       template =
           new ReplicaFrame.Reply(
               digest,
-              1, 1,
+              1,
+              1,
               ReplicaFrame.Status.APPLIED,
               List.of(new Outcome(true, digest.encode())));
     } else {
       template =
           attacker.random.nextBoolean()
-              ? attacker.lane.createUselessProposal(digest.encode())
+              ? new PeerFrame.Proposal(digest.encode())
               : new PeerFrame.Fetched(digest, digest.encode());
     }
     return Corruption.mangleFrame(template.encode(), attacker.random);

@@ -7,7 +7,6 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
@@ -39,12 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class HostileClient implements LinkListener {
   /** The ways of abusing a group. */
   public enum Tactic {
-    /** Each replica gets other requests, which rank it first, so that every lane syncs batches. */
+    /** Each replica gets other requests, so that every member proposes. */
     SPREAD,
     /** Each replica gets another body for the same sequence number. */
     EQUIVOCATE,
-    /** Each replica gets other requests, which rank it last, so that every lane hedges. */
-    PARTIAL,
+
     /** Within its limits, one request goes to 4 members, so that 3 fetch, and another to 3. */
     SPLIT,
     /** Only 2 members get requests, with wrong signatures, which use up their direct votes. */
@@ -67,7 +65,7 @@ public final class HostileClient implements LinkListener {
   private static final long TACTIC_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
 
-  /** Two such clients leave the group just below the load at which direct votes end. */
+  /** Keeps both sides together within the client's limits. */
   private static final long SPLIT_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -196,15 +194,14 @@ public final class HostileClient implements LinkListener {
     return switch (tactic) {
       case SPREAD -> createSubmission(session, sequence, createUpdates(1, 0));
       case EQUIVOCATE -> createSubmission(firstSession, sequence, createUpdates(1, 0));
-      case PARTIAL -> createSubmission(session, sequence, createUpdates(1, 0));
+
       case SPLIT -> createSplitSubmission(sequence, slot < Thresholds.QUORUM ? 0 : 1);
       case MINORITY ->
           Corruption.flipLastBit(
               createSubmission(session + sequence * links.length, 1, createUpdates(1, 0)));
       case INVALID -> createInvalidFrame(session);
       case MANY_OPERATIONS ->
-          createSubmission(
-              session, sequence, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
+          createSubmission(session, sequence, createUpdates(Limits.MAX_OPERATIONS_PER_REQUEST, 0));
       case LARGE ->
           createSubmission(
               session,
@@ -226,8 +223,7 @@ public final class HostileClient implements LinkListener {
   private byte[] createInvalidFrame(long session) {
     int choice = random.nextInt(64);
     byte[] frame =
-        createSubmission(
-            session, choice == 0 ? 2 + random.nextInt(1000) : 1, createUpdates(1, 0));
+        createSubmission(session, choice == 0 ? 2 + random.nextInt(1000) : 1, createUpdates(1, 0));
     if (choice == 0) {
       return frame;
     }
@@ -251,18 +247,10 @@ public final class HostileClient implements LinkListener {
     };
   }
 
-  private byte[] createSubmission(
-      long session, long sequence,  List<Operation> operations) {
+  private byte[] createSubmission(long session, long sequence, List<Operation> operations) {
     Request request =
-        new Request(
-            credential,
-            session,
-            sequence,
-            Long.MAX_VALUE,
-            0,
-            true,
-            
-            operations);
+        new Request(credential, session, sequence, Long.MAX_VALUE, 0, true, operations);
+
     lastSubmission =
         new ClientFrame.Submit(
                 SignedRequest.sign(request, Objects.requireNonNull(historyId), signer))

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** Runs the ordered behaviours around the product's core. */
 final class HostileCore implements ReplicaHandler, Interceptor.Filter {
-  /** Enough for the votes of every lane's window and the last reports of progress. */
+  /** Enough for the votes of every proposer's window and the last reports of progress. */
   private static final int MAX_WITHHELD_CALLS = 128;
 
   private static final long MICROS_PER_SECOND = 1_000_000;
@@ -98,7 +98,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
               != entry.timestampMicros() / MICROS_PER_SECOND) {
         attacker.anchorEntry = entry;
       }
-      attacker.lane.onEntry(entry);
+      attacker.proposer.onEntry(entry);
       attacker.behaviours.forEach(behaviour -> behaviour.onEntry(entry));
     }
     core.onNotice(notice, nowNanos);
@@ -111,10 +111,16 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
       followOrder(newOrder, nowNanos);
     }
     long deadlineNanos = Long.MAX_VALUE;
+    boolean isProposerFull = !attacker.proposer.hasRoom();
     if (attacker.view.number() > 0) { // No call may precede the product's hello.
       for (Behaviour behaviour : attacker.behaviours) {
         deadlineNanos = Math.min(deadlineNanos, behaviour.poll(nowNanos));
       }
+    }
+    if (isProposerFull && attacker.proposer.hasRoom()) {
+      attacker.listConnections().stream()
+          .filter(connection -> connection.credential != null)
+          .forEach(client -> client.wire.setReading(true));
     }
     deadlineNanos = Math.min(deadlineNanos, core.poll(nowNanos));
     return Math.min(deadlineNanos, attacker.delayQueue.runActions(nowNanos));
@@ -155,7 +161,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     order = newOrder;
     attacker.coalition = Coalition.fromOrder(order, attacker.getSlot());
     attacker.random = new SplittableRandom(order.seed() * 31 + attacker.getSlot());
-    attacker.lane.setCaptured(Behaviours.capturesLane(order));
+    attacker.proposer.setActive(Behaviours.replacesProposer(order));
     attacker.behaviours = Behaviours.createAll(order, attacker);
     if (order.attacks().isEmpty()) {
       attacker.delayQueue.runActions(Long.MAX_VALUE);
@@ -176,15 +182,10 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
 
   private boolean allowPeerInput(Connection peer, byte[] bytes) {
     PeerFrame frame = Decoder.decode(bytes, PeerFrame::readFrom);
-    if (attacker.lane.isCaptured()
+    if (attacker.proposer.isActive()
         && attacker.coalition.contains(peer.slot)
         && frame instanceof PeerFrame.Proposal proposal) {
-      attacker.sendCall(
-          new WormholeCall.Vote(
-              proposal.viewNumber(),
-              peer.slot,
-              proposal.number(),
-              Digest.compute(proposal.batch())));
+      attacker.sendCall(attacker.createVote(Digest.compute(proposal.batch())));
     }
     return isAllowedByAll(behaviour -> behaviour.allowPeerInput(peer, frame));
   }
@@ -196,8 +197,12 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     if (!isAllowedByAll(behaviour -> behaviour.allowRequest(client, submit.request()))) {
       return false;
     }
-    if (attacker.lane.isCaptured()) {
-      attacker.lane.addRequest(submit.request());
+    if (attacker.proposer.isActive()) {
+      attacker.proposer.addRequest(submit.request());
+      if (HostileClient.isAccomplice(submit.request().request())) {
+        client.wire.setReading(attacker.proposer.hasRoom());
+        return false; // The product would enforce the client's limits.
+      }
     }
     return true;
   }
@@ -209,17 +214,12 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     }
     PeerFrame frame = Decoder.decode(bytes, PeerFrame::readFrom);
     return frame instanceof PeerFrame.Hello
-        || (!(frame instanceof PeerFrame.Proposal && attacker.lane.isCaptured())
+        || (!(frame instanceof PeerFrame.Proposal && attacker.proposer.isActive())
             && isAllowedByAll(behaviour -> behaviour.allowPeerOutput(connection, frame)));
   }
 
   private void handleCall(WormholeCall call) {
-    if (call instanceof WormholeCall.Vote vote && vote.lane() == attacker.getSlot()) {
-      if (attacker.lane.isCaptured()) {
-        return;
-      }
-      attacker.lane.recordOwnVote(vote);
-    }
+
     if (attacker.behaviours.isEmpty()
         || call instanceof WormholeCall.Hello
         || isStatusReport(call)) {

@@ -93,7 +93,7 @@ public final class Impostor implements AutoCloseable {
           List.of(
               new PeerFrame.Hello(ownSlot).encode(),
               new PeerFrame.Ping(1).encode(),
-              new PeerFrame.Proposal(0, 0, new Batch(List.of()).encode()).encode(),
+              new PeerFrame.Proposal(new Batch(0, 0, List.of()).encode()).encode(),
               new PeerFrame.Fetch(Digest.ZERO).encode());
       List<byte[]> transferFrames = List.of(new NodeRequest(0, List.of(Digest.ZERO)).encode());
       long totalCount = actionCount;

@@ -48,7 +48,6 @@ final class Lie implements Behaviour {
               signed.digest(),
               anchor.index(),
               anchor.timestampMicros(),
-              
               ReplicaFrame.Status.APPLIED,
               outcomes));
       attacker.ports.network().flush();

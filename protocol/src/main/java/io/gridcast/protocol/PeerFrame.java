@@ -20,11 +20,11 @@ public sealed interface PeerFrame extends Encodable {
     }
   }
 
-  /** An encoded {@link Batch} for the sender's own lane. */
-  record Proposal(long viewNumber, long number, byte[] batch) implements PeerFrame {
+  /** An encoded {@link Batch} that names the sender as its proposer. */
+  record Proposal(byte[] batch) implements PeerFrame {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(17).putLong(viewNumber).putLong(number).putBytes(batch);
+      encoder.putByte(17).putBytes(batch);
     }
   }
 
@@ -70,9 +70,7 @@ public sealed interface PeerFrame extends Encodable {
         decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
         yield new Hello(decoder.getSlot());
       }
-      case 17 ->
-          new Proposal(
-              decoder.getCounter(), decoder.getCounter(), decoder.getBytes(Limits.MAX_BATCH_BYTES));
+      case 17 -> new Proposal(decoder.getBytes(Limits.MAX_BATCH_BYTES));
       case 18 -> new Fetch(Digest.readFrom(decoder));
       case 19 -> new Fetched(Digest.readFrom(decoder), decoder.getBytes(Limits.MAX_BATCH_BYTES));
       case 20 -> new Ping(decoder.getLong());

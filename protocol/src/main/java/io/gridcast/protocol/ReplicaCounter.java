@@ -30,6 +30,6 @@ public enum ReplicaCounter {
   REJECTED_DUPLICATE,
   REJECTED_STATE,
   ACCUSATIONS,
-  /** Votes for requests that no lane had proposed. */
+  /** Votes for a request as a batch of its own. */
   DIRECT_VOTES
 }

@@ -33,8 +33,8 @@ public sealed interface ReplicaFrame extends Encodable {
   }
 
   /**
-   * The answer to a request. Correct replicas encode it to equal bytes, also for a retry, except
-   * that a refusal (REVOKED or SESSION_EVICTED) is ordered anew each time.
+   * The answer to a request. Correct replicas encode it to equal bytes, also for a retry. A refusal
+   * (REVOKED or SESSION_EVICTED) is not ordered, so its index and timestamp are 0.
    *
    * @param requestDigest covers the group, client, session and sequence number
    */
@@ -42,7 +42,6 @@ public sealed interface ReplicaFrame extends Encodable {
       Digest requestDigest,
       long logIndex,
       long timestampMicros,
-      
       Status status,
       List<Outcome> outcomes)
       implements ReplicaFrame {
@@ -57,7 +56,6 @@ public sealed interface ReplicaFrame extends Encodable {
           .put(requestDigest)
           .putLong(logIndex)
           .putLong(timestampMicros)
-          
           .putEnum(status)
           .putList(outcomes);
     }
@@ -112,7 +110,6 @@ public sealed interface ReplicaFrame extends Encodable {
               Digest.readFrom(decoder),
               decoder.getCounter(),
               decoder.getCounter(),
-              
               decoder.getEnum(Status.values()),
               decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
       case 1 ->

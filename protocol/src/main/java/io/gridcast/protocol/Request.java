@@ -24,7 +24,6 @@ public record Request(
     long expiryMicros,
     long epochMicros,
     boolean urgent,
-    
     List<Operation> operations)
     implements Encodable {
   /** An upper bound on the encoded size of a signed request without its operations. */
@@ -43,7 +42,6 @@ public record Request(
             decoder.getLong(),
             decoder.getCounter(),
             decoder.getBoolean(),
-            
             decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Operation::readFrom));
     int queryCount = 0;
     for (Operation operation : request.operations) {
@@ -65,7 +63,6 @@ public record Request(
         .putLong(expiryMicros)
         .putLong(epochMicros)
         .putBoolean(urgent)
-        
         .putList(operations);
   }
 }

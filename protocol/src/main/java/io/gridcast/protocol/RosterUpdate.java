@@ -37,9 +37,7 @@ public final class RosterUpdate implements Encodable {
           entries.subList(
               index, Math.min(entries.size(), index + Limits.MAX_OPERATIONS_PER_REQUEST));
       List<Operation> operations = chunk.stream().map(RosterEntry::toOperation).toList();
-      Request request =
-          new Request(
-              credential, 0, 0, Long.MAX_VALUE, 0, false,  operations);
+      Request request = new Request(credential, 0, 0, Long.MAX_VALUE, 0, false, operations);
       updates.add(new RosterUpdate(SignedRequest.sign(request, ANY_HISTORY, signer), chunk));
     }
     return updates;

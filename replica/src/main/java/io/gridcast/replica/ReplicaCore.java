@@ -14,13 +14,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
-import io.gridcast.replica.ordering.DelayEstimate;
-import io.gridcast.replica.ordering.DirectVotePolicy;
-import io.gridcast.replica.ordering.DirectVoter;
-import io.gridcast.replica.ordering.ProposedBatch;
-import io.gridcast.replica.ordering.Proposer;
-import io.gridcast.replica.ordering.RequestPool;
-import io.gridcast.replica.ordering.Voter;
+import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.AccusationReason;
@@ -51,13 +45,10 @@ public final class ReplicaCore implements ReplicaHandler {
   private final HeartbeatSender heartbeats;
   private final Executor executor;
   private final ReadPredictor readPredictor;
-  private final RequestPool pool;
+
   private final Authenticator authenticator;
   private final Peers peers;
-  private final DirectVotePolicy directPolicy;
-  private final DirectVoter directVoter;
-  private final Voter voter;
-  private final Proposer proposer;
+  private final Ordering ordering;
   private final BatchFetcher fetcher;
   private final Clients clients;
   private final AcceptedLinks acceptedLinks;
@@ -76,26 +67,17 @@ public final class ReplicaCore implements ReplicaHandler {
     application = new ActiveApplication(applications);
     context = new ReplicaContext(settings, ports);
     heartbeats = new HeartbeatSender(context);
-    pool = new RequestPool(settings.slot());
+
     executor =
         new Executor(
             ports.stateStore(), application, settings.group(), settings.checkpointIntervalMicros());
     readPredictor = new ReadPredictor(application);
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
-    DelayEstimate syncTime = new DelayEstimate();
-    directPolicy = new DirectVotePolicy(context, peers, syncTime);
-    fetcher = new BatchFetcher(context, peers, pool, directPolicy::getMeanCommitNanos);
-    directVoter =
-        new DirectVoter(
-            context, directPolicy, pool, executor.getSessions(), fetcher::offerDirectBatch);
-    voter =
-        new Voter(
-            context, peers, pool, executor.getSessions(), authenticator, directVoter, syncTime);
-    proposer =
-        new Proposer(
-            context, peers, pool, voter, directVoter, executor.getSessions(), authenticator);
-    clients = new Clients(context, executor, pool, proposer, authenticator);
+    fetcher = new BatchFetcher(context, peers);
+    ordering =
+        new Ordering(context, peers, executor.getSessions(), authenticator, this::offerBatch);
+    clients = new Clients(context, executor, ordering, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
   }
 
@@ -152,7 +134,7 @@ public final class ReplicaCore implements ReplicaHandler {
       installView(welcome.view(), nowNanos);
       delivery =
           new DeliveryQueue(
-              context, executor, application, readPredictor, fetcher, voter::isOpen, welcome);
+              context, executor, application, readPredictor, fetcher, ordering, welcome);
     }
   }
 
@@ -174,14 +156,11 @@ public final class ReplicaCore implements ReplicaHandler {
           context.isMember()
               || peers.areAllConnected()
               || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos);
-      if (delivery.applyEntries(executionRouter, isReadyToJoin, nowNanos)) {
-        proposer.reconsiderRequests(nowNanos);
-      }
-      fetcher.sendFetches(nowNanos);
+      delivery.applyEntries(executionRouter, isReadyToJoin, nowNanos);
+      fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.serveClients(nowNanos);
       if (context.isMember()) {
-        proposer.proposeBatches(delivery.getBacklogStartNanos(), nowNanos);
-        voter.castVotes(nowNanos);
+        ordering.poll(delivery.getBacklogStartNanos(), nowNanos);
       }
 
       peers.maintainLinks(nowNanos);
@@ -190,19 +169,20 @@ public final class ReplicaCore implements ReplicaHandler {
   }
 
   private void handleEntry(DeliveryQueue queue, LogEntry entry, long nowNanos) {
-    ProposedBatch batch = null;
-    if (queue.isLive(entry)) {
-      if (entry instanceof LogEntry.BatchCommitted commit) {
-        batch = voter.takeCommitted(commit, nowNanos);
-        if (commit.lane() == context.getSlot()) {
-          proposer.onOwnCommit(nowNanos);
-        }
-      } else if (entry instanceof LogEntry.ViewCommitted change) {
-        installView(change.view(), nowNanos);
-      }
+    if (entry instanceof LogEntry.BatchCommitted) {
+      peers.addFetchCredit();
+    } else if (entry instanceof LogEntry.ViewCommitted change && queue.isLive(entry)) {
+      installView(change.view(), nowNanos);
     }
-    directVoter.observeEntry(entry, nowNanos);
-    queue.addEntry(entry, batch, nowNanos);
+    queue.addEntry(entry, ordering.handleCommit(entry, nowNanos), nowNanos);
+  }
+
+  private boolean offerBatch(Digest digest, byte[] batch) {
+    boolean hasCommitted = delivery != null && delivery.hasCommitted(digest);
+    if (hasCommitted) {
+      fetcher.storeIfMissing(digest, batch);
+    }
+    return hasCommitted;
   }
 
   private void installView(View view, long nowNanos) {
@@ -214,8 +194,7 @@ public final class ReplicaCore implements ReplicaHandler {
     context.setView(view);
     ports.stateStore().updateView(view);
     peers.updateView(nowNanos);
-    voter.restartLanes(nowNanos);
-    proposer.restartLane(nowNanos);
+
     acceptedLinks.adoptWaitingPeers(nowNanos);
     clients.announceView(nowNanos);
     if (context.isMember() && !wasMember) {
@@ -230,18 +209,17 @@ public final class ReplicaCore implements ReplicaHandler {
     context.pollBy(nextTickNanos);
     acceptedLinks.closeOverdueLinks(nowNanos);
     clients.removeIdleAccounts(nowNanos);
-    pool.removeStale(nowNanos);
+    ordering.runTick(nowNanos);
     if (delivery != null) {
       markFaultySources();
       peers.runTick(nowNanos);
-      voter.accuseStuckLanes(nowNanos);
-      proposer.reconsiderRequests(nowNanos);
+
       int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
 
       boolean hearsQuorum = responsiveCount >= Thresholds.QUORUM;
       delivery.checkProgress(hearsQuorum, nowNanos);
       heartbeats.sendHeartbeat(
-          hearsQuorum, proposer.hasOpenBatch(), delivery.getBacklogStartNanos(), nowNanos);
+          hearsQuorum, ordering.awaitsCommit(), delivery.getBacklogStartNanos(), nowNanos);
       reportCounters(nowNanos);
     }
   }
@@ -268,25 +246,23 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class ExecutionRouter implements Executor.Listener {
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
-      directPolicy.countAnswered(request.request(), executor.getAppliedMicros());
 
       context
           .getCounters()
           .add(ReplicaCounter.APPLIED_MESSAGES, request.request().operations().size());
       if (context.isMember()) {
-        long latencyNanos = pool.removeAnswered(request, pollNanos);
+        long latencyNanos = ordering.handleAnswer(request, pollNanos);
         if (latencyNanos >= 0) {
           context.getCounters().recordLatency(latencyNanos);
         }
         clients.sendReply(request, reply);
-        proposer.reofferRequests(request.request().getClient(), pollNanos);
       }
     }
 
     @Override
     public void onWorkCharged(ClientId sender, long workNanos) {
       if (context.isMember()) {
-        pool.chargeWork(sender, workNanos, pollNanos);
+        ordering.chargeWork(sender, workNanos, pollNanos);
       }
     }
 
@@ -300,14 +276,12 @@ public final class ReplicaCore implements ReplicaHandler {
   private final class PeerRouter implements Peers.Listener {
     @Override
     public void onPeerConnected(int slot) {
-      proposer.sendOpenBatches(slot);
+      ordering.sendOpenBatches(slot);
     }
 
     @Override
     public void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos) {
-      if (!voter.addProposal(slot, proposal, nowNanos)) {
-        fetcher.offerLateProposal(slot, proposal.batch());
-      }
+      ordering.addProposal(slot, proposal.batch(), nowNanos);
     }
 
     @Override

@@ -7,13 +7,10 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
-import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
-import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
@@ -174,14 +171,8 @@ class DeliveryTest {
             2 * CHECKPOINT_INTERVAL_MICROS,
             0,
             false,
-            
             List.of(new Operation(kind, new byte[] {(byte) key})));
-    byte[] batch =
-        new Batch(
-                List.of(
-                    new SignedRequest(
-                        request, request.encode(), Digest.compute(request.encode()), signature)))
-            .encode();
+    byte[] batch = request.encode();
     batchLog.append(Digest.compute(batch), batch);
     core.onNotice(
         new LogEntry.BatchCommitted(

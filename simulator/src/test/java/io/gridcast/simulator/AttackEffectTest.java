@@ -11,9 +11,10 @@ import io.gridcast.simulator.check.InvariantViolation;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,11 +63,16 @@ class AttackEffectTest {
   }
 
   @Test
-  void equivocatorShowsProofToOnlyThreeMembers() {
+  void equivocatorsMakeThreeMembersFetch() {
+    long[] initialCounts =
+        IntStream.range(0, Thresholds.SLOT_COUNT).mapToLong(this::countFetches).toArray();
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
     group.measureLatencies(300 * Nanos.MILLISECOND);
 
-    assertThat(countCorrectMembersWith(ReplicaCounter.REJECTED_EQUIVOCATION)).isEqualTo(3);
+    assertThat(
+            IntStream.range(2, Thresholds.SLOT_COUNT)
+                .filter(slot -> countFetches(slot) > initialCounts[slot]))
+        .hasSize(3);
   }
 
   @Test
@@ -79,22 +85,14 @@ class AttackEffectTest {
   }
 
   @Test
-  void lanesThatProposeOutOfTurnGetOnlyTheirBudgets() {
+  void membersThatProposeOutOfTurnGetOnlyTheirBudgets() {
     List<Integer> lastRanks = List.of(5, 6);
     lastRanks.forEach(scenario::rebuildSlot);
-    int initialEntryCount = scenario.group.getLog().getEntries().size();
+    long initialBatchCount = countHostileBatches();
     group.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
     group.measureLatencies(3 * Nanos.SECOND);
 
-    assertThat(
-            scenario.group.getLog().getEntries().stream()
-                .skip(initialEntryCount)
-                .filter(
-                    entry ->
-                        entry instanceof LogEntry.BatchCommitted batch
-                            && lastRanks.contains(batch.lane()))
-                .count())
-        .isBetween(100L, 2L * (32 + 3 * 20 + 2));
+    assertThat(countHostileBatches() - initialBatchCount).isBetween(100L, 2L * (32 + 3 * 20 + 2));
   }
 
   @Test
@@ -150,6 +148,20 @@ class AttackEffectTest {
 
     assertThat(latencies[latencies.length - 1]).isLessThan(10 * Nanos.MILLISECOND);
     assertThat(countCorrectMembersWith(ReplicaCounter.ACCUSATIONS)).isZero();
+  }
+
+  /** Counts the committed batches that are neither direct nor proposed by slots 0 to 4. */
+  private long countHostileBatches() {
+    return group.countBatches()
+        - scenario.getReplica(0).getCounter(ReplicaCounter.DIRECT_VOTES)
+        - IntStream.range(0, 5)
+            .mapToLong(
+                slot -> scenario.getReplica(slot).getCounter(ReplicaCounter.PROPOSED_BATCHES))
+            .sum();
+  }
+
+  private long countFetches(int slot) {
+    return scenario.getReplica(slot).getCounter(ReplicaCounter.FETCHED_BATCHES);
   }
 
   private long countCorrectMembersWith(ReplicaCounter counter) {

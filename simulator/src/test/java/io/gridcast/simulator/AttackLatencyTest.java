@@ -45,7 +45,7 @@ class AttackLatencyTest {
   }
 
   @Test
-  void demotesProposersThatRaiseTheirDelaySlowly() {
+  void keepsTheMedianWhenProposersRaiseTheirDelaySlowly() {
     long normalNanos = getPercentile(group.measureLatencies(Nanos.SECOND), 50);
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
     assertTimely("SLOW ramp", 16 * Nanos.SECOND);
@@ -56,7 +56,7 @@ class AttackLatencyTest {
 
   @ParameterizedTest
   @EnumSource(HostileClient.Tactic.class)
-  void limitsAHostileClientAcrossAllLanes(HostileClient.Tactic tactic) {
+  void limitsAHostileClientAcrossAllMembers(HostileClient.Tactic tactic) {
     HostileClient client = group.startHostileClient(0, tactic);
     long initialBatchCount = group.countBatches();
 
@@ -67,7 +67,7 @@ class AttackLatencyTest {
   }
 
   @Test
-  void limitsHostileLanesThatCarryAnAccomplicesRequests() {
+  void limitsHostileProposersThatCarryAnAccomplicesRequests() {
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.FLOOD));
     group.startHostileClient(0, HostileClient.Tactic.LARGE);
 

@@ -17,9 +17,9 @@ class BrokenVariantTest {
   void randomSeedsCatchQuorumOfThree() throws IOException {
     assertSeedsCatch(
         "QUORUM",
-        "io.gridcast.wormhole.core.GroupTally",
-        "(tally), candidate) >= Thresholds.QUORUM",
-        "(tally), candidate) >= 3");
+        "io.gridcast.wormhole.core.DirectTally",
+        "voteCount >= Thresholds.QUORUM",
+        "voteCount >= 3");
   }
 
   @Test
@@ -30,17 +30,7 @@ class BrokenVariantTest {
 
   @Test
   void randomSeedsCatchTalliesThatOutliveTheirView() throws IOException {
-    assertSeedsCatch(
-        "QUORUM",
-        "io.gridcast.wormhole.core.GroupTally",
-        "Arrays.fill(undecidedNumbers, 0);",
-        """
-        Arrays.fill(undecidedNumbers, 0);
-        Arrays.stream(votes).flatMap(Arrays::stream).forEach(tally ->
-            Arrays.asList(tally).replaceAll(vote ->
-                vote == null || vote.viewNumber() != viewNumber - 1
-                    ? null : new Vote(viewNumber, vote.lane(), vote.number(), vote.digest())));
-        """);
+    assertSeedsCatch("QUORUM", "io.gridcast.wormhole.core.GroupTally", "directTally.clear();", "");
   }
 
   @Test
@@ -96,9 +86,9 @@ class BrokenVariantTest {
   @Test
   void scenarioCatchesTruncationOfBatchesWithOpenVotes() throws IOException {
     assertScenarioDoesNotConverge(
-        "votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint",
+        "votersKeepAProposalWhoseVoteFollowsAnUnappliedCheckpoint",
         "io.gridcast.replica.delivery.DeliveryQueue",
-        " || isOpenVote.test(digest)",
+        " || ordering.hasOpenVote(digest)",
         "");
   }
 
@@ -107,7 +97,7 @@ class BrokenVariantTest {
     assertScenarioDoesNotConverge(
         "votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint",
         "io.gridcast.replica.ordering.DirectVoter",
-        "return votedDigests.contains(digest);",
+        "return closedVotes.contains(digest);",
         "return false;");
   }
 

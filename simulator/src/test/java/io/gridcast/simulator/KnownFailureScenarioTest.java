@@ -1,12 +1,10 @@
 package io.gridcast.simulator;
 
-import io.gridcast.protocol.ReplicaCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
-import io.gridcast.protocol.Batch;
-import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.simulator.attack.AttackSchedule;
@@ -101,17 +99,12 @@ class KnownFailureScenarioTest {
     Scenario scenario = new Scenario();
     RawClient client = scenario.createRawClient();
     SignedRequest request = scenario.signUpdate(client, 1, 0);
-    byte[] batch = new Batch(List.of(request)).encode();
-    client.sendRequest(List.of(0), request);
-    scenario.waitUntil("the first commit", () -> scenario.countCommits(Digest.compute(batch)) == 1);
 
-    byte[] proposal =
-        new PeerFrame.Proposal(scenario.group.getLog().getView().number(), 0, batch).encode();
-    scenario.environment.getLinks().getLinks(scenario.compromiseReplica(6).getProcess()).stream()
-        .filter(link -> link.getRemoteProcess().getMachine().getIndex() < Thresholds.SLOT_COUNT)
-        .forEach(link -> link.send(proposal));
-    scenario.waitUntil(
-        "the second commit", () -> scenario.countCommits(Digest.compute(batch)) == 2);
+    client.sendRequest(List.of(0), request);
+    scenario.waitUntil("the first commit", () -> !client.getReplies().isEmpty());
+
+    Digest digest = scenario.injectProposal(6, Faults.ALL_HOSTS, request);
+    scenario.waitUntil("the second commit", () -> scenario.countCommits(digest) == 1);
     scenario.sendMessages(10);
 
     assertThat(client.getReplies()).hasSize(1);
@@ -265,9 +258,8 @@ class KnownFailureScenarioTest {
     scenario.sendMessages(50);
 
     scenario.assertTimely();
-    assertThat(client.getReplies())
-        .hasSize(1);
-assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.PROPOSED_BATCHES)).isPositive();
+    assertThat(client.getReplies()).hasSize(1);
+    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.PROPOSED_BATCHES)).isPositive();
   }
 
   @Test

@@ -2,20 +2,13 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.api.ClientId;
-import io.gridcast.client.Operations;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
-import io.gridcast.protocol.Batch;
-import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.protocol.StreamId;
 import io.gridcast.simulator.attack.Impostors;
-import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
@@ -25,16 +18,14 @@ import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedLink;
-import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -111,42 +102,13 @@ class RebuildScenarioTest {
   }
 
   @Test
-  void hostileVotersCannotGetALaneThatTheyStarveExcluded() {
-    Scenario scenario = new Scenario();
-    List.of(5, 6).forEach(host -> scenario.faults.cutPower(host, 0));
-    List<SimulatedReplica> hostiles =
-        List.of(scenario.compromiseReplica(3), scenario.compromiseReplica(4));
-    scenario.faults.partitionLinks(List.of(3, 4));
-    scenario.cell.runFor(5 * Nanos.SECOND);
-    RawClient client = scenario.createRawClient();
-    Operation operation = Operations.createLocate(StreamId.OUTBOX);
-    client.sendRequest(List.of(0), client.signRequest(1, 1, operation));
-    scenario.cell.runFor(3 * Nanos.SECOND);
-    RawClient favouredClient = scenario.createRawClient(2);
-SignedRequest favoured = favouredClient.signRequest(1, 1, operation);
-    Digest digest = Digest.compute(new Batch(List.of(favoured)).encode());
-
-    favouredClient.sendRequest(List.of(2), favoured);
-    for (SimulatedReplica hostile : hostiles) {
-      hostile.injectCall(
-          new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, 0, digest));
-      hostile.injectCall(new WormholeCall.Accusation(0, 1, AccusationReason.EQUIVOCATING));
-    }
-    scenario.cell.runFor(3 * Nanos.SECOND);
-
-    assertThat(scenario.countCommits(digest)).isOne();
-    CellStatus status = scenario.cell.getHost(0).getWormhole().orElseThrow().sampleStatus();
-    assertThat(status.groups().get(0).slots().get(0).suspicion()).isEmpty();
-  }
-
-  @Test
   void wipeDoesNotDestroyTheLastCopyOfABatch() {
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     RawClient client = scenario.createRawClient(2);
     client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 0));
     scenario.sendMessages(10);
     SignedRequest request = scenario.signUpdate(client, 2, 0);
-    Digest digest = Digest.compute(new Batch(List.of(request)).encode());
+    Digest digest = scenario.createProposal(2, request).digest();
     List<Fault> partitions = new ArrayList<>();
     scenario.group.addCommitListener(
         entry -> {
@@ -170,7 +132,8 @@ SignedRequest favoured = favouredClient.signRequest(1, 1, operation);
 
   @Test
   void wipeDoesNotDestroyTheLastCopyOfACheckpoint() {
-    Scenario scenario = new Scenario();
+    // The laggards would get direct batches from the clients, and compute the checkpoint.
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     scenario.sendMessages(10);
     List<Integer> laggards = List.of(4, 5, 6);
     List<Fault> pauses =
@@ -192,46 +155,16 @@ SignedRequest favoured = favouredClient.signRequest(1, 1, operation);
   }
 
   @Test
-  void votersKeepABatchWhoseVoteStaysOpenAcrossACheckpoint() {
-    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
-    List<Integer> voters = List.of(1, 2, 3);
-    SimulatedReplica hostile = scenario.compromiseReplica(4);
-    RawClient client = scenario.createRawClient(2);
-    // Each of these requests fills a segment, so no committed batch shares that of the second.
-    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 10_000));
-    scenario.cell.runFor(Nanos.SECOND);
-    SignedRequest request = scenario.signUpdate(client, 2, 10_000);
-    Digest digest = Digest.compute(new Batch(List.of(request)).encode());
-    Fault block =
-        Faults.blockTraffic(
-            scenario.environment.getLinks().getConditions(), List.of(2), List.of(0, 4, 5, 6));
-    client.sendRequest(List.of(2), request);
-    scenario.cell.runFor(10 * Nanos.MILLISECOND); // No other batch may enter its segment first.
-    long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
-    scenario.runTraffic(50, 1500 * Nanos.MILLISECOND);
-    assertThat(scenario.getCoverage("CHECKPOINT_COMMITTED")).isGreaterThan(checkpointCount);
-    assertThat(scenario.countCommits(digest)).isZero();
-
-    // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
-    scenario.cell.runFor(100 * Nanos.MILLISECOND);
-    voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
-    long batchNumber =
-        scenario.group.getLog().getEntries().stream()
-            .filter(entry -> entry instanceof LogEntry.BatchCommitted batch && batch.lane() == 2)
-            .count();
-    hostile.injectCall(
-        new WormholeCall.Vote(scenario.group.getLog().getView().number(), 2, batchNumber, digest));
-    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
-    voters.forEach(slot -> scenario.faults.killReplica(0, slot));
-    scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
-    scenario.faults.killReplica(0, 4);
-    block.end();
-
-    scenario.waitForConvergence();
+  void votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint() {
+    commitBatchAfterTruncation(true);
   }
 
   @Test
-  void votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint() {
+  void votersKeepAProposalWhoseVoteFollowsAnUnappliedCheckpoint() {
+    commitBatchAfterTruncation(false);
+  }
+
+  private static void commitBatchAfterTruncation(boolean isDirect) {
     Scenario scenario = new Scenario();
     List<Integer> voters = List.of(1, 2, 3);
     List<Integer> others = List.of(0, 4, 5, 6);
@@ -241,40 +174,35 @@ SignedRequest favoured = favouredClient.signRequest(1, 1, operation);
     scenario.cell.runFor(Nanos.SECOND);
 
     // The voters learn of a checkpoint, but lack the batch before it, so they truncate later.
-    Fault block =
-        Faults.blockTraffic(scenario.environment.getLinks().getConditions(), others, voters);
+    NetworkConditions conditions = scenario.environment.getLinks().getConditions();
+    Fault block = Faults.blockTraffic(conditions, others, voters);
+
     long checkpointCount = scenario.getCoverage("CHECKPOINT_COMMITTED");
     client.sendRequest(others, scenario.signUpdate(client, 2, 10_000));
     scenario.waitUntil(
         "the checkpoint", () -> scenario.getCoverage("CHECKPOINT_COMMITTED") > checkpointCount);
     scenario.cell.runFor(5 * Nanos.MILLISECOND);
 
-    // These direct votes fill a segment that holds no committed batch.
-    ClientId senderId = ClientId.ofSubstation(51);
-    scenario.group.getHistory().addHostileClient(senderId);
-    RawClient sender = RawClient.createWithNewKey(scenario.environment, scenario.group, senderId);
-    List<SignedRequest> requests = new ArrayList<>();
-    for (int session = 1; session <= Limits.SESSION_WINDOW; session++) {
-      requests.add(
-          sender.signRequest(session, 1, new Operation(Operation.Kind.QUERY, new byte[3000])));
+    // This batch fills a segment that holds no committed one. Applying the other body closes it.
+    SignedRequest request = scenario.signUpdate(client, 2, 10_000);
+    Digest digest = isDirect ? request.digest() : scenario.injectProposal(3, voters, request);
+    if (isDirect) {
+      client.sendRequest(voters, request);
+    } else {
+      scenario.getReplica(3).injectCall(scenario.createVote(digest));
     }
-    requests.forEach(request -> sender.sendRequest(voters, request));
-    Digest digest = Digest.compute(new Batch(List.of(requests.get(0))).encode());
     scenario.cell.runFor(60 * Nanos.MILLISECOND);
     block.end();
-    scenario.waitUntil(
-        "a lane's commit", () -> sender.getReplies().size() == voters.size() * requests.size());
+    scenario.cell.runFor(400 * Nanos.MILLISECOND);
+    // This one overwrites the segment, if that has been released.
+    client.sendRequest(Faults.ALL_HOSTS, scenario.signUpdate(client, 3, 10_000));
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    assertThat(List.of(1, 2)).allMatch(slot -> scenario.getReplica(slot).isCurrent());
     assertThat(scenario.countCommits(digest)).isZero();
 
     // The fourth vote commits the batch, and the voters lose their memory before they learn of it.
     voters.forEach(slot -> scenario.faults.pauseReplica(0, slot));
-    LogChecker log = scenario.group.getLog();
-    hostile.injectCall(
-        new WormholeCall.Vote(
-            log.getView().number(),
-            WormholeCall.Vote.DIRECT_LANE,
-            log.getCheckpoint().index(),
-            digest));
+    hostile.injectCall(scenario.createVote(digest));
     scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
     voters.forEach(slot -> scenario.faults.killReplica(0, slot));
     scenario.faults.killReplica(0, 4);

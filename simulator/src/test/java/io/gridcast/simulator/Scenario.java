@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.CellSettings;
@@ -24,6 +27,8 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** A scripted run. Every invariant of a random run is checked while it runs. */
@@ -141,12 +146,17 @@ final class Scenario {
   }
 
   /** Creates a client whose requests the test sends itself, with the integrity check in force. */
-  RawClient createRawClient() { return createRawClient(0); }
+  RawClient createRawClient() {
+    return createRawClient(0);
+  }
 
-RawClient createRawClient(int firstProposer) { return RawClient.createWithNewKey(environment, group, ClientId.ofSubstation(7 * Thresholds.SLOT_COUNT + firstProposer)); }
+  RawClient createRawClient(int firstProposer) {
+    return RawClient.createWithNewKey(
+        environment, group, ClientId.ofSubstation(7 * Thresholds.SLOT_COUNT + firstProposer));
+  }
 
   /** Signs an update of the client from {@link #createRawClient}, in session 1. */
-  SignedRequest signUpdate(RawClient client, long sequence,  int paddingBytes) {
+  SignedRequest signUpdate(RawClient client, long sequence, int paddingBytes) {
     HistoryChecker.Submission submission =
         group
             .getHistory()
@@ -156,7 +166,31 @@ RawClient createRawClient(int firstProposer) { return RawClient.createWithNewKey
                 TestMessage.Action.PUT,
                 1,
                 new byte[paddingBytes]);
-    return client.signRequest(1, sequence,  submission.getOperation());
+    return client.signRequest(1, sequence, submission.getOperation());
+  }
+
+  WormholeCall.Vote createVote(Digest digest) {
+    LogChecker log = group.getLog();
+    return new WormholeCall.Vote(
+        log.getView().number(), WormholeCall.Vote.DIRECT_LANE, log.getCheckpoint().index(), digest);
+  }
+
+  /** Returns the batch in which {@code slot} would propose {@code requests} now. */
+  EncodedBatch createProposal(int slot, SignedRequest... requests) {
+    return EncodedBatch.createProposal(slot, group.getLog().getEntries().size(), List.of(requests));
+  }
+
+  /** Compromises {@code slot}, sends a proposal on its links, and returns the batch's digest. */
+  Digest injectProposal(int slot, List<Integer> recipients, SignedRequest... requests) {
+    return injectProposal(slot, recipients, createProposal(slot, requests));
+  }
+
+  Digest injectProposal(int slot, List<Integer> recipients, EncodedBatch batch) {
+    byte[] frame = new PeerFrame.Proposal(batch.bytes()).encode();
+    environment.getLinks().getLinks(compromiseReplica(slot).getProcess()).stream()
+        .filter(link -> recipients.contains(link.getRemoteProcess().getMachine().getIndex()))
+        .forEach(link -> link.send(frame));
+    return batch.digest();
   }
 
   /** Returns the status as the last host alone sees it. */

@@ -31,7 +31,7 @@ class WideAreaAttackTest {
   }
 
   @Test
-  void meetsTheDeadlineWhenABurstMovesToTheLanesOfSlowProposers() {
+  void meetsTheDeadlineInABurstWithSlowMembers() {
     AttackedGroup group = new AttackedGroup(SETTINGS, 14);
     group.startAttack(
         AttackedGroup.HOSTILE_SLOTS,

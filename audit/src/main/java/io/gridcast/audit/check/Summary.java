@@ -31,7 +31,6 @@ public final class Summary {
                     "PHASE (* = deadline promised)",
                     "SECONDS",
                     "CALLS",
-                    
                     "FAILED",
                     "LATE",
                     "P99 MS",
@@ -64,13 +63,12 @@ public final class Summary {
   private static String formatPhase(Phase phase, History history, Map<Long, Call> callsById) {
     List<Long> latenciesMicros = new ArrayList<>();
     int failedCount = 0;
-    
+
     for (Completion completion : history.completions()) {
       long invokeMicros = Objects.requireNonNull(callsById.get(completion.id())).invokeMicros();
       if (phase.containsTime(invokeMicros)) {
         latenciesMicros.add(completion.returnMicros() - invokeMicros);
         failedCount += completion.isApplied() ? 0 : 1;
-        
       }
     }
     Collections.sort(latenciesMicros);
@@ -81,7 +79,6 @@ public final class Summary {
         (phase.deadlinePromised() ? "* " : "  ") + phase.name(),
         (phase.endMicros() - phase.startMicros()) / 1e6,
         callCount,
-        
         failedCount,
         latenciesMicros.stream().filter(latency -> latency > Checker.DEADLINE_MICROS).count(),
         callCount == 0 ? 0 : latenciesMicros.get(callCount * 99 / 100) / 1e3,

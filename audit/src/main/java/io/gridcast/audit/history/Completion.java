@@ -17,7 +17,6 @@ public record Completion(
     long timestampMicros,
     long version,
     long value,
-    
     String error) {
   /** What the client's documentation says of the message after this completion. */
   public enum Outcome {

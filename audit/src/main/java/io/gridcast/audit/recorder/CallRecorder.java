@@ -35,8 +35,6 @@ import java.util.function.Function;
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
 
-  
-
   private record Answer(long version, long value) {}
 
   private record Request(byte[] payload, long value, Function<byte[], Answer> decoder) {}
@@ -186,7 +184,6 @@ final class CallRecorder {
         result.timestampMicros(),
         answer.version,
         answer.value,
-        
         error);
   }
 

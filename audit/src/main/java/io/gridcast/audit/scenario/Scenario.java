@@ -1,7 +1,5 @@
 package io.gridcast.audit.scenario;
 
-import io.gridcast.protocol.ReplicaCounter;
-import java.util.EnumSet;
 import static io.gridcast.hostile.AttackKind.CENSOR;
 import static io.gridcast.hostile.AttackKind.CORRUPT_STATE;
 import static io.gridcast.hostile.AttackKind.EQUIVOCATE;
@@ -15,7 +13,6 @@ import static io.gridcast.hostile.AttackKind.SILENT;
 import static io.gridcast.hostile.AttackKind.SLOW;
 import static io.gridcast.hostile.AttackKind.STOLEN_KEYS;
 
-import io.gridcast.audit.history.Completion;
 import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.recorder.Clock;
@@ -38,6 +35,7 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileReplicaMain;
 import io.gridcast.hostile.Impostor;
 import io.gridcast.hostile.StolenKeys;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,6 +44,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -57,7 +56,7 @@ public final class Scenario {
   private static final int REBUILD_INTERVAL_SECONDS = 20;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
   private static final long POLL_MILLIS = 100;
-private static final int MIN_BATCHES_PER_PATH = 20;
+  private static final int MIN_BATCHES_PER_PATH = 20;
 
   /**
    * The result of a run.
@@ -75,8 +74,9 @@ private static final int MIN_BATCHES_PER_PATH = 20;
   private final StallReporter stallReporter = new StallReporter();
   private final List<Phase> phases = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private final Set<ReplicaCounter> unusedPaths = EnumSet.of(ReplicaCounter.DIRECT_VOTES, ReplicaCounter.PROPOSED_BATCHES);
-private long phaseStartMicros = Clock.readMicros();
+  private final Set<ReplicaCounter> unusedPaths =
+      EnumSet.of(ReplicaCounter.DIRECT_VOTES, ReplicaCounter.PROPOSED_BATCHES);
+  private long phaseStartMicros = Clock.readMicros();
 
   private Scenario(LocalCell cell, Adversary adversary) {
     this.cell = cell;
@@ -377,7 +377,7 @@ private long phaseStartMicros = Clock.readMicros();
     while (Clock.readMicros() < deadlineMicros) {
       DeploymentStatus status = cell.getStatus();
       adversary.updateOrders(status.groups());
-recordOrderingPaths(status);
+      recordOrderingPaths(status);
       if (condition.test(status)) {
         return true;
       }
@@ -387,12 +387,19 @@ recordOrderingPaths(status);
   }
 
   private void recordOrderingPaths(DeploymentStatus status) {
-status.groups().stream().flatMap(group -> group.replicas().stream()).forEach(replica -> unusedPaths.removeIf(counter -> replica.getCounter(counter) >= MIN_BATCHES_PER_PATH));
-}
+    status.groups().stream()
+        .flatMap(group -> group.replicas().stream())
+        .forEach(
+            replica ->
+                unusedPaths.removeIf(
+                    counter -> replica.getCounter(counter) >= MIN_BATCHES_PER_PATH));
+  }
 
-private void checkOrderingPaths() {
-unusedPaths.forEach(counter -> failures.add("no replica's counter=" + counter + " reached " + MIN_BATCHES_PER_PATH));
-}
+  private void checkOrderingPaths() {
+    unusedPaths.forEach(
+        counter ->
+            failures.add("no replica's counter=" + counter + " reached " + MIN_BATCHES_PER_PATH));
+  }
 
   private void checkAttackEffects() {
     System.err.println("most actions of one hostile replica: " + adversary.getMaxActionCounts());

@@ -301,13 +301,7 @@ class CheckerTest {
     calls.add(new Call(id, 0, client, kind, 0, 0, id, id, timeMicros, timeMicros + SECOND_MICROS));
     completions.add(
         new Completion(
-            id,
-            Completion.Outcome.APPLIED,
-            timeMicros + 1000,
-            id,
-            timeMicros,
-            version,
-            value, ""));
+            id, Completion.Outcome.APPLIED, timeMicros + 1000, id, timeMicros, version, value, ""));
     if (!kind.isQuery()) {
       addEvent(groupStream, id, client, 0);
     }

@@ -1,6 +1,5 @@
 package io.gridcast.bench.load;
 
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.bench.RunClock;
@@ -12,7 +11,6 @@ import io.gridcast.bench.history.HistorySpool;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.history.RecordDigest;
 import io.gridcast.bench.workload.Workload;
-import io.gridcast.client.ClientStatus;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GridcastException;
@@ -26,6 +24,7 @@ import io.gridcast.client.StreamStart;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Member;
@@ -165,10 +164,16 @@ final class GroupDriver {
         && !hasPendingCalls();
   }
 
-  /** Returns the slots in the order in which they propose the first console's requests, with non-members last. */
-List<Integer> rankSlots() {
-View view = clients.values().iterator().next().getStatus().view();
-return IntStream.range(0, Thresholds.SLOT_COUNT).mapToObj(rank -> ProposerOrder.getSlot(group, ClientId.ofConsole(0), rank)).sorted(Comparator.comparing(slot -> !view.isMember(slot))).toList();
+  /**
+   * Returns the slots in the order in which they propose the first console's requests, with
+   * non-members last.
+   */
+  List<Integer> rankSlots() {
+    View view = clients.values().iterator().next().getStatus().view();
+    return IntStream.range(0, Thresholds.SLOT_COUNT)
+        .mapToObj(rank -> ProposerOrder.getSlot(group, ClientId.ofConsole(0), rank))
+        .sorted(Comparator.comparing(slot -> !view.isMember(slot)))
+        .toList();
   }
 
   CompletableFuture<Call> submitNow(PlannedMessage message) {

@@ -12,11 +12,9 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
-import io.gridcast.replica.ordering.Proposer;
-import io.gridcast.replica.ordering.RequestPool;
+import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.ViewCertificate;
@@ -40,9 +38,6 @@ public final class Clients {
   /** A revoked client is still told so, but at a hundredth of the rate. */
   private static final int REVOKED_FRAME_COST = 100;
 
-  /** A refusal takes a batch, but only each replica's own budget pays for it. */
-  private static final int EVICTED_REQUEST_COST = 16;
-
   /** It closes the link, and the client's next one costs a handshake. */
   private static final int MALFORMED_FRAME_COST = 200;
 
@@ -50,8 +45,7 @@ public final class Clients {
 
   private final ReplicaContext context;
   private final Executor executor;
-  private final RequestPool pool;
-  private final Proposer proposer;
+  private final Ordering ordering;
   private final Authenticator authenticator;
   private final LeaseBroker leases;
   private final RosterSynchronizer roster;
@@ -64,18 +58,13 @@ public final class Clients {
   private byte @Nullable [] viewUpdate;
 
   public Clients(
-      ReplicaContext context,
-      Executor executor,
-      RequestPool pool,
-      Proposer proposer,
-      Authenticator authenticator) {
+      ReplicaContext context, Executor executor, Ordering ordering, Authenticator authenticator) {
     this.context = context;
     this.executor = executor;
-    this.pool = pool;
-    this.proposer = proposer;
+    this.ordering = ordering;
     this.authenticator = authenticator;
     this.leases = new LeaseBroker(context);
-    this.roster = new RosterSynchronizer(context, executor.getSessions(), proposer);
+    this.roster = new RosterSynchronizer(context, executor.getSessions(), ordering);
     this.subscriptions = new Subscriptions(context, executor);
   }
 
@@ -220,7 +209,7 @@ public final class Clients {
   }
 
   private boolean hasPoolRoom(ClientAccount account, long nowNanos) {
-    return pool.hasRoom(account.client, account.links.size(), nowNanos);
+    return ordering.hasRoom(account.client, account.links.size(), nowNanos);
   }
 
   private void dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
@@ -245,17 +234,13 @@ public final class Clients {
       return;
     }
     sender.session = request.session();
-    Sessions.SequenceStatus status = executor.getSessions().getSequenceStatus(request);
-    if (status == Sessions.SequenceStatus.EVICTED) {
-      sender.account.frameBudget.take(EVICTED_REQUEST_COST, nowNanos);
-    }
-    if (status == Sessions.SequenceStatus.CONSUMED) {
+    if (!executor.getSessions().getSequenceStatus(request).canApply()) {
       byte[] reply = executor.getSessions().findReply(signed);
       if (reply != null) {
         sender.account.byteBudget.take(reply.length, nowNanos);
         send(sender, reply);
       }
-    } else if (!proposer.addRequest(signed, nowNanos)) {
+    } else if (!ordering.addRequest(signed, false, nowNanos)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
     }
   }

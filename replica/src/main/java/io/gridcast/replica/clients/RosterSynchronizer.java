@@ -8,7 +8,7 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
-import io.gridcast.replica.ordering.Proposer;
+import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.Decoder;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -22,14 +22,14 @@ final class RosterSynchronizer {
 
   private final ReplicaContext context;
   private final Sessions sessions;
-  private final Proposer proposer;
+  private final Ordering ordering;
   private final ArrayDeque<RosterUpdate> pendingUpdates;
   private long submitAtNanos = Long.MIN_VALUE;
 
-  RosterSynchronizer(ReplicaContext context, Sessions sessions, Proposer proposer) {
+  RosterSynchronizer(ReplicaContext context, Sessions sessions, Ordering ordering) {
     this.context = context;
     this.sessions = sessions;
-    this.proposer = proposer;
+    this.ordering = ordering;
     this.pendingUpdates = new ArrayDeque<>(context.getPorts().hostRoster());
   }
 
@@ -39,7 +39,7 @@ final class RosterSynchronizer {
       SignedRequest signed = pendingUpdates.getFirst().getSignedRequest();
       if (sessions.getSequenceStatus(signed.request()).canApply()) {
         if (context.isDue(submitAtNanos, nowNanos)) {
-          proposer.addRequest(signed, nowNanos);
+          ordering.addRequest(signed, false, nowNanos);
           submitAtNanos = nowNanos + RETRY_NANOS;
           context.pollBy(submitAtNanos);
         }

@@ -3,23 +3,18 @@ package io.gridcast.replica.delivery;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.ordering.ProposedBatch;
-import io.gridcast.replica.ordering.RequestPool;
+import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
@@ -31,64 +26,53 @@ public final class BatchFetcher {
 
   /** Hostile proposers can withhold this many batches from a member at once. */
   private static final int MAX_SEARCHES_WITHOUT_BACKLOG =
-      Thresholds.MAX_HOSTILE * Budgets.LANE_WINDOW;
+      Thresholds.MAX_HOSTILE * OrderingLimits.MAX_OPEN_BATCHES;
 
   /** Delays each retry, so that a long backlog does not multiply its own traffic. */
   private static final long BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final int WAIT_NANOS_PER_LOAD_BYTE = 20;
-  private static final long MAX_LOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+  private static final long MAX_LOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** The state of the search for one batch. */
   private static final class Search {
-    final int lane;
     long startNanos;
-    long nextAttemptNanos;
+
+    /** When the last attempt was made, or the search began. */
+    long attemptNanos;
+
+    long timeoutNanos;
     int attemptCount;
     int askedSlots;
 
-    Search(int lane, long nextAttemptNanos) {
-      this.lane = lane;
-      this.nextAttemptNanos = nextAttemptNanos;
+    Search(long timeoutNanos, long nowNanos) {
+      this.timeoutNanos = timeoutNanos;
+      this.attemptNanos = nowNanos;
     }
   }
 
   private final ReplicaContext context;
   private final Peers peers;
-  private final RequestPool pool;
+
   private final BatchLog batchLog;
-  private final LongSupplier commitNanos;
+
   private final Map<Digest, Search> searches = new LinkedHashMap<>();
 
   /** For each slot, the fetches that it has not answered. An answer beyond that is waste. */
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
 
-  /** For each lane, whether its last missing batch had to be fetched. */
-  private final boolean[] isWithholding = new boolean[WormholeCall.Vote.DIRECT_LANE + 1];
-
   private int firstSourceSlot;
 
-  /** {@code commitNanos} is the group's recent commit time. */
-  public BatchFetcher(
-      ReplicaContext context, Peers peers, RequestPool pool, LongSupplier commitNanos) {
-    this.commitNanos = commitNanos;
-    this.pool = pool;
+  public BatchFetcher(ReplicaContext context, Peers peers) {
     this.context = context;
     this.peers = peers;
     this.batchLog = context.getPorts().batchLog();
   }
 
-  /** Takes a proposal that came too late for a vote. It may be a batch that is missing. */
-  public void offerLateProposal(int lane, byte[] batch) {
-    isWithholding[lane] = false;
-    if (!searches.isEmpty()) {
-      storeBatch(Digest.compute(batch), batch);
+  /** Takes a batch that has arrived after its commit. */
+  public void storeIfMissing(Digest digest, byte[] batch) {
+    if (searches.remove(digest) != null) {
+      batchLog.append(digest, batch);
     }
-  }
-
-  /** Takes the batch of a request from its client. Returns whether it had committed already. */
-  public boolean offerDirectBatch(ProposedBatch batch) {
-    return !searches.isEmpty() && storeBatch(batch.getDigest(), batch.getBytes()) != null;
   }
 
   public void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos) {
@@ -104,8 +88,7 @@ public final class BatchFetcher {
       peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_STATE);
       return;
     }
-    Search search = Objects.requireNonNull(storeBatch(fetched.digest(), fetched.batch()));
-    isWithholding[search.lane] = search.lane != WormholeCall.Vote.DIRECT_LANE;
+    storeIfMissing(fetched.digest(), fetched.batch());
     context.getCounters().increment(ReplicaCounter.FETCHED_BATCHES);
     // A member asks its last supplier first. A joiner spreads its many fetches over the peers.
     firstSourceSlot = context.isMember() ? slot : firstSourceSlot;
@@ -123,37 +106,32 @@ public final class BatchFetcher {
     }
   }
 
-  /** Sends the fetches that are due for the oldest missing batches. */
-  public void sendFetches(long nowNanos) {
+  /**
+   * Sends the fetches that are due for the oldest missing batches.
+   *
+   * @param loadNanos how long commits take. Under load a missing batch is most likely in a socket's
+   *     buffer, and copies would queue behind it.
+   */
+  public void sendFetches(long loadNanos, long nowNanos) {
     if (searches.isEmpty()) {
       return;
     }
+    long loadWaitNanos = Math.min(MAX_LOAD_WAIT_NANOS, loadNanos / 2);
     List<Digest> oldest = searches.keySet().stream().limit(MAX_OUTSTANDING).toList();
     for (Digest digest : oldest) {
       Search search = Objects.requireNonNull(searches.get(digest));
-      if (context.isDue(search.nextAttemptNanos, nowNanos)) {
+      if (context.isDue(search.attemptNanos + search.timeoutNanos + loadWaitNanos, nowNanos)) {
         attemptFetch(digest, search, nowNanos);
+        context.pollBy(nowNanos + search.timeoutNanos + loadWaitNanos);
       }
     }
   }
 
   void startSearch(LogEntry.BatchCommitted entry, long nowNanos) {
-    // A quorum often commits before the slowest member has read the proposal.
-    long graceNanos = isWithholding[entry.lane()] ? 0 : context.getSettings().hedgeDelayNanos() / 2;
+    // A quorum often commits before the slowest member has read the batch.
     searches.computeIfAbsent(
         entry.digest(),
-        digest -> new Search(entry.lane(), nowNanos + graceNanos + getLoadWaitNanos()));
-  }
-
-  /**
-   * Under load a missing batch is most likely in a socket's buffer, and copies would queue behind
-   * it.
-   */
-  private long getLoadWaitNanos() {
-    return Math.min(
-        MAX_LOAD_WAIT_NANOS,
-        pool.measureLoadBytes() * WAIT_NANOS_PER_LOAD_BYTE
-            + (context.isMember() ? commitNanos.getAsLong() / 2 : 0));
+        digest -> new Search(context.getSettings().hedgeDelayNanos() / 2, nowNanos));
   }
 
   void endSearch(Digest digest) {
@@ -176,7 +154,7 @@ public final class BatchFetcher {
     } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS) {
       byte[] batch = batchLog.readFromPredecessor(digest);
       if (batch != null) {
-        storeBatch(digest, batch);
+        storeIfMissing(digest, batch);
         context.pollBy(nowNanos);
         return;
       }
@@ -193,11 +171,10 @@ public final class BatchFetcher {
     byte[] frame = new PeerFrame.Fetch(digest).encode();
     for (int offset = 0; offset < Thresholds.SLOT_COUNT && sourceCount > 0; offset++) {
       int slot = (firstSourceSlot + offset) % Thresholds.SLOT_COUNT;
-      boolean isLikelySource =
-          peers.isResponsive(slot, nowNanos) && (slot != search.lane || !context.isMember());
+
       if (slot != context.getSlot()
           && (search.askedSlots & 1 << slot) == 0
-          && (isLikelySource || !isFirstAttempt)) {
+          && (peers.isResponsive(slot, nowNanos) || !isFirstAttempt)) {
         peers.send(slot, frame);
         search.askedSlots |= 1 << slot;
         unansweredCounts[slot] = Math.min(unansweredCounts[slot] + 1, 4 * MAX_OUTSTANDING);
@@ -208,20 +185,10 @@ public final class BatchFetcher {
       firstSourceSlot = (firstSourceSlot + 1) % Thresholds.SLOT_COUNT;
     }
     long timeoutNanos =
-        context.getSettings().hedgeDelayNanos()
-            + (hasBacklog ? BACKLOG_WAIT_NANOS : 0)
-            + getLoadWaitNanos();
+        context.getSettings().hedgeDelayNanos() + (hasBacklog ? BACKLOG_WAIT_NANOS : 0);
     int doublingCount = isFirstAttempt ? 0 : Math.min(search.attemptCount + 2, 10);
     search.attemptCount++;
-    search.nextAttemptNanos = nowNanos + Math.min(MAX_RETRY_NANOS, timeoutNanos << doublingCount);
-    context.pollBy(search.nextAttemptNanos);
-  }
-
-  private @Nullable Search storeBatch(Digest digest, byte[] batch) {
-    Search search = searches.remove(digest);
-    if (search != null) {
-      batchLog.append(digest, batch);
-    }
-    return search;
+    search.attemptNanos = nowNanos;
+    search.timeoutNanos = Math.min(MAX_RETRY_NANOS, timeoutNanos << doublingCount);
   }
 }

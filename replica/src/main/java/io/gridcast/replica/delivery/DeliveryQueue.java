@@ -7,16 +7,15 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.ActiveApplication;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
-import io.gridcast.replica.ordering.ProposedBatch;
+import io.gridcast.replica.ordering.EncodedBatch;
+import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,16 +39,19 @@ public final class DeliveryQueue {
   private static final int MAX_STALLED_RESTORE_TICKS = 15;
   private static final int MAX_STALLED_FETCH_TICKS = 2;
 
-  private record Queued(LogEntry entry, @Nullable ProposedBatch batch, long arrivalNanos) {}
+  private record Queued(LogEntry entry, @Nullable EncodedBatch batch, long arrivalNanos) {}
 
-  private record Loaded(
-      LogEntry entry, List<SignedRequest> requests, int batchBytes, long arrivalNanos) {}
+  private record Loaded(LogEntry entry, @Nullable Batch batch, int batchBytes, long arrivalNanos) {
+    List<SignedRequest> getRequests() {
+      return batch == null ? List.of() : batch.requests();
+    }
+  }
 
   private final ReplicaContext context;
   private final Executor executor;
   private final ActiveApplication application;
   private final BatchFetcher fetcher;
-  private final Predicate<Digest> isOpenVote;
+  private final Ordering ordering;
   private final WormholeNotice.Welcome welcome;
   private final Checkpoints checkpoints;
   private final Prefetcher prefetcher;
@@ -78,13 +80,13 @@ public final class DeliveryQueue {
       ActiveApplication application,
       ReadPredictor predictor,
       BatchFetcher fetcher,
-      Predicate<Digest> isOpenVote,
+      Ordering ordering,
       WormholeNotice.Welcome welcome) {
     this.context = context;
     this.executor = executor;
     this.application = application;
     this.fetcher = fetcher;
-    this.isOpenVote = isOpenVote;
+    this.ordering = ordering;
     this.welcome = welcome;
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
     this.prefetcher = new Prefetcher(context, predictor);
@@ -99,8 +101,13 @@ public final class DeliveryQueue {
     return entry.index() > welcome.viewIndex();
   }
 
+  /** Returns whether {@code digest} has committed. It may forget commits before the last void. */
+  public boolean hasCommitted(Digest digest) {
+    return retention.isKept(digest);
+  }
+
   /** Queues the next entry, with its batch if that is at hand. */
-  public void addEntry(LogEntry entry, @Nullable ProposedBatch batch, long nowNanos) {
+  public void addEntry(LogEntry entry, @Nullable EncodedBatch batch, long nowNanos) {
     if (countUnapplied() == MAX_ENTRIES) {
       throw new IllegalStateException(
           "unappliedEntryCount=" + MAX_ENTRIES + ": too far behind the group");
@@ -108,7 +115,7 @@ public final class DeliveryQueue {
     if (entry instanceof LogEntry.BatchCommitted commit) {
       retention.onCommitted(commit);
       if (batch != null) {
-        context.getPorts().batchLog().append(commit.digest(), batch.getBytes());
+        context.getPorts().batchLog().append(commit.digest(), batch.bytes());
         fetcher.endSearch(commit.digest());
       } else if (!context.getPorts().batchLog().contains(commit.digest())) {
         fetcher.startSearch(commit, nowNanos);
@@ -119,20 +126,20 @@ public final class DeliveryQueue {
         && entry.index() >= welcome.viewIndex()) {
       checkpoints.pinForJoiners(change.view());
     }
-    ProposedBatch cached = cachedBytes < MAX_CACHED_BYTES ? batch : null;
-    cachedBytes += cached == null ? 0 : cached.getBytes().length;
+    EncodedBatch cached = cachedBytes < MAX_CACHED_BYTES ? batch : null;
+    cachedBytes += cached == null ? 0 : cached.bytes().length;
     queue.add(new Queued(entry, cached, nowNanos));
   }
 
   /**
-   * Applies what it can, and returns whether that was anything.
+   * Applies what it can.
    *
    * @param isReadyToJoin whether the rest of the replica is ready for admission
    */
-  public boolean applyEntries(Executor.Listener listener, boolean isReadyToJoin, long nowNanos) {
+  public void applyEntries(Executor.Listener listener, boolean isReadyToJoin, long nowNanos) {
     if (!isRestored) {
       if (!context.getPorts().stateStore().isRestored()) {
-        return false;
+        return;
       }
       isRestored = true;
       executor.resumeFrom(welcome.checkpoint().index());
@@ -161,7 +168,6 @@ public final class DeliveryQueue {
     }
     syncReporter.sendReport();
     appliedReporter.reportIfIdle(nowNanos);
-    return workCount > 0;
   }
 
   /** Returns when the oldest unapplied entry arrived, or {@code Long.MAX_VALUE}. */
@@ -252,18 +258,18 @@ public final class DeliveryQueue {
       if (!needsPrefetch) {
         return;
       }
-      prefetcher.startPrefetch(next.entry, next.requests, nowNanos);
+      prefetcher.startPrefetch(next.entry, next.getRequests(), nowNanos);
     }
   }
 
   /** Removes the head of {@code queue}, or returns null if its batch is missing. */
   private @Nullable Loaded loadNextEntry(long nowNanos) {
     Queued next = queue.getFirst();
-    List<SignedRequest> requests = List.of();
+    Batch batch = null;
     int batchBytes = 0;
     if (next.batch != null) {
-      requests = next.batch.getRequests();
-      batchBytes = next.batch.getBytes().length;
+      batch = next.batch.batch();
+      batchBytes = next.batch.bytes().length;
       cachedBytes -= batchBytes;
     } else if (next.entry instanceof LogEntry.BatchCommitted commit) {
       byte[] bytes = context.getPorts().batchLog().read(commit.digest());
@@ -272,11 +278,11 @@ public final class DeliveryQueue {
         return null;
       }
       // Correct members decoded it before they voted. Validating it again could split the group.
-      requests = Decoder.decode(bytes, Batch::readFrom).requests();
+      batch = Batch.decode(bytes, commit.digest());
       batchBytes = bytes.length;
     }
     queue.removeFirst();
-    return new Loaded(next.entry, requests, batchBytes, next.arrivalNanos);
+    return new Loaded(next.entry, batch, batchBytes, next.arrivalNanos);
   }
 
   /** Returns the amount of work done. */
@@ -288,7 +294,7 @@ public final class DeliveryQueue {
     }
     prefetcher.onOldestApplied();
     appliedReporter.reportBefore(entry, nowNanos);
-    executor.applyEntry(entry, oldest.requests, listener);
+    executor.applyEntry(entry, oldest.getRequests(), listener);
     if (entry instanceof LogEntry.ApplicationActivated activation) {
       application.activateVersion(activation.version());
       followsActivation = true;
@@ -296,8 +302,11 @@ public final class DeliveryQueue {
     syncReporter.onApplied(entry);
     if (context.isMember()) {
       followUpEntry(entry);
+      if (oldest.batch != null) {
+        ordering.handleApplied(oldest.batch, entry.timestampMicros(), nowNanos);
+      }
     }
-    return 1 + oldest.requests.size();
+    return 1 + oldest.getRequests().size();
   }
 
   private void followUpEntry(LogEntry entry) {
@@ -313,7 +322,7 @@ public final class DeliveryQueue {
       context
           .getPorts()
           .batchLog()
-          .truncate(digest -> retention.isKept(digest) || isOpenVote.test(digest));
+          .truncate(digest -> retention.isKept(digest) || ordering.hasOpenVote(digest));
     }
   }
 }

@@ -201,15 +201,13 @@ public final class Executor {
   private void applyRequest(
       SignedRequest signed, LogEntry.BatchCommitted entry, Listener listener) {
     Request request = signed.request();
-    Sessions.SequenceStatus sequenceStatus = sessions.getSequenceStatus(request);
-    if (sequenceStatus == Sessions.SequenceStatus.CONSUMED
-        || sequenceStatus == Sessions.SequenceStatus.EARLY) {
+    if (sessions.getSequenceStatus(request) != Sessions.SequenceStatus.NEXT) {
       return;
     }
     List<Outcome> outcomes = new ArrayList<>(request.operations().size());
     ReplicaFrame.Status status;
     boolean isSessionless = RosterUpdate.isSessionless(request);
-    if (sequenceStatus == Sessions.SequenceStatus.NEXT && request.sequence() == 1) {
+    if (request.sequence() == 1) {
       // The credential proves as much as a roster update, which may not have arrived.
       sessions.applyRosterEntry(
           new RosterEntry(request.getClient(), request.credential().generation(), true));
@@ -217,11 +215,7 @@ public final class Executor {
     if (isSessionless) {
       status = ReplicaFrame.Status.APPLIED;
       RosterUpdate.decodeEntries(request).forEach(sessions::applyRosterEntry);
-    } else if (sequenceStatus == Sessions.SequenceStatus.REVOKED) {
-      status = ReplicaFrame.Status.REVOKED;
-    } else if (sequenceStatus == Sessions.SequenceStatus.EVICTED) {
-      status = ReplicaFrame.Status.SESSION_EVICTED;
-      outcomes.add(new Outcome(false, sessions.describeEviction(request)));
+
     } else if (Expiry.hasPassed(
         request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
       status = ReplicaFrame.Status.EXPIRED;
@@ -236,14 +230,9 @@ public final class Executor {
     }
     byte[] reply =
         new ReplicaFrame.Reply(
-                signed.digest(),
-                entry.index(),
-                entry.timestampMicros(),
-                
-                status,
-                outcomes)
+                signed.digest(), entry.index(), entry.timestampMicros(), status, outcomes)
             .encode();
-    if (sequenceStatus == Sessions.SequenceStatus.NEXT && !isSessionless) {
+    if (!isSessionless) {
       sessions.consumeSequence(request, entry.index(), reply);
     }
     listener.onReply(signed, reply);

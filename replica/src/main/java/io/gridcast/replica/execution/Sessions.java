@@ -3,6 +3,7 @@ package io.gridcast.replica.execution;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterEntry;
@@ -89,9 +90,22 @@ public final class Sessions {
     return credential.generation() < loadRecord(credential.client()).minGeneration;
   }
 
-  /** Returns the encoded reply that {@code signed} got when it applied, if it is still kept. */
+  /**
+   * Returns the encoded reply that {@code signed} got when it applied, if it is still kept, or its
+   * refusal. A refusal is final, so it needs no log entry.
+   */
   public byte @Nullable [] findReply(SignedRequest signed) {
     Request request = signed.request();
+    SequenceStatus status = getSequenceStatus(request);
+    if (status == SequenceStatus.REVOKED) {
+      return new ReplicaFrame.Reply(signed.digest(), 0, 0, ReplicaFrame.Status.REVOKED, List.of())
+          .encode();
+    } else if (status == SequenceStatus.EVICTED) {
+      List<Outcome> outcomes = List.of(new Outcome(false, describeEviction(request)));
+      return new ReplicaFrame.Reply(
+              signed.digest(), 0, 0, ReplicaFrame.Status.SESSION_EVICTED, outcomes)
+          .encode();
+    }
     ClientId client = request.getClient();
     ClientRecord.Session session = loadRecord(client).findSession(request);
     if (session == null) {
@@ -153,7 +167,7 @@ public final class Sessions {
   }
 
   /** Returns the value that explains a {@code SESSION_EVICTED} reply. */
-  byte[] describeEviction(Request request) {
+  private byte[] describeEviction(Request request) {
     ClientRecord record = loadRecord(request.getClient());
     return new Encoder(16).putLong(record.getFloor(request)).putLong(record.evictedIndex).toBytes();
   }

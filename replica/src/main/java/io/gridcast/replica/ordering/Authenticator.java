@@ -48,8 +48,7 @@ public final class Authenticator {
     return isValid(request.request().credential()) && hasValidSignature(request);
   }
 
-  /** Checks the signature alone. It changes nothing, so any thread may call it. */
-  boolean hasValidSignature(SignedRequest request) {
+  private boolean hasValidSignature(SignedRequest request) {
     return request.hasValidSignature(
         RosterUpdate.isSessionless(request.request())
             ? RosterUpdate.ANY_HISTORY

@@ -1,35 +1,28 @@
 package io.gridcast.replica.ordering;
 
-import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
+/** A smoothed mean of a delay. */
+final class DelayEstimate {
+  private long meanNanos;
+  private boolean hasNewSample;
 
-/** The smallest of the last few samples of a delay, so that one outlier changes nothing. */
-public final class DelayEstimate {
-  private static final long VALID_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Without new samples the estimate halves this often, so that an overload's end is noticed. */
-  private static final long HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private final long[] sampleNanos = new long[3];
-  private int nextIndex;
-  private long validUntilNanos = Long.MIN_VALUE;
-
-  void addSample(long delayNanos, long nowNanos) {
-    if (nowNanos > validUntilNanos) {
-      Arrays.fill(sampleNanos, 0);
-    }
-    sampleNanos[nextIndex] = delayNanos;
-    nextIndex = (nextIndex + 1) % sampleNanos.length;
-    validUntilNanos = nowNanos + VALID_NANOS;
+  void addSample(long delayNanos) {
+    // One stall delays many requests at once, and must not count as a lasting load.
+    long maxNanos =
+        Math.min(
+            OrderingLimits.MAX_DELAY_NANOS,
+            2 * meanNanos + OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS);
+    long errorNanos = Math.min(delayNanos, maxNanos) - meanNanos;
+    meanNanos += errorNanos / (errorNanos > 0 ? 8 : 4);
+    hasNewSample = true;
   }
 
-  /** Returns the estimate, or 0 without recent samples. */
-  long getNanos(long nowNanos) {
-    if (nowNanos > validUntilNanos) {
-      return 0;
-    }
-    long ageNanos = Math.max(0, nowNanos - (validUntilNanos - VALID_NANOS));
-    return Math.min(sampleNanos[0], Math.min(sampleNanos[1], sampleNanos[2]))
-        >> (ageNanos / HALF_LIFE_NANOS);
+  /** Halves an estimate that had no sample since the last call, so an overload's end is noticed. */
+  void decayIfIdle() {
+    meanNanos /= hasNewSample ? 1 : 2;
+    hasNewSample = false;
+  }
+
+  long getNanos() {
+    return meanNanos;
   }
 }

@@ -1,231 +1,155 @@
 package io.gridcast.replica.ordering;
 
-import io.gridcast.api.ClientId;
-import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Runs this replica's own lane: paces its batches, and retransmits them until they are decided. */
-public final class Proposer {
-  /** Below the voters' budget, so that a correct lane never waits at a wormhole. */
-  private static final int BATCHES_PER_SECOND = Budgets.LANE_VOTES_PER_SECOND * 4 / 5;
-
-  private static final int BATCH_BURST = 8;
-
-  /** Queueing below this, as beside a state transfer, is not worth delaying a lone request for. */
-  private static final int OVERLOAD_HEDGE_DELAYS = 3;
-
-  private static final long MAX_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
-
-  /** With one more batch of any size, this fits the buffer that each voter has for the lane. */
-  private static final int MAX_OPEN_BYTES =
-      Lane.MAX_BUFFERED_BYTES / 2 - Limits.MAX_BATCH_BYTES / 2;
-
-  private static final long MIN_RETRANSMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final long MAX_RETRANSMIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private static final int RETRANSMIT_NANOS_PER_BYTE = 100;
-
+/** Puts the requests that are due in batches, and sends each until it commits or is voided. */
+final class Proposer {
+  /** {@code dueNanos} is when its first request fell due. */
   private record OpenBatch(
-      byte[] frame, List<RequestPool.Entry> entries, boolean isHedge, long proposedNanos) {}
+      EncodedBatch encoded, byte[] frame, List<PendingRequest> requests, long dueNanos) {
+    boolean hasPendingRequest() {
+      return requests.stream().anyMatch(pending -> pending.state != State.REMOVED);
+    }
+  }
 
   private final ReplicaContext context;
   private final Peers peers;
-  private final RequestPool pool;
-  private final Voter voter;
-  private final DirectVoter directVoter;
-  private final Lane lane;
-  private final HedgePolicy hedgePolicy;
+  private final ProposalSchedule schedule;
   private final BatchSelector selector;
-  private final TokenBucket pacing;
-  private final TokenBucket retransmitBudget;
-  private final ArrayDeque<OpenBatch> openBatches = new ArrayDeque<>();
+  private final Voter voter;
+  private final TokenBucket resendBudget;
+  private final Map<Digest, OpenBatch> openBatches = new LinkedHashMap<>();
+  private int openBytes;
+  private long nextBatchNanos = Allowance.NEVER;
+  private long sentNanos;
+  private long backoffNanos;
 
-  private long nextSelectionNanos = Long.MAX_VALUE;
-  private boolean wasFull;
-  private long lastProposedNanos = Long.MIN_VALUE;
-  private long retransmittedNanos = Long.MIN_VALUE;
-
-  public Proposer(
+  Proposer(
       ReplicaContext context,
       Peers peers,
-      RequestPool pool,
-      Voter voter,
-      DirectVoter directVoter,
-      Sessions sessions,
-      Authenticator authenticator) {
+      ProposalSchedule schedule,
+      BatchSelector selector,
+      Voter voter) {
     this.context = context;
     this.peers = peers;
-    this.pool = pool;
+    this.schedule = schedule;
+    this.selector = selector;
     this.voter = voter;
-    this.directVoter = directVoter;
-    this.retransmitBudget = Peers.createRepairBudget(context.getPorts().clock().getAsLong());
-    this.lane = voter.getLane(context.getSlot());
-    this.hedgePolicy = new HedgePolicy(context, peers, voter);
-    this.selector = new BatchSelector(context, pool, sessions, authenticator, hedgePolicy);
-    this.pacing =
-        new TokenBucket(BATCHES_PER_SECOND, BATCH_BURST, context.getPorts().clock().getAsLong());
+    resendBudget = Peers.createRepairBudget(context.getPorts().clock().getAsLong());
   }
 
-  /** Takes a request from its client's own link. Returns false if it is pending already. */
-  public boolean addRequest(SignedRequest signed, long nowNanos) {
-    RequestPool.Entry entry = pool.add(signed, nowNanos);
-    if (entry == null) {
-      return false;
+  boolean isOpen(Digest digest) {
+    return openBatches.containsKey(digest);
+  }
+
+  boolean awaitsCommit() {
+    return openBatches.values().stream().anyMatch(OpenBatch::hasPendingRequest);
+  }
+
+  /** Closes the batch that has committed, and returns it if it is this member's. */
+  @Nullable EncodedBatch takeCommitted(Digest digest, long nowNanos) {
+    OpenBatch batch = openBatches.remove(digest);
+    if (batch == null) {
+      return null;
     }
-    directVoter.offerRequest(entry, nowNanos);
-    long dueNanos = entry.proposeFromNanos;
-    if (dueNanos <= nowNanos) {
-      selector.prepareEntry(entry);
-      hedgePolicy.assessLanes(nowNanos);
-      dueNanos = hedgePolicy.getDueNanos(entry, Long.MIN_VALUE);
+    openBytes -= batch.frame.length;
+    restartResendTimer(nowNanos);
+    if (batch.hasPendingRequest()) { // Voters may hold back a needless batch, which is not load.
+      schedule.proposalTime.addSample(nowNanos - batch.dueNanos);
     }
-    nextSelectionNanos = Math.min(nextSelectionNanos, dueNanos);
-    return true;
+    return batch.encoded;
   }
 
-  /**
-   * Offers the successors of an answered request to the direct votes again. Members that applied it
-   * earlier have voted for them, and they would otherwise wait for the timeout.
-   */
-  public void reofferRequests(ClientId client, long nowNanos) {
-    for (RequestPool.Entry entry : pool.getEntries(client)) {
-      if (!entry.isCandidate
-          && !entry.isProposed
-          && entry.sighting.getVotedLanes(context.getView()) == 0) {
-        directVoter.offerRequest(entry, nowNanos);
-      }
-    }
-  }
-
-  /** Notes that a session has advanced, which may let its next request be proposed. */
-  public void reconsiderRequests(long nowNanos) {
-    nextSelectionNanos = pool.getQueues().isEmpty() ? Long.MAX_VALUE : nowNanos;
-  }
-
-  public boolean hasOpenBatch() {
-    return !openBatches.isEmpty();
-  }
-
-  /** Notes that the oldest open batch has committed. */
-  public void onOwnCommit(long nowNanos) {
-    OpenBatch committed = openBatches.pollFirst();
-    if (committed != null) {
-      hedgePolicy.recordOwnCommit(nowNanos - committed.proposedNanos, nowNanos);
-    }
-    reconsiderRequests(nowNanos);
-  }
-
-  /** Makes the requests of the batches that a view has voided available again. */
-  public void restartLane(long nowNanos) {
-    for (OpenBatch batch : openBatches) {
-      batch.entries.forEach(entry -> entry.isProposed = false);
-    }
+  /** Closes all batches. Their requests go first in the next ones. */
+  void handleVoid(long nowNanos) {
+    selector.returnRequests(
+        openBatches.values().stream().flatMap(batch -> batch.requests.stream()).toList(), nowNanos);
     openBatches.clear();
-    reconsiderRequests(nowNanos);
+    openBytes = 0;
   }
 
-  /** Sends the open batches to a peer whose link has just opened. */
-  public void sendOpenBatches(int slot) {
-    openBatches.forEach(batch -> peers.send(slot, batch.frame));
+  void sendOpenBatches(int slot) {
+    openBatches.values().forEach(batch -> peers.send(slot, batch.frame));
   }
 
-  /**
-   * Proposes what is due.
-   *
-   * @param backlogStartNanos when the oldest unapplied entry arrived. A hedge that fell due later
-   *     waits, since its request may have committed.
-   */
-  public void proposeBatches(long backlogStartNanos, long nowNanos) {
-    while (nextSelectionNanos != Long.MAX_VALUE
-        && hasWindow()
-        && context.isDue(Math.max(nextSelectionNanos, getPacedNanos(nowNanos)), nowNanos)) {
-      // One hedge at a time, so that slow disks do not lead to ever more batches.
-      boolean mayHedge = openBatches.stream().noneMatch(OpenBatch::isHedge);
-      BatchSelector.Selection selection =
-          selector.selectRequests(mayHedge ? backlogStartNanos : Long.MIN_VALUE, nowNanos);
-      nextSelectionNanos = selection.nextDueNanos();
-      if (!selection.entries().isEmpty()) {
-        pacing.take(1, nowNanos);
-        wasFull = selection.isFull();
-        lastProposedNanos = nowNanos;
+  void proposeBatches(long nowNanos) {
+    // The byte limit leaves a voter's buffer room for batches whose commits it has not read.
+    while (selector.hasRequests()
+        && openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
+        && 2 * openBytes + Limits.MAX_BATCH_BYTES <= OrderingLimits.MAX_BUFFERED_BYTES
+        && context.isDue(nextBatchNanos, nowNanos)) {
+      BatchSelector.Selection selection = selector.selectRequests(nowNanos);
+      if (!selection.requests().isEmpty()) {
         proposeBatch(selection, nowNanos);
       }
     }
-    retransmitBatches(nowNanos);
-  }
-
-  /**
-   * When commits queue, a batch waits for the open one, so that more requests share it. In an
-   * overload batches are spaced even when none is open, which leaves the hosts some slack.
-   */
-  private long getPacedNanos(long nowNanos) {
-    long pacedNanos = nowNanos + pacing.getWaitNanos(1, nowNanos);
-    long queueingNanos = hedgePolicy.getQueueingNanos();
-    long overloadNanos =
-        queueingNanos - OVERLOAD_HEDGE_DELAYS * context.getSettings().hedgeDelayNanos();
-    long spacingNanos = Math.max(openBatches.isEmpty() ? 0 : queueingNanos, 2 * overloadNanos);
-    return wasFull
-        ? pacedNanos
-        : Math.max(pacedNanos, lastProposedNanos + Math.min(MAX_SPACING_NANOS, spacingNanos));
-  }
-
-  private boolean hasWindow() {
-    return openBatches.size() < Budgets.LANE_WINDOW && lane.getBufferedBytes() <= MAX_OPEN_BYTES;
+    if (!openBatches.isEmpty()) {
+      resendBatches(nowNanos);
+    }
   }
 
   private void proposeBatch(BatchSelector.Selection selection, long nowNanos) {
-    List<SignedRequest> requests = new ArrayList<>();
-    int encodedSize = Batch.HEADER_BYTES;
-    for (RequestPool.Entry entry : selection.entries()) {
-      entry.isProposed = true;
-      requests.add(entry.signed);
-      voter.chargeRequest(entry, nowNanos);
-      encodedSize += entry.signed.getEncodedSize();
+    EncodedBatch encoded =
+        EncodedBatch.createProposal(
+            context.getSlot(),
+            voter.getLastIndex(),
+            selection.requests().stream().map(pending -> pending.signed).toList());
+    byte[] frame = new PeerFrame.Proposal(encoded.bytes()).encode();
+    if (openBatches.isEmpty()) {
+      restartResendTimer(nowNanos);
     }
-    ProposedBatch batch = new ProposedBatch(new Batch(requests), encodedSize);
-    long number = lane.nextNumber + openBatches.size();
-    lane.batches.put(number, batch);
-    byte[] frame =
-        new PeerFrame.Proposal(context.getView().number(), number, batch.getBytes()).encode();
-    openBatches.add(new OpenBatch(frame, selection.entries(), selection.isHedge(), nowNanos));
+    openBatches.put(
+        encoded.digest(),
+        new OpenBatch(encoded, frame, selection.requests(), selection.dueNanos()));
+    openBytes += frame.length;
     peers.multicast(frame);
+    voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
-    context.getCounters().add(ReplicaCounter.HEDGED_BATCHES, selection.isHedge() ? 1 : 0);
+    if (selection.requests().stream()
+        .allMatch(pending -> schedule.getRank(pending, nowNanos) > 0)) {
+      context.getCounters().increment(ReplicaCounter.HEDGED_BATCHES);
+    }
+    // Slow commits space the batches, so that they grow under load. A full one cannot grow.
+    long loadNanos = selector.hasRequests() ? 0 : schedule.getLocalNanos(schedule.proposalTime) / 3;
+    nextBatchNanos =
+        Math.max(
+                nextBatchNanos,
+                nowNanos - OrderingLimits.MAX_OPEN_BATCHES * OrderingLimits.BATCH_INTERVAL_NANOS)
+            + Math.max(
+                OrderingLimits.BATCH_INTERVAL_NANOS,
+                Math.min(loadNanos, OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS));
+  }
+
+  private void restartResendTimer(long nowNanos) {
+    sentNanos = nowNanos;
+    backoffNanos = 0;
   }
 
   /** A peer drops a proposal that is beyond its buffer, and a full link skips it. */
-  private void retransmitBatches(long nowNanos) {
-    OpenBatch oldest = openBatches.peekFirst();
-    if (oldest == null) {
-      return;
-    }
-    long sentNanos = Math.max(oldest.proposedNanos, retransmittedNanos);
+  private void resendBatches(long nowNanos) {
     long timeoutNanos =
-        MIN_RETRANSMIT_NANOS
-            + 8 * context.getSettings().hedgeDelayNanos()
-            + 2 * Math.max(hedgePolicy.getQueueingNanos(), oldest.entries.get(0).backlogNanos)
-            + (long) lane.getBufferedBytes() * RETRANSMIT_NANOS_PER_BYTE;
-    long backoffNanos = Math.min(MAX_RETRANSMIT_NANOS, sentNanos - oldest.proposedNanos);
-    if (context.isDue(sentNanos + Math.max(timeoutNanos, backoffNanos), nowNanos)
-        && context.isDue(nowNanos + retransmitBudget.getWaitNanos(0, nowNanos), nowNanos)) {
-      for (OpenBatch batch : openBatches) {
-        retransmitBudget.take(Peers.getWasteMicros(batch.frame.length), nowNanos);
+        Math.max(backoffNanos, 2 * ProposalSchedule.getTimeoutNanos(schedule.proposalTime));
+    if (context.isDue(sentNanos + timeoutNanos, nowNanos)
+        && context.isDue(nowNanos + resendBudget.getWaitNanos(0, nowNanos), nowNanos)) {
+      for (OpenBatch batch : openBatches.values()) {
+        resendBudget.take(Peers.getWasteMicros(batch.frame.length), nowNanos);
         peers.multicast(batch.frame);
+        voter.addVote(batch.encoded.digest(), batch.encoded.bytes());
       }
-      retransmittedNanos = nowNanos;
-      context.pollBy(nowNanos + timeoutNanos);
+      sentNanos = nowNanos;
+      backoffNanos = Math.min(OrderingLimits.MAX_DELAY_NANOS, 2 * timeoutNanos);
+      context.pollBy(nowNanos + backoffNanos);
     }
   }
 }

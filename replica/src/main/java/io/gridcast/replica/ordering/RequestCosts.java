@@ -13,8 +13,6 @@ import java.util.concurrent.TimeUnit;
  * on it.
  */
 public final class RequestCosts {
-  /** What one client's requests may cost in one batch. It bounds how long they hold up others. */
-  private static final long MAX_BATCH_SHARE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
   private static final long REQUESTS_PER_SECOND = 400;
@@ -25,19 +23,25 @@ public final class RequestCosts {
   private static final long CONTENDED_COMMANDS_PER_SECOND = 15_000;
   private static final long PENALIZED_REQUESTS_PER_SECOND = 100;
   private static final long PENALIZED_BYTES_PER_SECOND = 2 << 20;
+
+  /** A nanosecond of applying costs this many: a client gets a fifth of the thread. */
+  private static final int WORK_PRICE = 5;
+
+  private static final int CONTENDED_SUBSTATION_WORK_PRICE = 20;
+
   private static final int MAX_LIGHT_OPERATIONS = 8;
   private static final int MAX_LIGHT_BYTES = 4096;
 
   private final Map<ClientId, Long> shareNanos = new HashMap<>();
 
-  /** Returns the cost by the limit that {@code signed} uses most of; see {@link Contention}. */
+  /** Returns the cost by the limit that {@code signed} uses most of. */
   static long getCostNanos(SignedRequest signed, boolean isContended) {
     long bytesPerSecond =
         signed.request().getClient().role() == Role.SUBSTATION
             ? SUBSTATION_BYTES_PER_SECOND
             : OTHER_BYTES_PER_SECOND;
     long contendedOperationsPerSecond =
-        hasPriority(signed) ? CONTENDED_COMMANDS_PER_SECOND : CONTENDED_OPERATIONS_PER_SECOND;
+        isCommand(signed) ? CONTENDED_COMMANDS_PER_SECOND : CONTENDED_OPERATIONS_PER_SECOND;
     return Math.max(
         NANOS_PER_SECOND / REQUESTS_PER_SECOND,
         Math.max(
@@ -57,7 +61,7 @@ public final class RequestCosts {
   }
 
   /** Returns whether it is urgent, and from a role that may send commands. */
-  static boolean hasPriority(SignedRequest signed) {
+  static boolean isCommand(SignedRequest signed) {
     return signed.request().urgent() && signed.request().getClient().role() != Role.SUBSTATION;
   }
 
@@ -66,20 +70,24 @@ public final class RequestCosts {
         && signed.request().operations().size() <= MAX_LIGHT_OPERATIONS;
   }
 
-  /**
-   * Returns whether a client that has {@code usedNanos} in a batch may add more. Its first request
-   * always fits.
-   */
-  static boolean fitsShare(long usedNanos, long costNanos) {
-    return usedNanos == 0 || usedNanos + costNanos <= MAX_BATCH_SHARE_NANOS;
+  /** Returns the cost of {@code workNanos} of applying. */
+  static long getWorkCostNanos(ClientId client, long workNanos, boolean isContended) {
+    return workNanos
+        * (isContended && client.role() == Role.SUBSTATION
+            ? CONTENDED_SUBSTATION_WORK_PRICE
+            : WORK_PRICE);
   }
 
   /** Counts {@code signed} toward one batch, unless that would exceed its client's share. */
   public boolean tryAddRequest(SignedRequest signed) {
-    ClientId client = signed.request().getClient();
+    return tryAddCost(signed.request().getClient(), getCostNanos(signed, false));
+  }
+
+  /** A client's first request always fits. */
+  boolean tryAddCost(ClientId client, long costNanos) {
     long usedNanos = shareNanos.getOrDefault(client, 0L);
-    long costNanos = getCostNanos(signed, false);
-    if (!fitsShare(usedNanos, costNanos)) {
+
+    if (usedNanos > 0 && usedNanos + costNanos > OrderingLimits.MAX_BATCH_SHARE_NANOS) {
       return false;
     }
     shareNanos.put(client, usedNanos + costNanos);

@@ -10,7 +10,6 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.Request;
@@ -77,7 +76,6 @@ final class ExecutorFixture implements StateMachine, Executor.Listener {
             Transaction.NO_EXPIRY,
             0,
             false,
-            
             Collections.nCopies(count, new Operation(kind, payload)));
     byte[] body = request.encode();
     return new SignedRequest(request, body, Digest.compute(body), signature);

@@ -16,7 +16,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.ReplicaFrame.Status;
@@ -151,7 +150,7 @@ class ExecutorTest {
     }
     commit(createUpdate(1, 2));
     commit(createUpdate(100, 1));
-    Reply replayed = commit(createUpdate(2, 1)).get(0);
+    Reply replayed = findRefusal(createUpdate(2, 1));
     assertThat(replayed.status()).isEqualTo(Status.SESSION_EVICTED);
     assertThat(replayed.outcomes().get(0).value())
         .isEqualTo(new Encoder(16).putLong(2).putLong(2).toBytes());
@@ -163,7 +162,7 @@ class ExecutorTest {
     for (int offset = 0; offset <= Limits.MAX_SESSIONS_PER_CLIENT; offset++) {
       commit(createUpdate((1L << 62) - offset, 1));
     }
-    assertThat(commit(createUpdate(7, 1)).get(0).status()).isEqualTo(Status.SESSION_EVICTED);
+    assertThat(findRefusal(createUpdate(7, 1)).status()).isEqualTo(Status.SESSION_EVICTED);
     generation = 2;
     assertThat(commit(createUpdate(7, 1)).get(0).status()).isEqualTo(Status.APPLIED);
     assertThat(commit(createUpdate((1L << 62) - Limits.MAX_SESSIONS_PER_CLIENT, 1)).get(0).status())
@@ -275,7 +274,7 @@ class ExecutorTest {
         .isFalse();
     assertThat(commit(createUpdate(1, 2)).get(0).status()).isEqualTo(Status.APPLIED);
     commit(createRequest(ADMINISTRATOR, 1, 1, Operation.Kind.REVOKE, payload));
-    assertThat(commit(createUpdate(1, 3)).get(0).status()).isEqualTo(Status.REVOKED);
+    assertThat(findRefusal(createUpdate(1, 3)).status()).isEqualTo(Status.REVOKED);
     assertThat(executor.maySubscribe(createUpdate(1, 1).request().credential(), StreamId.OUTBOX))
         .isFalse();
   }
@@ -288,8 +287,8 @@ class ExecutorTest {
       commit(createUpdate(session, 1));
     }
     commit(createRosterUpdate(ADMINISTRATOR, new RosterEntry(CLIENT, 2, false)));
-    assertThat(commit(request).get(0).status()).isEqualTo(Status.SESSION_EVICTED);
-    assertThat(commit(createUpdate(1000, 1)).get(0).status()).isEqualTo(Status.REVOKED);
+    assertThat(findRefusal(request).status()).isEqualTo(Status.SESSION_EVICTED);
+    assertThat(findRefusal(createUpdate(1000, 1)).status()).isEqualTo(Status.REVOKED);
   }
 
   @Test
@@ -310,7 +309,7 @@ class ExecutorTest {
     SignedRequest earlier = createUpdate(1, 1);
     generation = 2;
     commit(createUpdate(2, 1));
-    assertThat(commit(earlier).get(0).status()).isEqualTo(Status.REVOKED);
+    assertThat(findRefusal(earlier).status()).isEqualTo(Status.REVOKED);
   }
 
   @Test
@@ -393,10 +392,15 @@ class ExecutorTest {
             nowMicros + 1_000_000,
             0,
             false,
-            
             List.of(new Operation(kind, payload)));
     return new SignedRequest(
         request, request.encode(), Digest.compute(request.encode()), signature);
+  }
+
+  private Reply findRefusal(SignedRequest request) {
+    assertThat(commit(request)).isEmpty();
+    return (Reply)
+        Decoder.decode(executor.getSessions().findReply(request), ReplicaFrame::readFrom);
   }
 
   private List<Reply> commit(SignedRequest... requests) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
@@ -23,8 +22,7 @@ class AuthenticatorTest {
         Credential.issue(identity, 0, ClientId.ofConsole(0), 0, identity.getKey());
     SignedRequest signed =
         SignedRequest.sign(
-            new Request(
-                credential, 1, 1, Long.MAX_VALUE, 0, false,  List.of()),
+            new Request(credential, 1, 1, Long.MAX_VALUE, 0, false, List.of()),
             new HistoryId(1),
             identity);
     Authenticator authenticator =

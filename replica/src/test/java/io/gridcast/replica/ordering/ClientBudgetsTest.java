@@ -6,28 +6,25 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClientBudgetsTest {
   private static final long MILLI = 1_000_000;
-  private static final int OWN_LANE = 0;
+
   private static final ClientId HEAVY_CLIENT = ClientId.ofSubstation(1);
 
-  private final ClientBudgets budgets = new ClientBudgets(OWN_LANE);
+  private final ClientBudgets budgets = new ClientBudgets();
 
   @Test
-  void sharesOneAllowanceAmongAllLanes() {
+  void delaysAClientBeyondItsBurst() {
     for (int count = 0; count < 7 * 40; count++) {
-      budgets.chargeRequest(createRequest(HEAVY_CLIENT, 1, 10), count % 7, true, 0);
+      budgets.chargeClient(createRequest(HEAVY_CLIENT, 1, 10), 0);
     }
 
     // 280 requests cost 700 ms, and the burst is 400 ms.
@@ -49,19 +46,19 @@ class ClientBudgetsTest {
   }
 
   @Test
-  void chargesRepeatedRequestsToTheLaneAndNotToTheClient() {
+  void chargesRepeatedRequestsToTheProposerAndNotToTheClient() {
     for (int count = 0; count < 1000; count++) {
-      budgets.chargeRequest(createRequest(HEAVY_CLIENT, 1, 10), 3, false, 0);
+      budgets.chargeProposer(3, createRequest(HEAVY_CLIENT, 1, 10), 0);
     }
 
     assertThat(budgets.getReadyNanos(HEAVY_CLIENT)).isNegative();
-    assertThat(budgets.getLaneWaitNanos(HEAVY_CLIENT, 3, 0)).isPositive();
-    assertThat(budgets.getLaneWaitNanos(HEAVY_CLIENT, 4, 0)).isZero();
+    assertThat(budgets.getProposerReadyNanos(3, HEAVY_CLIENT)).isPositive();
+    assertThat(budgets.getProposerReadyNanos(4, HEAVY_CLIENT)).isNegative();
   }
 
   @Test
-  void neverHoldsBackACorrectLaneWhileContentionComesAndGoes() {
-    ClientBudgets voter = new ClientBudgets(1);
+  void neverHoldsBackACorrectProposerWhileContentionComesAndGoes() {
+    ClientBudgets voter = new ClientBudgets();
     SignedRequest heavy = createRequest(HEAVY_CLIENT, Limits.MAX_OPERATIONS_PER_REQUEST, 10);
     int proposedCount = 0;
     for (long nowNanos = 0; nowNanos < 20_000 * MILLI; nowNanos += MILLI) {
@@ -73,9 +70,9 @@ class ClientBudgetsTest {
       }
       if (budgets.getReadyNanos(HEAVY_CLIENT) <= nowNanos) {
         proposedCount++;
-        assertThat(voter.getLaneWaitNanos(HEAVY_CLIENT, OWN_LANE, nowNanos)).isZero();
-        budgets.chargeRequest(heavy, OWN_LANE, true, nowNanos);
-        voter.chargeRequest(heavy, OWN_LANE, true, nowNanos);
+        assertThat(voter.getProposerReadyNanos(0, HEAVY_CLIENT)).isLessThanOrEqualTo(nowNanos);
+        budgets.chargeClient(heavy, nowNanos);
+        voter.chargeProposer(0, heavy, nowNanos);
       }
     }
 
@@ -87,11 +84,11 @@ class ClientBudgetsTest {
   void raisesThePriceOnlyForOtherClientsLightRequests() {
     SignedRequest heavy = createRequest(HEAVY_CLIENT, 250, 10);
     budgets.recordAnswered(createRequest(HEAVY_CLIENT, 1, 10), 0);
-    assertThat(budgets.getCostNanos(heavy, 0)).isEqualTo(5 * MILLI);
+    assertThat(budgets.estimateShareNanos(heavy, 0)).isEqualTo(5 * MILLI);
 
     budgets.recordAnswered(createRequest(ClientId.ofConsole(0), 1, 10), 0);
-    assertThat(budgets.getCostNanos(heavy, 0)).isEqualTo(50 * MILLI);
-    assertThat(budgets.getCostNanos(heavy, 3000 * MILLI)).isEqualTo(5 * MILLI);
+    assertThat(budgets.estimateShareNanos(heavy, 0)).isEqualTo(50 * MILLI);
+    assertThat(budgets.estimateShareNanos(heavy, 3000 * MILLI)).isEqualTo(5 * MILLI);
   }
 
   @Test
@@ -101,22 +98,6 @@ class ClientBudgetsTest {
     assertThat(countAdmitted(ClientId.ofSubstation(3), 1))
         .as("60 MB/s offered")
         .isBetween(200, 260);
-  }
-
-  @Test
-  void resumesTheLanesInRoundRobinOrderAfterADebt() {
-    List<Long> delayMillis = new ArrayList<>();
-    for (int slot = 0; slot < 7; slot++) {
-      ClientBudgets replica = new ClientBudgets(slot);
-      assertThat(replica.getResumeNanos(HEAVY_CLIENT, 3 * MILLI)).isNegative();
-      for (int count = 0; count < 200; count++) {
-        replica.chargeRequest(createRequest(HEAVY_CLIENT, 1, 10), 4, true, 0);
-      }
-      delayMillis.add(
-          (replica.getResumeNanos(HEAVY_CLIENT, 3 * MILLI) - replica.getReadyNanos(HEAVY_CLIENT))
-              / MILLI);
-    }
-    assertThat(delayMillis).containsExactly(6L, 9L, 12L, 15L, 18L, 0L, 3L);
   }
 
   @Test
@@ -138,14 +119,14 @@ class ClientBudgetsTest {
 
   /** Offers requests of 60 kB for 5 s, beside another client's light ones. */
   private static int countAdmitted(ClientId client, int intervalMillis) {
-    ClientBudgets proposer = new ClientBudgets(OWN_LANE);
+    ClientBudgets proposer = new ClientBudgets();
     SignedRequest large = createRequest(client, 1, 60_000);
     int admittedCount = 0;
     for (long nowNanos = 0; nowNanos < 5000 * MILLI; nowNanos += intervalMillis * MILLI) {
       proposer.recordAnswered(createRequest(ClientId.ofConsole(0), 1, 10), nowNanos);
       if (proposer.getReadyNanos(client) <= nowNanos) {
         admittedCount++;
-        proposer.chargeRequest(large, OWN_LANE, true, nowNanos);
+        proposer.chargeClient(large, nowNanos);
       }
     }
     return admittedCount;
@@ -161,7 +142,6 @@ class ClientBudgetsTest {
             Long.MAX_VALUE,
             0,
             false,
-            
             Collections.nCopies(
                 operationCount, new Operation(Operation.Kind.UPDATE, new byte[payloadBytes])));
     return new SignedRequest(

@@ -16,7 +16,6 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
-import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /** An authorized client that floods, equivocates, and sends partial and badly signed multicasts. */
@@ -109,8 +108,7 @@ public final class RandomHostileClient {
                     new byte[0])
                 .encode()
             : random.nextBytes(random.nextInt(16));
-    return client.signRequest(
-        session, sequence, new Operation(kind, payload));
+    return client.signRequest(session, sequence, new Operation(kind, payload));
   }
 
   private byte[] createOtherFrame() {

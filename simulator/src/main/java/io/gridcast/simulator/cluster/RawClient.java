@@ -4,7 +4,6 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
@@ -51,9 +50,11 @@ public final class RawClient {
     return new RawClient(environment, group, group.issueCredential(id, signer.getKey()), signer);
   }
 
-  public ClientId getId() { return credential.client(); }
+  public ClientId getId() {
+    return credential.client();
+  }
 
-public SimulatedProcess getProcess() {
+  public SimulatedProcess getProcess() {
     return process;
   }
 
@@ -63,18 +64,9 @@ public SimulatedProcess getProcess() {
   }
 
   /** Signs a request that never expires. */
-  public SignedRequest signRequest(
-      long session, long sequence,  Operation... operations) {
+  public SignedRequest signRequest(long session, long sequence, Operation... operations) {
     return SignedRequest.sign(
-        new Request(
-            credential,
-            session,
-            sequence,
-            Long.MAX_VALUE,
-            0,
-            false,
-            
-            List.of(operations)),
+        new Request(credential, session, sequence, Long.MAX_VALUE, 0, false, List.of(operations)),
         group.getHistoryId(),
         signer);
   }

@@ -135,8 +135,7 @@ public final class SimulatedClient {
     for (int count = 0; count <= Limits.MAX_SESSIONS_PER_CLIENT; count++) {
       long session = environment.getMachine(slot).toEpochMicros(environment.getNowNanos()) + count;
       sibling.sendRequest(
-          List.of(slot),
-          sibling.signRequest(session, 1, Operations.createLocate(StreamId.OUTBOX)));
+          List.of(slot), sibling.signRequest(session, 1, Operations.createLocate(StreamId.OUTBOX)));
     }
     environment.getScheduler().scheduleAfter(Nanos.SECOND, sibling.getProcess()::kill);
   }

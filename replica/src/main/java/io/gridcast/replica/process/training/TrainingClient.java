@@ -6,7 +6,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
-import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
@@ -22,6 +21,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -61,12 +61,12 @@ final class TrainingClient implements LinkListener {
   }
 
   /** Sends one request with a message of each kind, and waits for its first reply. */
-  void submitRequest( List<byte[]> updates) throws InterruptedException {
+  void submitRequest(List<byte[]> updates) throws InterruptedException {
     List<Operation> operations = new ArrayList<>();
     for (byte[] update : updates) {
       operations.add(new Operation(Operation.Kind.UPDATE, update));
     }
-    // A large request takes a lane, and a small one gets direct votes.
+
     operations.add(
         new Operation(Operation.Kind.MULTICAST, new byte[sequence % 2 == 0 ? 200 : 8192]));
     operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
@@ -74,19 +74,13 @@ final class TrainingClient implements LinkListener {
         new Operation(
             Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));
     operations.add(new Operation(Operation.Kind.ACKNOWLEDGE, new Encoder(8).putLong(1).toBytes()));
-    Request request =
-        new Request(
-            credential,
-            1,
-            ++sequence,
-            Long.MAX_VALUE,
-            0,
-            false,
-            
-            operations);
+    Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
+
     byte[] frame =
         new ClientFrame.Submit(SignedRequest.sign(request, HistoryId.UPGRADED, identity)).encode();
-    loop.execute(() -> links.forEach(link -> link.send(frame)));
+    // A request that reaches too few members for direct votes is proposed.
+    long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
+    loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
     answeredRequests.acquire();
   }
 

@@ -23,8 +23,8 @@ import java.util.jar.JarFile;
 
 /**
  * The workload from which the JVM records its class archive: a throwaway group in one process, on
- * the loopback interface, that orders requests, hedges, checkpoints and admits a joiner. A replica
- * that starts from the archive finds those classes and call sites ready.
+ * the loopback interface, that orders requests, proposes, checkpoints and admits a joiner. A
+ * replica that starts from the archive finds those classes and call sites ready.
  *
  * <p>Arguments: an empty scratch directory, the image's directory, then sample updates in
  * hexadecimal.
@@ -87,7 +87,6 @@ public final class TrainingRun {
     submitRequests(clients);
   }
 
-  /** The first ranks include absent slots, so the members also hedge. */
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
       clients.get(index % clients.size()).submitRequest(updates);

@@ -23,7 +23,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +40,7 @@ final class TrainingWormhole {
   private final Map<Integer, SocketChannel> socketsBySlot = new TreeMap<>();
   private final Map<WormholeCall, Set<Integer>> votersByVote = new HashMap<>();
   private final List<LogEntry> log = new ArrayList<>();
-  private final long[] nextNumbersByLane = new long[WormholeCall.Vote.DIRECT_LANE + 1];
+
   private final long startNanos = BootClock.getNanos();
   private final Digest application;
   private View view = View.INITIAL;
@@ -110,15 +109,13 @@ final class TrainingWormhole {
       sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
-          && (vote.isDirect() || vote.number() == nextNumbersByLane[vote.lane()])
+          && vote.number() == checkpoint.index()
           && addVote(slot, vote)) {
         votersByVote.remove(vote);
-        nextNumbersByLane[vote.lane()]++;
+
         commitEntry(
             new LogEntry.BatchCommitted(
                 log.size() + 1L, getTimestampMicros(), vote.lane(), vote.number(), vote.digest()));
-      } else if (vote.number() > nextNumbersByLane[vote.lane()]) {
-        addVote(slot, vote); // Each replica votes in order, so the last of a quorum finds it next.
       }
     } else if (call instanceof WormholeCall.CheckpointVote vote
         && addVote(slot, vote)
@@ -137,7 +134,7 @@ final class TrainingWormhole {
 
   private void commitView(int slot, Member member) throws IOException {
     view = view.replaceSlot(slot, member);
-    Arrays.fill(nextNumbersByLane, 0);
+
     commitEntry(new LogEntry.ViewCommitted(log.size() + 1L, getTimestampMicros(), 0, view, 0));
   }
 

@@ -4,22 +4,25 @@ import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ordering.EncodedBatch;
+import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.ordering.RequestCosts;
-import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The replica's own lane, run by attacks instead of the product's proposer. The product's proposals
- * and its votes for them are then suppressed, and its clients' requests queue here.
+ * Proposes for the attacks. While it is active, the product's proposals are suppressed, and the
+ * clients' requests queue here.
  */
-final class CapturedLane {
+final class HostileProposer {
   private static final int MAX_PENDING_BYTES = 4 * Limits.MAX_BATCH_BYTES;
   private static final int MAX_REPLAYS = 64;
 
@@ -27,35 +30,31 @@ final class CapturedLane {
   private final ArrayDeque<SignedRequest> pendingRequests = new ArrayDeque<>();
   private final ArrayDeque<SignedRequest> pastRequests = new ArrayDeque<>();
   private int pendingBytes;
-  private boolean isCaptured;
-  private long nextCommitNumber;
-  private long nextNumber;
+  private boolean isActive;
+  private long lastIndex;
 
-  CapturedLane(Attacker attacker) {
+  /** For each batch that has neither committed nor been voided, its recipients. */
+  private final Map<Digest, Integer> recipientMasks = new HashMap<>();
+
+  HostileProposer(Attacker attacker) {
     this.attacker = attacker;
   }
 
-  boolean isCaptured() {
-    return isCaptured;
+  boolean isActive() {
+    return isActive;
   }
 
-  void setCaptured(boolean captured) {
-    isCaptured = captured;
-  }
-
-  /** Notes a number that the product has used, so that a capture continues after it. */
-  void recordOwnVote(WormholeCall.Vote vote) {
-    nextNumber = Math.max(nextNumber, vote.number() + 1);
+  void setActive(boolean active) {
+    isActive = active;
   }
 
   void onEntry(LogEntry entry) {
-    if (entry instanceof LogEntry.ViewCommitted) {
-      nextCommitNumber = 0;
-      nextNumber = 0;
-    } else if (entry instanceof LogEntry.BatchCommitted commit
-        && commit.lane() == attacker.getSlot()) {
-      nextCommitNumber = commit.number() + 1;
-      nextNumber = Math.max(nextNumber, nextCommitNumber);
+    lastIndex = entry.index();
+    if (entry instanceof LogEntry.BatchCommitted commit) {
+      recipientMasks.remove(commit.digest());
+    } else if (entry instanceof LogEntry.ViewCommitted
+        || entry instanceof LogEntry.CheckpointCommitted) {
+      recipientMasks.clear();
     }
   }
 
@@ -70,9 +69,12 @@ final class CapturedLane {
     return pendingBytes < MAX_PENDING_BYTES / 2;
   }
 
-  boolean hasWindow() {
+  /** Returns whether the members in {@code recipientMask} would vote for another batch. */
+  boolean hasWindow(int recipientMask) {
+    int correctMask = recipientMask & ~attacker.coalition.slotMask();
     return attacker.view.isMember(attacker.getSlot())
-        && nextNumber < nextCommitNumber + Budgets.LANE_WINDOW;
+        && recipientMasks.values().stream().filter(mask -> (mask & correctMask) != 0).count()
+            < OrderingLimits.MAX_OPEN_BATCHES;
   }
 
   /** Removes and returns as many pending requests as a valid batch holds. */
@@ -114,38 +116,39 @@ final class CapturedLane {
     return requests;
   }
 
-  /** Sends {@code requests} to {@code recipientMask} under the next number, which stays unused. */
-  void sendVariant(AttackKind kind, List<SignedRequest> requests, int recipientMask) {
-    byte[] frame =
-        new PeerFrame.Proposal(attacker.view.number(), nextNumber, new Batch(requests).encode())
-            .encode();
+  /** Sends a batch of {@code requests} to {@code recipientMask}, and returns its digest. */
+  Digest sendBatch(AttackKind kind, List<SignedRequest> requests, int recipientMask) {
+    // Nobody can check the index, and a higher one makes a batch of the same requests differ.
+    EncodedBatch batch =
+        EncodedBatch.createProposal(
+            attacker.getSlot(), lastIndex + recipientMasks.size(), requests);
+    byte[] frame = new PeerFrame.Proposal(batch.bytes()).encode();
     attacker.listPeers(recipientMask).forEach(peer -> attacker.injectFrame(kind, peer, frame));
+    attacker
+        .ports
+        .batchLog()
+        .append(batch.digest(), batch.bytes()); // The product applies it from there.
+    recipientMasks.put(batch.digest(), recipientMask);
+    return batch.digest();
   }
 
-  /** Sends {@code requests} to {@code recipientMask} under the next number, and votes for them. */
+  /** Sends a batch of {@code requests} to {@code recipientMask}, and votes for it. */
   void proposeBatch(AttackKind kind, List<SignedRequest> requests, int recipientMask) {
-    sendVariant(kind, requests, recipientMask);
-    byte[] batch = new Batch(requests).encode();
-    Digest digest = Digest.compute(batch);
-    attacker.ports.batchLog().append(digest, batch); // The product applies it from there.
-    attacker.injectCall(
-        kind,
-        new WormholeCall.Vote(attacker.view.number(), attacker.getSlot(), nextNumber++, digest));
+    attacker.injectCall(kind, attacker.createVote(sendBatch(kind, requests, recipientMask)));
   }
 
   /** Proposes the pending requests to all, ahead of this replica's rank. */
   void proposePending(AttackKind kind) {
-    while (hasWindow() && !pendingRequests.isEmpty()) {
+    while (hasWindow(Attacker.ALL_SLOTS) && !pendingRequests.isEmpty()) {
       proposeBatch(kind, takeRequests(), Attacker.ALL_SLOTS);
     }
   }
 
-  /** Returns a proposal under a number that has committed, or is far beyond the window. */
-  PeerFrame.Proposal createUselessProposal(byte[] batch) {
-    long number =
-        nextCommitNumber > 0 && attacker.random.nextBoolean()
-            ? nextCommitNumber - 1
-            : nextNumber + 1000;
-    return new PeerFrame.Proposal(attacker.view.number(), number, batch);
+  /** Returns a valid proposal whose index precedes every void, or null before the first request. */
+  PeerFrame.@Nullable Proposal createVoidedProposal() {
+    return pastRequests.isEmpty()
+        ? null
+        : new PeerFrame.Proposal(
+            new Batch(attacker.getSlot(), 0, List.of(pastRequests.getLast())).encode());
   }
 }

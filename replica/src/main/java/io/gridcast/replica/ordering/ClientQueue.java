@@ -1,0 +1,22 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.api.ClientId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One client's pending requests, in the order of their arrival. */
+final class ClientQueue {
+  final ClientId client;
+  final List<PendingRequest> requests = new ArrayList<>();
+  int byteCount;
+  int openVoteCount;
+
+  /**
+   * While it is positive all requests have priority, since a command waits for its predecessors.
+   */
+  int commandCount;
+
+  ClientQueue(ClientId client) {
+    this.client = client;
+  }
+}

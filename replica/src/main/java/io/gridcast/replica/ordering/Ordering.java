@@ -1,0 +1,332 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.replica.ordering.PendingRequest.State;
+import io.gridcast.replica.ordering.PendingRequest.Vote;
+import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each request from its arrival to a committed batch, by direct votes or in a proposal. */
+public final class Ordering {
+  /** The batches that have committed since the last void, or earlier. */
+  public interface Commits {
+    /** Returns whether {@code batch} has committed, and stores it if it was missing. */
+    boolean offerBatch(Digest digest, byte[] batch);
+  }
+
+  private final ReplicaContext context;
+  private final Sessions sessions;
+  private final Authenticator authenticator;
+  private final Commits commits;
+  private final RequestPool pool = new RequestPool();
+  private final ClientBudgets budgets = new ClientBudgets();
+  private final ProposalSchedule schedule;
+  private final Voter voter;
+  private final DirectVoter directVoter;
+  private final ProposalVoter proposalVoter;
+  private final BatchSelector selector;
+  private final Proposer proposer;
+
+  /** The local clock minus the agreed time, as of the newest entry. */
+  private long clockOffsetNanos;
+
+  /** The requests that the entry being applied has answered. */
+  private int answeredCount;
+
+  /** Those of them that this member has not admitted itself. */
+  private final ArrayDeque<SignedRequest> unchargedRequests = new ArrayDeque<>();
+
+  public Ordering(
+      ReplicaContext context,
+      Peers peers,
+      Sessions sessions,
+      Authenticator authenticator,
+      Commits commits) {
+    this.context = context;
+    this.sessions = sessions;
+    this.authenticator = authenticator;
+    this.commits = commits;
+    schedule = new ProposalSchedule(context, peers);
+    voter = new Voter(context);
+    directVoter = new DirectVoter(context, sessions, voter);
+    proposalVoter =
+        new ProposalVoter(
+            context,
+            peers,
+            pool,
+            budgets,
+            new ProposalValidator(pool, sessions, authenticator),
+            voter);
+    selector = new BatchSelector(context, pool, budgets, sessions);
+    proposer = new Proposer(context, peers, schedule, selector, voter);
+  }
+
+  /** Returns whether more requests may be read from the {@code linkCount} links of a client. */
+  public boolean hasRoom(ClientId client, int linkCount, long nowNanos) {
+    return budgets.getReadyNanos(client) <= nowNanos + OrderingLimits.MAX_READ_DEBT_NANOS
+        && pool.hasRoom(client, linkCount);
+  }
+
+  /**
+   * Takes a request that can apply, from its client's own link.
+   *
+   * @param isSoleRecipient whether too few members have it for direct votes, so that this member
+   *     proposes it at once
+   * @return false if it, or another body with its sequence number, is pending already
+   */
+  public boolean addRequest(SignedRequest signed, boolean isSoleRecipient, long nowNanos) {
+    if (pool.findConflicting(signed) != null) {
+      return false;
+    }
+    PendingRequest pending = pool.addRequest(signed, isSoleRecipient, nowNanos);
+    if (commits.offerBatch(signed.digest(), signed.body())) {
+      directVoter.setVote(pending, Vote.COMMITTED);
+    }
+    for (PendingRequest queued : pending.queue.requests) {
+      advanceRequest(queued, nowNanos);
+    }
+    return true;
+  }
+
+  public void addProposal(int slot, byte[] batch, long nowNanos) {
+    Digest digest = Digest.compute(batch);
+    proposalVoter.addProposal(slot, batch, digest, commits.offerBatch(digest, batch), nowNanos);
+  }
+
+  /** Sends this member's open proposals to a peer whose link has just opened. */
+  public void sendOpenBatches(int slot) {
+    proposer.sendOpenBatches(slot);
+  }
+
+  /** Takes an entry as it commits, and returns its batch if that is at hand. */
+  public @Nullable EncodedBatch handleCommit(LogEntry entry, long nowNanos) {
+    clockOffsetNanos = nowNanos - TimeUnit.MICROSECONDS.toNanos(entry.timestampMicros());
+    if (voter.observeEntry(entry)) {
+      handleVoid(nowNanos);
+    }
+    if (!(entry instanceof LogEntry.BatchCommitted commit)) {
+      return null;
+    }
+    PendingRequest pending = pool.findRequest(commit.digest());
+    if (pending == null) {
+      EncodedBatch own = proposer.takeCommitted(commit.digest(), nowNanos);
+      return own != null ? own : proposalVoter.takeCommitted(commit.digest());
+    }
+    if (pending.vote == Vote.OPEN) {
+      schedule.directTime.addSample(nowNanos - pending.startNanos);
+    }
+    directVoter.setVote(pending, Vote.COMMITTED);
+    return EncodedBatch.createDirect(pending.signed);
+  }
+
+  /** Delays {@code client}'s next requests by the work that applying its last one took. */
+  public void chargeWork(ClientId client, long workNanos, long nowNanos) {
+    budgets.chargeWork(client, workNanos, nowNanos);
+  }
+
+  /** Removes an answered request. Returns how long it was pending, or -1 if it was not. */
+  public long handleAnswer(SignedRequest signed, long nowNanos) {
+    answeredCount++;
+    budgets.recordAnswered(signed, nowNanos);
+    PendingRequest pending = pool.findConflicting(signed);
+    if (pending == null
+        || pending.state == State.DELAYED
+        || !pending.signed.digest().equals(signed.digest())) {
+      unchargedRequests.add(signed);
+    }
+    if (pending != null) {
+      removeRequest(pending);
+    }
+    for (PendingRequest successor : pool.getRequests(signed.request().getClient())) {
+      if (successor.state == State.EARLY && followsScheduled(successor, signed.request())) {
+        scheduleRequest(successor, nowNanos);
+      } else {
+        advanceRequest(successor, nowNanos);
+      }
+    }
+    return pending == null ? -1 : nowNanos - pending.arrivalNanos;
+  }
+
+  /** Follows the calls of {@link #handleAnswer} for the requests of {@code batch}. */
+  public void handleApplied(Batch batch, long timestampMicros, long nowNanos) {
+    // Charges count from the commit, so a member that applies a backlog sees no false debt.
+    long commitNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros) + clockOffsetNanos;
+    while (!unchargedRequests.isEmpty()) {
+      budgets.chargeClient(unchargedRequests.remove(), commitNanos);
+    }
+    if (!batch.isDirect()) {
+      proposalVoter.chargeProposal(batch, answeredCount == 0, commitNanos);
+    }
+    if (answeredCount < batch.requests().size()) {
+      batch.requests().forEach(signed -> retryIfUnanswered(signed, batch, nowNanos));
+    }
+    if (schedule.countAnswered(answeredCount, timestampMicros)) {
+      // Members saw these requests on both sides of the switch, so neither path may have a quorum.
+      pool.listRequests().forEach(pending -> advanceRequest(pending, nowNanos));
+      pool.listRequests().forEach(this::restartTimer);
+    }
+    answeredCount = 0;
+  }
+
+  /**
+   * Proposes and votes.
+   *
+   * @param backlogStartNanos when the oldest unapplied entry arrived, or {@code Long.MAX_VALUE}
+   */
+  public void poll(long backlogStartNanos, long nowNanos) {
+    for (PendingRequest pending;
+        (pending = pool.findFirstTimer()) != null
+            && context.isDue(pending.timerNanos, nowNanos); ) {
+      if (pending.state == State.DELAYED) {
+        advanceRequest(pending, nowNanos);
+      } else {
+        takeTurn(pending, backlogStartNanos, nowNanos);
+      }
+    }
+    proposer.proposeBatches(nowNanos);
+    proposalVoter.addVotes(nowNanos);
+    voter.sendVotes();
+  }
+
+  public void runTick(long nowNanos) {
+    for (PendingRequest pending : pool.listRequests()) {
+      boolean isOld = nowNanos - pending.arrivalNanos > OrderingLimits.MAX_REQUEST_AGE_NANOS;
+      if ((isOld && pending.state != State.PROPOSED) || !canApply(pending)) {
+        removeRequest(pending);
+      }
+    }
+    pool.removeEmptyQueues();
+    budgets.removeIdleBudgets(nowNanos);
+    schedule.directTime.decayIfIdle();
+    schedule.proposalTime.decayIfIdle();
+  }
+
+  /** Returns whether a vote for {@code digest} may still commit, so that its batch must be kept. */
+  public boolean hasOpenVote(Digest digest) {
+    return pool.findRequest(digest) != null
+        || directVoter.hasClosedVote(digest)
+        || proposalVoter.isOpen(digest)
+        || proposer.isOpen(digest);
+  }
+
+  /** Returns whether a proposal of this member holds a request that is still unanswered. */
+  public boolean awaitsCommit() {
+    return proposer.awaitsCommit();
+  }
+
+  /** Returns how long this member's recent commits took, without the distance between hosts. */
+  public long getLoadNanos() {
+    return Math.max(
+        schedule.getLocalNanos(schedule.directTime), schedule.getLocalNanos(schedule.proposalTime));
+  }
+
+  /** Admits a delayed request once its client's debt is paid, and casts a vote that has waited. */
+  private void advanceRequest(PendingRequest pending, long nowNanos) {
+    if (pending.state != State.DELAYED) {
+      offerDirectVote(pending);
+      return;
+    }
+    long readyNanos = budgets.getReadyNanos(pending.queue.client);
+    if (readyNanos <= nowNanos) {
+      budgets.chargeClient(pending.signed, nowNanos);
+      scheduleRequest(pending, nowNanos);
+    } else if (pending.timerNanos != readyNanos) {
+      pool.setState(pending, State.DELAYED, readyNanos);
+    }
+  }
+
+  private void scheduleRequest(PendingRequest pending, long nowNanos) {
+    pending.startNanos = nowNanos;
+    pending.state = State.SCHEDULED;
+    offerDirectVote(pending);
+    restartTimer(pending);
+  }
+
+  private void offerDirectVote(PendingRequest pending) {
+    if (schedule.isDirect(pending)) {
+      directVoter.offerRequest(pending);
+    }
+  }
+
+  /** The rank is computed only if this timer expires, which keeps it off the fault-free path. */
+  private void restartTimer(PendingRequest pending) {
+    if (pending.state == State.SCHEDULED) {
+      pool.setState(pending, State.SCHEDULED, schedule.getFirstTurnNanos(pending));
+    }
+  }
+
+  /** Queues {@code pending} for a proposal if it is this member's turn by the current delays. */
+  private void takeTurn(PendingRequest pending, long backlogStartNanos, long nowNanos) {
+    long turnNanos = schedule.getTurnNanos(pending, schedule.getRank(pending, nowNanos));
+    if (turnNanos > nowNanos) {
+      pool.setState(pending, State.SCHEDULED, turnNanos);
+    } else if (turnNanos > Math.max(pending.startNanos, backlogStartNanos)) {
+      // An unapplied entry may hold it, and a hedge would add to the load that delays that entry.
+      pool.setState(
+          pending,
+          State.SCHEDULED,
+          nowNanos + context.getSettings().hedgeDelayNanos() + (nowNanos - turnNanos) / 2);
+    } else if (!canApply(pending)) {
+      removeRequest(pending); // Its client's next retry gets the refusal.
+    } else if (authenticator.isAuthentic(pending.signed)) {
+      selector.addRequest(pending, nowNanos);
+    } else {
+      context.getCounters().increment(ReplicaCounter.REJECTED_SIGNATURE);
+      budgets.suspendClient(pending.queue.client, nowNanos);
+      List.copyOf(pending.queue.requests).forEach(this::removeRequest);
+    }
+  }
+
+  /** Handles a request that {@code batch} has committed before its predecessor. */
+  private void retryIfUnanswered(SignedRequest signed, Batch batch, long nowNanos) {
+    PendingRequest pending = pool.findRequest(signed.digest());
+    if (pending == null) {
+      return;
+    }
+    pending.isCarried = false;
+    if (batch.isDirect()) {
+      directVoter.setVote(pending, Vote.EXCLUDED); // The tally decides a digest only once.
+      restartTimer(pending);
+    } else if (batch.proposer() == context.getSlot() && pending.state == State.PROPOSED) {
+      scheduleRequest(pending, nowNanos);
+    }
+  }
+
+  private static boolean followsScheduled(PendingRequest pending, Request answered) {
+    return pending.predecessor == null
+        ? pending.hasPosition(answered, answered.sequence() + 1)
+        : pending.predecessor.state != State.EARLY;
+  }
+
+  private void handleVoid(long nowNanos) {
+    directVoter.handleVoid();
+    proposalVoter.handleVoid();
+    proposer.handleVoid(nowNanos);
+    for (PendingRequest pending : pool.listRequests()) {
+      if (pending.vote == Vote.OPEN) {
+        voter.addVote(pending.signed.digest(), pending.signed.body());
+      }
+    }
+  }
+
+  private boolean canApply(PendingRequest pending) {
+    return sessions.getSequenceStatus(pending.signed.request()).canApply();
+  }
+
+  private void removeRequest(PendingRequest pending) {
+    directVoter.closeVote(pending);
+    selector.removeRequest(pending);
+    pool.removeRequest(pending);
+  }
+}

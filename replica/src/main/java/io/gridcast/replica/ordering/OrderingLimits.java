@@ -1,0 +1,83 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.Limits;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Thresholds;
+
+/** The tuning values of the ordering. {@link RequestCosts} has the prices of requests. */
+public final class OrderingLimits {
+  private static final long MILLISECOND = 1_000_000;
+
+  /** Votes for one client's or proposer's uncommitted batches. It covers a session's window. */
+  public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
+
+  /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
+  static final int MAX_OPEN_DIRECT_VOTES =
+      Budgets.MAX_OPEN_VOTES - Thresholds.SLOT_COUNT * MAX_OPEN_BATCHES;
+
+  /** The part of {@code MAX_OPEN_DIRECT_VOTES} that only commands use: 8 consoles' windows. */
+  static final int RESERVED_COMMAND_VOTES = 8 * MAX_OPEN_BATCHES;
+
+  /** Bounds the batch log's direct batches that never commit, if no void releases them. */
+  static final int MAX_CLOSED_VOTE_BYTES = 32 << 20;
+
+  /** A group is busy once it is this far ahead of its direct rate, so jitter switches nothing. */
+  static final long DIRECT_BURST_NANOS = 50 * MILLISECOND;
+
+  /** Covers a lost vote's retransmission or a slow sync, which a proposal would not shorten. */
+  static final long MIN_COMMIT_TIMEOUT_NANOS = 25 * MILLISECOND;
+
+  /** Bounds each measured delay and backoff, so that a group recovers soon after an outage. */
+  static final long MAX_DELAY_NANOS = 1000 * MILLISECOND;
+
+  /** At this pace 7 proposers use about a third of a voter's budget at its wormhole. */
+  static final long BATCH_INTERVAL_NANOS = 5 * MILLISECOND;
+
+  /** Each batch costs every host a sync, so those that apply nothing get this slower pace. */
+  static final long NEEDLESS_BATCH_INTERVAL_NANOS = 50 * MILLISECOND;
+
+  /** One proposer's batches at a voter, which may read them before the commits of a full window. */
+  static final int MAX_BUFFERED_BATCHES = 2 * MAX_OPEN_BATCHES;
+
+  static final int MAX_BUFFERED_BYTES = MAX_OPEN_BATCHES * Limits.MAX_BATCH_BYTES;
+
+  /** How far a client or a proposer may run ahead of its {@link Allowance}. */
+  static final long BURST_NANOS = 400 * MILLISECOND;
+
+  /** The further debt that voters tolerate: a correct proposer learns of a charge a window late. */
+  static final long VOTER_TOLERANCE_NANOS = 300 * MILLISECOND;
+
+  /** What one client's requests may cost in one batch. It bounds how long they hold up others. */
+  static final long MAX_BATCH_SHARE_NANOS = 20 * MILLISECOND;
+
+  /** How long one light request raises the prices for other clients. */
+  static final long CONTENTION_NANOS = 2000 * MILLISECOND;
+
+  /** How long an exceeded allowance pays the penalized price under contention. */
+  static final long PENALTY_NANOS = 5000 * MILLISECOND;
+
+  /** The debt for a wrong signature, which limits a client to 2 wasted checks a second. */
+  static final long SUSPENSION_NANOS = 500 * MILLISECOND;
+
+  /** A client with more debt is not read, which spares the cost of decrypting and hashing. */
+  static final long MAX_READ_DEBT_NANOS = 100 * MILLISECOND;
+
+  /** A client with more than a window of the largest requests pending is not read. */
+  static final int MAX_CLIENT_BYTES = Limits.SESSION_WINDOW * Limits.MAX_REQUEST_BYTES;
+
+  /** A correct client exceeds its window only at a replica that lags behind the others. */
+  static final int MAX_REQUESTS_PER_LINK = 4 * Limits.SESSION_WINDOW;
+
+  /** Above this total, a client is read only while it is within {@code RESERVED_CLIENT_BYTES}. */
+  static final int MAX_POOL_BYTES = 8 << 20;
+
+  static final int RESERVED_CLIENT_BYTES = 16 * 1024;
+
+  /** Counted for each request, so that the byte limits also bound the count. */
+  static final int REQUEST_OVERHEAD_BYTES = 2048;
+
+  /** A request that waits this long is dropped. Its client sends it again. */
+  static final long MAX_REQUEST_AGE_NANOS = 10_000 * MILLISECOND;
+
+  private OrderingLimits() {}
+}

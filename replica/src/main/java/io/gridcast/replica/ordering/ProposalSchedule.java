@@ -1,0 +1,117 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.ProposerOrder;
+import io.gridcast.protocol.Request;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a request gets direct votes, and when this member proposes it. The delays follow
+ * this member's own commit times: a peer could inflate those of its proposals, and hide in them.
+ */
+final class ProposalSchedule {
+  /** From a request's admission to the commit of its direct batch. */
+  final DelayEstimate directTime = new DelayEstimate();
+
+  /** From this member's turn to the commit of its proposal. */
+  final DelayEstimate proposalTime = new DelayEstimate();
+
+  private final ReplicaContext context;
+  private final Peers peers;
+  private final long hedgeDelayNanos;
+  private final int maxDirectRequestsPerSecond;
+
+  /** The agreed time until which the answered requests use up the direct rate. */
+  private long loadEndNanos;
+
+  private boolean isBusy;
+
+  ProposalSchedule(ReplicaContext context, Peers peers) {
+    this.context = context;
+    this.peers = peers;
+    hedgeDelayNanos = context.getSettings().hedgeDelayNanos();
+    maxDirectRequestsPerSecond = context.getSettings().maxDirectRequestsPerSecond();
+    isBusy = maxDirectRequestsPerSecond == 0;
+  }
+
+  /**
+   * Measures the load on the log, in agreed time, so that all members switch at the same entry.
+   *
+   * @return whether the group has switched between direct votes and proposals
+   */
+  boolean countAnswered(int requestCount, long timestampMicros) {
+    if (maxDirectRequestsPerSecond == 0) {
+      return false;
+    }
+    long agreedNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros);
+    long excessNanos = Math.max(0, loadEndNanos - agreedNanos);
+    loadEndNanos =
+        agreedNanos
+            + Math.min(excessNanos, 2 * OrderingLimits.DIRECT_BURST_NANOS)
+            + TimeUnit.SECONDS.toNanos(requestCount) / maxDirectRequestsPerSecond;
+    boolean wasBusy = isBusy;
+    isBusy = excessNanos > (wasBusy ? 0 : OrderingLimits.DIRECT_BURST_NANOS);
+    return isBusy != wasBusy;
+  }
+
+  /** Commands get direct votes at any load, so that no proposer can delay them. */
+  boolean isDirect(PendingRequest pending) {
+    return pending.vote != PendingRequest.Vote.EXCLUDED
+        && (!isBusy || (pending.queue.commandCount > 0 && maxDirectRequestsPerSecond > 0));
+  }
+
+  /** Returns when the first proposer's turn starts. */
+  long getFirstTurnNanos(PendingRequest pending) {
+    return pending.startNanos + (isDirect(pending) ? getTimeoutNanos(directTime) : 0);
+  }
+
+  /** Returns when the turn of the member that has {@code rank} starts. */
+  long getTurnNanos(PendingRequest pending, int rank) {
+    long turnNanos = Math.max(hedgeDelayNanos, 2 * getLocalNanos(proposalTime));
+    // At most f ranks withhold a request, so the later ones back off exponentially.
+    return getFirstTurnNanos(pending)
+        + ((1L << rank) / 2) * turnNanos
+        + (pending.isCarried ? proposalTime.getNanos() : 0);
+  }
+
+  /** Returns how many members are expected to propose {@code pending} before this one. */
+  int getRank(PendingRequest pending, long nowNanos) {
+    Request request = pending.signed.request();
+    if (pending.isSoleRecipient || ProposerOrder.getSlot(request, 0) == context.getSlot()) {
+      return 0;
+    }
+    int expectedSlots = getExpectedSlots(nowNanos);
+    int rank = 0;
+    for (int index = 0; ProposerOrder.getSlot(request, index) != context.getSlot(); index++) {
+      rank += (expectedSlots >> ProposerOrder.getSlot(request, index)) & 1;
+    }
+    return rank;
+  }
+
+  /**
+   * Returns the part of {@code commitTime} that the distance between the hosts does not explain.
+   */
+  long getLocalNanos(DelayEstimate commitTime) {
+    long roundTripNanos = Math.max(0, hedgeDelayNanos - ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS);
+    return Math.max(0, commitTime.getNanos() - 2 * roundTripNanos);
+  }
+
+  static long getTimeoutNanos(DelayEstimate commitTime) {
+    return OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS + 2 * commitTime.getNanos();
+  }
+
+  private int getExpectedSlots(long nowNanos) {
+    int memberSlots = 0;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      memberSlots |= slot != context.getSlot() && context.getView().isMember(slot) ? 1 << slot : 0;
+    }
+    int unresponsiveSlots = memberSlots & ~peers.getResponsiveSlots(nowNanos);
+    // More than f that look faulty means overload. Skipping them would have everyone propose all.
+    return Integer.bitCount(unresponsiveSlots) > Thresholds.MAX_HOSTILE
+        ? memberSlots
+        : memberSlots & ~unresponsiveSlots;
+  }
+}

@@ -1,0 +1,77 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.Sessions;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the content of peers' proposals. No client can make a correct member's invalid. */
+final class ProposalValidator {
+  private final RequestPool pool;
+  private final Sessions sessions;
+  private final Authenticator authenticator;
+
+  ProposalValidator(RequestPool pool, Sessions sessions, Authenticator authenticator) {
+    this.pool = pool;
+    this.sessions = sessions;
+    this.authenticator = authenticator;
+  }
+
+  /** Returns null unless {@code bytes} is a well-formed proposal that names {@code slot}. */
+  @Nullable Batch decodeProposal(int slot, byte[] bytes) {
+    Batch batch;
+    try {
+      batch = Decoder.decode(bytes, Batch::readProposal);
+    } catch (MalformedDataException e) {
+      return null;
+    }
+    RequestCosts costs = new RequestCosts();
+    for (SignedRequest signed : batch.requests()) {
+      if (!costs.tryAddRequest(signed) || !authenticator.isValid(signed.request().credential())) {
+        return null;
+      }
+    }
+    return batch.proposer() == slot && !batch.requests().isEmpty() ? batch : null;
+  }
+
+  /** A correct member may have proposed it just before the revocation, so it proves no fault. */
+  boolean hasRevokedKey(Batch batch) {
+    return batch.requests().stream()
+        .anyMatch(signed -> sessions.isRevoked(signed.request().credential()));
+  }
+
+  /** Returns whether each request that can still apply comes from its client. */
+  boolean isAuthentic(Batch batch) {
+    for (SignedRequest signed : batch.requests()) {
+      boolean isFromLink =
+          pool.findRequest(signed.digest()) != null
+              && !RosterUpdate.isSessionless(signed.request());
+      if (!isFromLink && canApply(signed) && !authenticator.isAuthentic(signed)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns from when {@code batch} holds a request that no other batch is about to apply. */
+  long getNeededNanos(Batch batch) {
+    long neededNanos = Long.MAX_VALUE;
+    for (SignedRequest signed : batch.requests()) {
+      PendingRequest pending = pool.findRequest(signed.digest());
+      if (pending != null && (pending.isCarried || pending.vote == PendingRequest.Vote.OPEN)) {
+        neededNanos =
+            Math.min(neededNanos, pending.startNanos + OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS);
+      } else if (canApply(signed)) {
+        return Long.MIN_VALUE;
+      }
+    }
+    return neededNanos;
+  }
+
+  private boolean canApply(SignedRequest signed) {
+    return sessions.getSequenceStatus(signed.request()).canApply();
+  }
+}

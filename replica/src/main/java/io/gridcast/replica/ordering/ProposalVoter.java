@@ -1,0 +1,221 @@
+package io.gridcast.replica.ordering;
+
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers the peers' proposals, and votes for the valid ones within each proposer's allowances.
+ * Every member charges those when a proposal commits, so it gains a proposer nothing to show its
+ * batches to different members.
+ */
+final class ProposalVoter {
+  /** A proposal that has neither committed nor been voided. */
+  private static final class Proposal {
+    final EncodedBatch encoded;
+    boolean isVoted;
+
+    Proposal(EncodedBatch encoded) {
+      this.encoded = encoded;
+    }
+  }
+
+  /** What this member holds for, and against, the proposer in one slot. */
+  private static final class Source {
+    final List<Proposal> proposals = new ArrayList<>();
+    final Allowance batches = new Allowance();
+    final Allowance needlessBatches = new Allowance();
+
+    /** How many proposals may still arrive after their commit or their void without a charge. */
+    long lateProposalCredit;
+
+    /** The incarnation that sent {@code proposals}. */
+    long incarnation;
+  }
+
+  private final ReplicaContext context;
+  private final Peers peers;
+  private final RequestPool pool;
+  private final ClientBudgets budgets;
+  private final ProposalValidator validator;
+  private final Voter voter;
+  private final Source[] sources = new Source[Thresholds.SLOT_COUNT];
+  private final Map<Digest, Proposal> proposals = new HashMap<>();
+
+  ProposalVoter(
+      ReplicaContext context,
+      Peers peers,
+      RequestPool pool,
+      ClientBudgets budgets,
+      ProposalValidator validator,
+      Voter voter) {
+    this.context = context;
+    this.peers = peers;
+    this.pool = pool;
+    this.budgets = budgets;
+    this.validator = validator;
+    this.voter = voter;
+    Arrays.setAll(sources, slot -> new Source());
+  }
+
+  void addProposal(int slot, byte[] bytes, Digest digest, boolean hasCommitted, long nowNanos) {
+    Source source = sources[slot];
+    Proposal known = proposals.get(digest);
+    if (known == null && !hasCommitted && hasRoom(source, bytes.length) && !peers.isFaulty(slot)) {
+      Batch batch = validator.decodeProposal(slot, bytes);
+      if (batch == null) {
+        peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+      } else if (!voter.isVoided(batch)) {
+        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest));
+        proposals.put(digest, proposal);
+        source.proposals.add(proposal);
+        source.incarnation = getIncarnation(slot);
+        return;
+      }
+    }
+    if (known == null && source.lateProposalCredit > 0) {
+      source.lateProposalCredit--;
+      return;
+    }
+    if (known != null
+        && known.isVoted
+        && known.encoded.batch().proposer() == slot
+        && source.batches.getReadyNanos() <= nowNanos) {
+      source.batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS, nowNanos);
+      voter.addVote(digest, known.encoded.bytes()); // The tally may have evicted the first vote.
+    }
+    peers.chargeUnproductiveFrame(slot, bytes.length, nowNanos);
+    context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
+  }
+
+  boolean isOpen(Digest digest) {
+    return proposals.containsKey(digest);
+  }
+
+  /** Closes the proposal that has committed, and returns it if it was buffered. */
+  @Nullable EncodedBatch takeCommitted(Digest digest) {
+    Proposal proposal = proposals.get(digest);
+    if (proposal == null) {
+      return null;
+    }
+    removeProposal(proposal);
+    sources[proposal.encoded.batch().proposer()].lateProposalCredit--; // This one came in time.
+    return proposal.encoded;
+  }
+
+  /** Closes all proposals but those whose proposer knew of the void before this member did. */
+  void handleVoid() {
+    for (int slot = 0; slot < sources.length; slot++) {
+      Source source = sources[slot];
+      source.lateProposalCredit = OrderingLimits.MAX_OPEN_BATCHES + source.lateProposalCredit / 2;
+      for (Proposal proposal : List.copyOf(source.proposals)) {
+        proposal.isVoted = false;
+        if (voter.isVoided(proposal.encoded.batch())
+            || source.incarnation != getIncarnation(slot)) {
+          removeProposal(proposal);
+        }
+      }
+    }
+  }
+
+  /** Charges the proposer, which may be this member, for a batch that has been applied. */
+  void chargeProposal(Batch batch, boolean isNeedless, long commitNanos) {
+    Source source = sources[batch.proposer()];
+    source.lateProposalCredit++;
+    // Below a correct proposer's pace, so that it never accumulates a debt.
+    source.batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS * 4 / 5, commitNanos);
+    source.needlessBatches.charge(
+        isNeedless ? OrderingLimits.NEEDLESS_BATCH_INTERVAL_NANOS : 0, commitNanos);
+    for (SignedRequest signed : batch.requests()) {
+      budgets.chargeProposer(batch.proposer(), signed, commitNanos);
+    }
+  }
+
+  void addVotes(long nowNanos) {
+    for (int slot = 0; slot < sources.length && !proposals.isEmpty(); slot++) {
+      List<Proposal> buffered = sources[slot].proposals;
+      // Only the oldest get votes, which bounds the votes for batches that never commit.
+      for (int index = 0; index < Math.min(buffered.size(), OrderingLimits.MAX_OPEN_BATCHES); ) {
+        Proposal proposal = buffered.get(index);
+        if (proposal.isVoted || offerProposal(proposal, nowNanos)) {
+          index++;
+        } else {
+          removeProposal(proposal);
+        }
+      }
+    }
+  }
+
+  /** Votes for {@code proposal} unless it must wait. Returns false if it never gets a vote. */
+  private boolean offerProposal(Proposal proposal, long nowNanos) {
+    Batch batch = proposal.encoded.batch();
+    if (!context.getView().isMember(batch.proposer())
+        || !context.isDue(getVoteNanos(batch, nowNanos), nowNanos)) {
+      return true;
+    }
+    if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
+      return false;
+    }
+    if (!validator.isAuthentic(batch)) {
+      peers.markFaulty(
+          batch.proposer(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
+      return false;
+    }
+    for (SignedRequest signed : batch.requests()) {
+      PendingRequest pending = pool.findRequest(signed.digest());
+      if (pending != null) {
+        pending.isCarried = true;
+      }
+    }
+    proposal.isVoted = true;
+    voter.addVote(proposal.encoded.digest(), proposal.encoded.bytes());
+    return true;
+  }
+
+  /** Returns when the proposer of {@code batch} is within the allowances that the batch needs. */
+  private long getVoteNanos(Batch batch, long nowNanos) {
+    Source source = sources[batch.proposer()];
+    long readyNanos = source.batches.getReadyNanos();
+    for (SignedRequest signed : batch.requests()) {
+      readyNanos =
+          Math.max(
+              readyNanos,
+              budgets.getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
+    }
+    long needlessNanos =
+        source.needlessBatches.getReadyNanos() - OrderingLimits.VOTER_TOLERANCE_NANOS;
+    if (needlessNanos > nowNanos) {
+      needlessNanos = Math.min(needlessNanos, validator.getNeededNanos(batch));
+    }
+    return Math.max(readyNanos - OrderingLimits.VOTER_TOLERANCE_NANOS, needlessNanos);
+  }
+
+  private void removeProposal(Proposal proposal) {
+    proposals.remove(proposal.encoded.digest());
+    sources[proposal.encoded.batch().proposer()].proposals.remove(proposal);
+  }
+
+  private long getIncarnation(int slot) {
+    return context.getView().slots().get(slot).incarnation();
+  }
+
+  private static boolean hasRoom(Source source, int addedBytes) {
+    int byteCount = addedBytes;
+    for (Proposal proposal : source.proposals) {
+      byteCount += proposal.encoded.bytes().length;
+    }
+    return source.proposals.size() < OrderingLimits.MAX_BUFFERED_BATCHES
+        && byteCount <= OrderingLimits.MAX_BUFFERED_BYTES;
+  }
+}
