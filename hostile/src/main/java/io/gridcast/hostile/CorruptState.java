@@ -6,7 +6,7 @@ import java.util.Arrays;
 
 /** Serves wrong batches to joiners, and wrong nodes. */
 final class CorruptState implements Behaviour {
-  private static final int DENIAL_COUNT = 64;
+  private static final int DENIAL_COUNT = 4;
 
   private final Attacker attacker;
 
@@ -15,7 +15,7 @@ final class CorruptState implements Behaviour {
   }
 
   /**
-   * Returns the answer that replaces a node. The first attacker corrupts it. Its accomplices first
+   * Returns the answer that replaces a response. The first attacker corrupts it. Its accomplices first
    * claim to lack nodes, which cannot be disproved, so that they stay sources for longer.
    */
   static byte[] corruptResponse(byte[] frame, long frameIndex, boolean isFirstAttacker) {

@@ -1,5 +1,6 @@
 package io.gridcast.hostile;
 
+import io.gridcast.replica.transfer.NodeRequest;
 import io.gridcast.protocol.PeerFrame;
 import java.util.concurrent.TimeUnit;
 
@@ -12,7 +13,7 @@ final class SlowState implements Behaviour {
   private static final long BELOW_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(9);
 
   /** A joiner widens a source's window with each answered request. */
-  private static final int WINDOW_OPENING_FRAMES = 256;
+  private static final int WINDOW_OPENING_FRAMES = NodeRequest.WINDOW + 4;
 
   private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
@@ -23,7 +24,7 @@ final class SlowState implements Behaviour {
   }
 
   /**
-   * Returns the time between two nodes. The first attacker's accomplices stall once they hold a
+   * Returns the time between two responses. The first attacker's accomplices stall once they hold a
    * full window.
    */
   static long getIntervalNanos(long frameIndex, boolean isFirstAttacker) {

@@ -33,13 +33,19 @@ public final class StorageTargets {
         FuzzTarget.createCodec("node-request", NodeRequest.class, NodeRequest::readFrom),
         FuzzTarget.create(
                 "node-response",
-                List.of(NodeResponse.allocateFrame(1, 8)),
-                NodeResponse::readRequestId)
+                List.of(new Encoder(64).putByte(NodeRequest.VERSION).putInt(1).putBytes(new byte[8]).toBytes()),
+                StorageTargets::decodeResponse)
             .withException(MalformedDataException.class),
         FuzzTarget.create("tree-node", nodes, input -> new Node(input).createRef(Digest.ZERO))
             .withException(MalformedDataException.class),
         FuzzTarget.create("batch-segment", List.of(createSegment()), StorageTargets::checkSegment)
             .withAllocationMib(4));
+  }
+
+  private static void decodeResponse(byte[] input) {
+    NodeResponse.readRequestId(input, input.length);
+    assertThat(NodeResponse.decodeFrame(input, input.length, List.of(Digest.ZERO, Digest.ZERO)).nodes())
+        .allMatch(node -> node.length() <= input.length - node.offset());
   }
 
   private static byte[] encodeNode(int level, byte[] value) {

@@ -58,33 +58,34 @@ final class DirectFile implements AutoCloseable {
   }
 
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
-    ByteBuffer buffer = takeBuffer(length);
-    pieces.forEach(buffer::put);
     permits.acquireUninterruptibly();
     try {
+    ByteBuffer buffer = takeBuffer(length);
+    pieces.forEach(buffer::put);
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }
+    IDLE_BUFFERS.add(buffer);
     } finally {
       permits.release();
     }
-    IDLE_BUFFERS.add(buffer);
   }
 
   /** Returns false, with the pieces unchanged, if one read does not supply {@code length} bytes. */
   boolean readPieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     if (length < MIN_LIMITED_READ_BYTES) {
-      return readThroughBuffer(position, pieces, length);
+      return readThroughBuffer(channel, position, pieces, length);
     }
     permits.acquireUninterruptibly();
     try {
-      return readThroughBuffer(position, pieces, length);
+      return readThroughBuffer(channel, position, pieces, length);
     } finally {
       permits.release();
     }
   }
 
-  private boolean readThroughBuffer(long position, List<ByteBuffer> pieces, int length)
+  /** Like {@link #readPieces}, for any channel. */
+  static boolean readThroughBuffer(FileChannel channel, long position, List<ByteBuffer> pieces, int length)
       throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
@@ -105,7 +106,7 @@ final class DirectFile implements AutoCloseable {
     channel.close();
   }
 
-  private ByteBuffer takeBuffer(int length) {
+  private static ByteBuffer takeBuffer(int length) {
     ByteBuffer buffer = IDLE_BUFFERS.poll();
     if (buffer != null && buffer.capacity() >= length) {
       return buffer.clear();

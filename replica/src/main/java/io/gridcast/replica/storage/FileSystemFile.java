@@ -110,7 +110,11 @@ final class FileSystemFile implements DiskFile {
     // Cached data costs no disk time. Other data bypasses the cache, whose read-ahead can turn the
     // read of one node into megabytes.
     boolean isUncached = position >= MIN_DIRECT_POSITION && !pageCache.isCached(position, length);
-    if (!isUncached || !readDirect(position, pieces)) {
+    boolean isRead =
+        isUncached
+            ? readDirect(position, pieces)
+            : pieces.size() > 1 && position >= MIN_DIRECT_POSITION && performRead(channel -> DirectFile.readThroughBuffer(channel, position, pieces, length));
+    if (!isRead) {
       DiskFile.super.readBulk(position, pieces);
     }
     return isUncached;

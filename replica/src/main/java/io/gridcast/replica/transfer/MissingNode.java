@@ -9,11 +9,14 @@ final class MissingNode {
   /** A source that lacks a node may be a joiner that gets it soon, so it is asked again. */
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   final NodeRef ref;
 
   private int requestedSlotMask;
+
+  /** The requested slots whose answers wait for verification or for the disk. */
+  private int answeredSlotMask;
+
   private int lackingSlotMask;
   private long lastActivityNanos;
   private long firstLackingNanos;
@@ -29,10 +32,10 @@ final class MissingNode {
     return requestedSlotMask == 0 && (lackingSlotMask & 1 << slot) == 0;
   }
 
-  /** Returns whether {@code slot} can be asked, and the sources asked so far are late. */
-  boolean isOverdue(int slot, long nowNanos) {
+  /** Returns whether {@code slot} can be asked, and no source asked by {@code cutoffNanos} has answered. */
+  boolean isOverdue(int slot, long cutoffNanos) {
     return ((requestedSlotMask | lackingSlotMask) & 1 << slot) == 0
-        && nowNanos - lastActivityNanos >= HEDGE_DELAY_NANOS;
+        && answeredSlotMask == 0 && cutoffNanos - lastActivityNanos >= 0;
   }
 
   /** Returns whether the predecessor should be asked. That happens once. */
@@ -45,6 +48,10 @@ final class MissingNode {
     lastActivityNanos = nowNanos;
   }
 
+  void markAnswered(int slot) {
+ answeredSlotMask |= 1 << slot;
+ }
+
   void markRequestedFromPredecessor() {
     requestedFromPredecessor = true;
   }
@@ -52,6 +59,7 @@ final class MissingNode {
   /** Records that the request to {@code slot} ended without an answer. */
   void markCancelled(int slot) {
     requestedSlotMask &= ~(1 << slot);
+    answeredSlotMask &= ~(1 << slot);
   }
 
   void markLacking(int slot, long nowNanos) {

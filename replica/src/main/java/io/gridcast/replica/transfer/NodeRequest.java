@@ -15,12 +15,12 @@ public record NodeRequest(int requestId, List<Digest> digests) implements Encoda
   public static final int MAX_FRAME_BYTES = 16 + MAX_DIGESTS * Digest.BYTES;
 
   /** The unanswered requests that one link may have. */
-  public static final int WINDOW = 4;
+  public static final int WINDOW = 8;
 
   /** A source reports nodes beyond this total as absent. It covers the largest node. */
   static final int MAX_RESPONSE_BYTES = Node.MAX_BYTES;
 
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   public static NodeRequest readFrom(Decoder decoder) {
     decoder.expectVersion("node request", VERSION);

@@ -47,11 +47,13 @@ final class NodeServer implements LinkListener {
     final int addressIndex;
     final TokenBucket byteBudget;
     final Deque<NodeRequest> requests = new ArrayDeque<>();
+    final FrameBuffers buffers;
     @Nullable Link link;
     int readCount;
     long lastSentNanos;
 
-    Peer(int addressIndex, TokenBucket byteBudget) {
+    Peer(int addressIndex, TokenBucket byteBudget, FrameBuffers buffers) {
+ this.buffers = buffers;
       this.addressIndex = addressIndex;
       this.byteBudget = byteBudget;
     }
@@ -62,6 +64,7 @@ final class NodeServer implements LinkListener {
       }
       link = null;
       requests.clear();
+ buffers.discardIdleBuffers();
     }
   }
 
@@ -140,7 +143,7 @@ final class NodeServer implements LinkListener {
   private long startReads(Peer peer, Link link, long nowNanos) {
     while (!peer.requests.isEmpty() && peer.readCount < MAX_CONCURRENT_READS) {
       if (link.getQueuedBytes() > NodeResponse.MAX_FRAME_BYTES) {
-        // A link has no event for draining. A peer that stops reading is checked ever more rarely.
+        // Not every link polls when it drains. A peer that stops reading is checked ever more rarely.
         return nowNanos + Math.max(MIN_DRAIN_CHECK_NANOS, (nowNanos - peer.lastSentNanos) / 4);
       }
       long waitNanos = peer.byteBudget.getWaitNanos(0, nowNanos);
@@ -153,19 +156,17 @@ final class NodeServer implements LinkListener {
           .tasks()
           .execute(
               () -> {
-                List<byte[]> frames = readResponse(request);
+                NodeResponse response = readResponse(request, peer.buffers);
                 context
                     .mailbox()
-                    .postAction(readNanos -> sendResponse(peer, link, frames, readNanos));
+                    .postAction(readNanos -> sendResponse(peer, link, request, response, readNanos));
               });
     }
     return Long.MAX_VALUE;
   }
 
-  private void sendResponse(Peer peer, Link link, List<byte[]> frames, long nowNanos) {
-    long costBytes =
-        MIN_COST_BYTES
-            + frames.stream().mapToLong(frame -> Math.max(frame.length, MIN_COST_BYTES)).sum();
+  private void sendResponse(Peer peer, Link link, NodeRequest request, NodeResponse response, long nowNanos) {
+    long costBytes = MIN_COST_BYTES + Math.max(response.frameBytes(), (long) request.digests().size() * MIN_COST_BYTES);
     int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
@@ -174,31 +175,26 @@ final class NodeServer implements LinkListener {
     }
     if (lease.coversView(view, nowNanos)) {
       peer.lastSentNanos = nowNanos;
-      frames.forEach(link::send);
+      link.sendBuffer(response.buffer(), response.frameBytes(), () -> peer.buffers.releaseBuffer(response.buffer()));
     } else {
       peer.closeLink(); // The lease expired during the read. A joiner reconnects and asks again.
     }
   }
 
   /** Runs on a worker. */
-  private List<byte[]> readResponse(NodeRequest request) {
-    List<byte[]> frames = new ArrayList<>();
-    List<NodeSlice> targets = new ArrayList<>();
+  private NodeResponse readResponse(NodeRequest request, FrameBuffers buffers) {
+    int[] nodeLengths = new int[request.digests().size()];
     int freeBytes = NodeRequest.MAX_RESPONSE_BYTES;
-    for (Digest digest : request.digests()) {
-      Extent extent = context.nodeFile().findExtent(digest);
-      int nodeBytes = extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
-      byte[] frame = NodeResponse.allocateFrame(request.requestId(), nodeBytes);
-      frames.add(frame);
-      if (nodeBytes > 0) {
-        targets.add(new NodeSlice(digest, frame, NodeResponse.HEADER_BYTES, nodeBytes));
-        freeBytes -= nodeBytes;
-      }
+    for (int index = 0; index < nodeLengths.length; index++) {
+      Extent extent = context.nodeFile().findExtent(request.digests().get(index));
+      nodeLengths[index] = extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
+      freeBytes -= nodeLengths[index];
     }
+    NodeResponse response = NodeResponse.allocateFrame(request, nodeLengths, buffers);
     // After a concurrent release every node counts as absent, and the joiner asks again.
-    return context.nodeFile().copyNodes(targets)
-        ? frames
-        : Collections.nCopies(frames.size(), NodeResponse.allocateFrame(request.requestId(), 0));
+    return context.nodeFile().copyNodes(response.nodes())
+        ? response
+        : NodeResponse.allocateFrame(request, new int[0], buffers);
   }
 
   /** Looks at every slot, since a hostile incarnation can announce a joiner's key as its own. */
@@ -218,12 +214,12 @@ final class NodeServer implements LinkListener {
   private Peer getOrCreatePeer(int addressIndex, long nowNanos) {
     Peer peer = peers[addressIndex];
     if (peer == null) {
-      double burstBytes = NodeRequest.WINDOW * NodeResponse.MAX_FRAME_BYTES;
+      double burstBytes = MAX_CONCURRENT_READS * NodeResponse.MAX_FRAME_BYTES;
       peer =
           new Peer(
               addressIndex,
               new TokenBucket(
-                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos));
+                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos), new FrameBuffers(context.options()));
       peers[addressIndex] = peer;
     }
     return peer;

@@ -1,5 +1,6 @@
 package io.gridcast.replica.transfer;
 
+import java.util.Objects;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.storage.file.NodeSlice;
@@ -17,21 +18,21 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Fetches nodes from one slot. A request leaves the window only when its nodes are verified and
- * written, so each source is asked at the rate that it, the network and the local disk sustain.
- */
+/** Fetches nodes from one slot, and has workers verify and write them. */
 final class PeerSource implements LinkListener {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record PendingRequest(List<MissingNode> nodes, List<Digest> digests, long sentNanos) {}
 
   private final TransferContext context;
   private final RestoreQueue queue;
 
   private final int slot;
   private final Map<Integer, PendingRequest> unansweredRequests = new LinkedHashMap<>();
-  private final Deque<byte[]> idleBuffers = new ArrayDeque<>();
+  private final FrameBuffers buffers;
   private VerificationKey key = VerificationKey.NONE;
   private int addressIndex;
   private boolean faulty;
@@ -47,7 +48,8 @@ final class PeerSource implements LinkListener {
   /** Without a link, when to connect. With unanswered requests, when to give the link up. */
   private long deadlineNanos;
 
-  PeerSource(TransferContext context, RestoreQueue queue, int slot, long nowNanos) {
+  PeerSource(TransferContext context, RestoreQueue queue, FrameBuffers buffers, int slot, long nowNanos) {
+ this.buffers = buffers;
 
     this.context = context;
     this.queue = queue;
@@ -74,6 +76,10 @@ final class PeerSource implements LinkListener {
   int getTaskCount() {
     return taskCount;
   }
+
+  int getUnansweredCount() {
+ return unansweredRequests.size();
+ }
 
   long getLastRequestNanos() {
     return lastRequestNanos;
@@ -144,25 +150,35 @@ final class PeerSource implements LinkListener {
   }
 
   @Override
+  public byte[] allocateBuffer(int frameBytes) {
+    return buffers.takeBuffer(frameBytes);
+  }
+
+  @Override
   public void onFrame(Link openLink, byte[] frame, long nowNanos) {
-    int requestId;
+    onBuffer(openLink, frame, frame.length, nowNanos);
+  }
+
+  @Override
+  public void onBuffer(Link openLink, byte[] buffer, int frameBytes, long nowNanos) {
     try {
-      requestId = NodeResponse.readRequestId(frame);
+      int requestId = NodeResponse.readRequestId(buffer, frameBytes);
+      PendingRequest request = unansweredRequests.get(requestId);
+      if (request == null) {
+        throw new MalformedDataException("requestId=" + requestId + " is not open");
+      }
+      NodeResponse response = NodeResponse.decodeFrame(buffer, frameBytes, request.digests);
+      startStoring(request, response);
+      unansweredRequests.remove(requestId);
+      if (response.nodes().size() == request.nodes.size()) {
+        window.recordResponse(nowNanos - request.sentNanos);
+      } else {
+        window.recordRefusal();
+      }
+      lastResponseNanos = nowNanos;
+      deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     } catch (MalformedDataException e) {
       rejectSource(nowNanos);
-      return;
-    }
-    PendingRequest request = unansweredRequests.get(requestId);
-    if (request == null || !request.addAnswer(frame)) {
-      rejectSource(nowNanos);
-      return;
-    }
-    lastResponseNanos = nowNanos;
-    deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
-    if (request.isAnswered()) {
-      unansweredRequests.remove(requestId);
-      window.recordResponse(nowNanos - request.sentNanos);
-      startStoring(request);
     }
   }
 
@@ -171,20 +187,19 @@ final class PeerSource implements LinkListener {
     disconnect(nowNanos);
   }
 
+  boolean canSendRequest() {
+    return open && unansweredRequests.size() < window.getSize();
+  }
+
   /**
-   * Sends one request if the window has room, and returns whether it did. It hedges only when
+   * Sends one request if any node is left to ask for, and returns whether it did. It hedges only when
    * nothing else is left, so that a slow link carries no duplicates.
    */
   boolean trySendRequest(long nowNanos) {
-    if (link == null
-        || !open
-        || unansweredRequests.size()
-            >= Math.min(window.getSize(), NodeRequest.WINDOW - taskCount)) {
-      return false;
-    }
     List<MissingNode> nodes = queue.selectNodes(node -> node.isUnrequested(slot));
     if (nodes.isEmpty()) {
-      nodes = queue.selectNodes(node -> node.isOverdue(slot, nowNanos));
+      long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS + 2 * window.getSmoothedLatencyNanos();
+      nodes = queue.selectNodes(node -> node.isOverdue(slot, nowNanos - hedgeDelayNanos));
     }
     if (nodes.isEmpty()) {
       return false;
@@ -199,29 +214,29 @@ final class PeerSource implements LinkListener {
     }
     unansweredRequests.put(
         nextRequestId,
-        new PendingRequest(nodes, nowNanos, idleBuffers, context.options().requestBytes()));
+        new PendingRequest(nodes, digests, nowNanos));
     lastRequestNanos = nowNanos;
-    link.send(new NodeRequest(nextRequestId++, digests).encode());
+    Objects.requireNonNull(link).send(new NodeRequest(nextRequestId++, digests).encode());
     return true;
   }
 
-  private void startStoring(PendingRequest request) {
+  private void startStoring(PendingRequest request, NodeResponse response) {
     taskCount++;
+    request.nodes.forEach(node -> node.markAnswered(slot));
     VerificationKey senderKey = key;
-    List<NodeSlice> nodes =
-        request.getAnswers().stream().filter(node -> node.length() > 0).toList();
     context
         .tasks()
         .execute(
             () -> {
-              if (nodes.stream().allMatch(NodeSlice::matchesDigest)) {
-                context.nodeFile().writeVerifiedNodes(nodes);
-                context.mailbox().postAction(nowNanos -> completeRequest(request, nowNanos));
+              if (response.nodes().stream().allMatch(NodeSlice::matchesDigest)) {
+                context.nodeFile().writeVerifiedNodes(response.nodes());
+                context.mailbox().postAction(nowNanos -> completeRequest(request, response, nowNanos));
               } else {
                 context
                     .mailbox()
                     .postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
               }
+              buffers.releaseBuffer(response.buffer());
             });
   }
 
@@ -233,23 +248,24 @@ final class PeerSource implements LinkListener {
     }
   }
 
-  private void completeRequest(PendingRequest request, long nowNanos) {
+  private void completeRequest(PendingRequest request, NodeResponse response, long nowNanos) {
     taskCount--;
-    for (int index = 0; index < request.nodes.size(); index++) {
-      int nodeBytes = request.getAnswers().get(index).length();
-      if (nodeBytes == 0) {
-        request.nodes.get(index).markLacking(slot, nowNanos);
-      } else if (queue.completeNode(request.nodes.get(index), nodeBytes)) {
+    Deque<NodeSlice> supplied = new ArrayDeque<>(response.nodes());
+    for (MissingNode node : request.nodes) {
+      if (supplied.isEmpty() || !supplied.element().digest().equals(node.ref.digest())) {
+        node.markLacking(slot, nowNanos);
+        continue;
+      }
+      int nodeBytes = supplied.remove().length();
+      if (queue.completeNode(node, nodeBytes)) {
         context.counters().fetchedBytes.addAndGet(nodeBytes);
         backoffNanos = MIN_BACKOFF_NANOS;
       }
     }
-    request.releaseBuffer();
   }
 
   private void cancelRequest(PendingRequest request) {
     request.nodes.forEach(node -> node.markCancelled(slot));
-    request.releaseBuffer();
   }
 
   private void rejectSource(long nowNanos) {

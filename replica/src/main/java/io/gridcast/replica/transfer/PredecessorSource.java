@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * be hostile or unreadable: each node is verified, and an I/O error only means that it is absent.
  */
 final class PredecessorSource {
+  private static final int MAX_TASKS = 4;
+
   private final TransferContext context;
   private final RestoreQueue queue;
   private final Disk disk;
@@ -34,7 +36,7 @@ final class PredecessorSource {
 
   /** With {@code peersSilent}, every missing node counts as one that no peer supplies. */
   void poll(boolean peersSilent) {
-    while ((scanned || !scanStarted) && taskCount < NodeRequest.WINDOW) {
+    while ((scanned || !scanStarted) && taskCount < MAX_TASKS) {
       List<MissingNode> nodes = queue.selectNodes(node -> node.needsPredecessor(peersSilent));
       if (nodes.isEmpty()) {
         return;

@@ -12,6 +12,7 @@ final class RequestWindow {
 
   private long minLatencyNanos = Long.MAX_VALUE;
   private long smoothedLatencyNanos;
+  private int delayedCount;
 
   /** It starts at one, so that a silent source holds up only one request. */
   private int size = 1;
@@ -24,10 +25,21 @@ final class RequestWindow {
     return smoothedLatencyNanos;
   }
 
+  /** A queue delays every response of a window. A wait for a core or a disk delays only some. */
   void recordResponse(long latencyNanos) {
-    smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / 4;
+    boolean isFirst = minLatencyNanos == Long.MAX_VALUE;
+    smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / (isFirst ? 1 : 4);
     minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-    int change = latencyNanos - minLatencyNanos > MAX_QUEUEING_NANOS ? -1 : 1;
-    size = Math.max(1, Math.min(NodeRequest.WINDOW, size + change));
+    if (latencyNanos - minLatencyNanos <= MAX_QUEUEING_NANOS) {
+      delayedCount = 0;
+      size = Math.min(NodeRequest.WINDOW, size + 1);
+    } else if (++delayedCount >= size) {
+      size = Math.max(1, size - 1);
+    }
+  }
+
+  /** Records a response that lacks nodes. It is quick, but must not attract more requests. */
+  void recordRefusal() {
+    size = 1;
   }
 }

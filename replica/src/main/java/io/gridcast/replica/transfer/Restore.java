@@ -1,5 +1,7 @@
 package io.gridcast.replica.transfer;
 
+import java.util.Collections;
+import java.util.Comparator;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -20,20 +22,20 @@ final class Restore {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long PREDECESSOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** With this many answers waiting for the own disk, more sources would not be faster. */
-  private static final int DISK_BOUND_TASKS = 6;
+  /** Requests that wait for a source or for the own disk. They cover 30 ms at 540 MB/s. */
+  private static final int MAX_OPEN_REQUESTS = 32;
 
-  private static final int PREFERRED_SOURCE_COUNT = 3;
+  /** The requests of a slower source are not counted as open, so it cannot hold up the others. */
+  private static final long MAX_COUNTED_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Each source is asked at least this often, which keeps its latency known. */
-  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final RestoreQueue queue;
   private final List<PeerSource> peers = new ArrayList<>();
   private final @Nullable PredecessorSource predecessor;
   private final PeerSource livePredecessor;
   private final long startNanos;
-  private int nextPeerIndex;
   private long lastRetryNanos;
 
   /** The scan of the own file must be complete. */
@@ -41,8 +43,9 @@ final class Restore {
 
     queue = new RestoreQueue(context, root);
 
+    FrameBuffers buffers = new FrameBuffers(context.options());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      peers.add(new PeerSource(context, queue, slot, nowNanos));
+      peers.add(new PeerSource(context, queue, buffers, slot, nowNanos));
     }
     livePredecessor = peers.get(context.getOwnSlot());
     Disk predecessorDisk = context.ports().predecessorDisk();
@@ -94,28 +97,32 @@ final class Restore {
   }
 
   /**
-   * Sources take turns, so that all are used even when few nodes are known. While the own disk is
-   * the limit, only the quickest are used, which spares those that would read from their disks.
+   * Gives each request to the source that is expected to answer it first. While the own disk is the
+   * limit, that spares the sources that are remote or busy, or that would read from their disks.
    */
   private void sendRequests(long nowNanos) {
-    long maxLatencyNanos =
-        countTasks() < DISK_BOUND_TASKS ? Long.MAX_VALUE : getPreferredLatencyNanos(nowNanos);
-    for (int refusalCount = 0;
-        refusalCount < peers.size();
-        nextPeerIndex = (nextPeerIndex + 1) % peers.size()) {
-      PeerSource peer = peers.get(nextPeerIndex);
-      boolean isEligible =
-          peer.estimateLatencyNanos(nowNanos) <= maxLatencyNanos
-              || nowNanos - peer.getLastRequestNanos() >= PROBE_INTERVAL_NANOS;
-      refusalCount = isEligible && peer.trySendRequest(nowNanos) ? 0 : refusalCount + 1;
+    int openCount = countTasks();
+    for (PeerSource peer : peers) {
+      if (peer.estimateLatencyNanos(nowNanos) <= MAX_COUNTED_LATENCY_NANOS) {
+        openCount += peer.getUnansweredCount();
+      }
+    }
+    List<PeerSource> candidates = new ArrayList<>(peers);
+    candidates.removeIf(peer -> !peer.canSendRequest());
+    while (openCount < MAX_OPEN_REQUESTS && !candidates.isEmpty()) {
+      PeerSource best = Collections.min(candidates, Comparator.comparingLong(peer -> estimateCost(peer, nowNanos)));
+      if (best.canSendRequest() && best.trySendRequest(nowNanos)) {
+        openCount++;
+      } else {
+        candidates.remove(best);
+      }
     }
   }
 
-  private long getPreferredLatencyNanos(long nowNanos) {
-    long[] latencies = new long[peers.size()];
-    Arrays.setAll(latencies, index -> peers.get(index).estimateLatencyNanos(nowNanos));
-    Arrays.sort(latencies);
-    return latencies[PREFERRED_SOURCE_COUNT - 1];
+  private static long estimateCost(PeerSource peer, long nowNanos) {
+    return peer.getUnansweredCount() == 0 && nowNanos - peer.getLastRequestNanos() >= PROBE_INTERVAL_NANOS
+        ? 0
+        : peer.estimateLatencyNanos(nowNanos) * (1 + peer.getUnansweredCount());
   }
 
   private int countTasks() {

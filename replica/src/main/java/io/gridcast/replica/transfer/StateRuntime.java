@@ -21,7 +21,6 @@ public final class StateRuntime implements AutoCloseable {
   private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
-  private final ThreadPerLinkNetwork outgoing;
   private final StateService service;
 
   /**
@@ -46,20 +45,19 @@ public final class StateRuntime implements AutoCloseable {
     List<InetSocketAddress> addresses =
         settings.replicaAddresses().stream().map(GroupDescriptor::getTransferAddress).toList();
     CoreHandle handle = loop.createHandle();
-    outgoing = new ThreadPerLinkNetwork(handle, settings.tls(), addresses);
+    TlsNetwork network = new TlsNetwork(handle, settings.tls(), addresses);
     StatePorts ports =
         new StatePorts(
             settings.disk(),
             settings.predecessorDisk(),
-            decorator.decorateNetwork(outgoing),
+            decorator.decorateNetwork(network),
             createWorkers(loop),
             settings.wakeOrdering(),
             handle::wake,
             new SecureRandom().nextLong());
     service = new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports);
     TransferHandler handler = decorator.decorateHandler(service);
-    new TlsNetwork(handle, settings.tls(), addresses)
-        .listen(addresses.get(settings.addressIndex()), handler);
+    network.listen(addresses.get(settings.addressIndex()), handler);
     handle.start(handler::poll);
     loop.getTermination()
         .exceptionally(
@@ -95,7 +93,6 @@ public final class StateRuntime implements AutoCloseable {
   public void close() {
     loop.close();
     loop.getTermination().exceptionally(cause -> null).join();
-    outgoing.close();
     service.closeFile();
   }
 

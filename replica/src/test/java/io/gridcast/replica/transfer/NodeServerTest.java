@@ -109,9 +109,9 @@ class NodeServerTest {
   void boundsBytesOfOneResponse() {
     Requester requester = new Requester(peerKey);
     requester.requestNodes(NodeRequest.MAX_DIGESTS);
-    cluster.runUntil(() -> requester.responseCount == NodeRequest.MAX_DIGESTS);
-    assertThat(requester.receivedBytes)
-        .isEqualTo(Node.MAX_BYTES + NodeRequest.MAX_DIGESTS * NodeResponse.HEADER_BYTES);
+    cluster.runFor(SECOND);
+
+    assertThat(requester.receivedBytes).isEqualTo(NodeResponse.HEADER_BYTES + Integer.BYTES + Node.MAX_BYTES);
   }
 
   @Test

@@ -9,14 +9,22 @@ import org.junit.jupiter.api.Test;
 class RequestWindowTest {
   @Test
   void growsOnLongPathAndShrinksToOneWhileResponsesQueue() {
+    assertThat(listSizes(40, 41, 47, 60, 60, 60, 60, 60, 60, 60, 43))
+        .containsExactly(2L, 3L, 4L, 4L, 4L, 4L, 3L, 2L, 1L, 1L, 2L);
+  }
+
+  @Test
+  void growsToMaximumWhileOnlySomeResponsesAreDelayed() {
+    assertThat(listSizes(1, 1, 1, 30, 20, 2, 25, 30, 15, 3, 40, 20, 1, 20, 20, 1, 30, 1)).isSorted().endsWith((long) NodeRequest.WINDOW);
+  }
+
+  private static LongStream listSizes(long... latenciesMillis) {
     RequestWindow window = new RequestWindow();
-    LongStream sizes =
-        LongStream.of(40, 41, 47, 42, 60, 60, 60, 60, 43)
-            .map(
-                latencyMillis -> {
-                  window.recordResponse(latencyMillis * MILLISECOND);
-                  return window.getSize();
-                });
-    assertThat(sizes).containsExactly(2L, 3L, 4L, 4L, 3L, 2L, 1L, 1L, 2L);
+    return LongStream.of(latenciesMillis)
+        .map(
+            latencyMillis -> {
+              window.recordResponse(latencyMillis * MILLISECOND);
+              return window.getSize();
+            });
   }
 }

@@ -98,6 +98,36 @@ class StateTransferTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void fetchesOnlyChangedNodesAfterRestartOnNewerCheckpoint(long seed) {
+    startSources(seed, 1);
+    Replica source = sources.get(0);
+    MemoryDisk disk = new MemoryDisk();
+    for (long index = 2; index < 6; index++) {
+      Replica joiner = cluster.startReplica(JOINER_SLOT, disk, null, checkpoint);
+      cluster.runUntil(() -> joiner.store.getStatistics().fetchedBytes() > stateBytes / 5);
+      joiner.kill();
+      model.putEntries(1, source.store);
+      checkpoint = cluster.writeCheckpoint(source, index);
+      source.store.releaseCheckpoint(index - 1);
+    }
+
+    restoreJoiner(disk);
+
+    assertThat(source.servedBytes).isLessThan(stateBytes * 6 / 5);
+  }
+
+  @Test
+  void duplicatesFewRequestsWhileAllSourcesAreSlow() {
+    startSources(1, 6);
+    sources.forEach(source -> source.responseDelayNanos = 60 * MILLISECOND);
+
+    restoreJoiner(new MemoryDisk());
+
+    assertThat(sources.stream().mapToLong(source -> source.servedBytes).sum()).isLessThan(stateBytes * 21 / 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void restoresAllJoinersFromPartialCopiesAfterBlackout(long seed) {
     startSources(seed, Thresholds.SLOT_COUNT);
     long fileBytes = sources.get(0).disk.getTotalBytes();
@@ -182,7 +212,7 @@ class StateTransferTest {
   @MethodSource("listSeeds")
   void fetchesMostNodesFromFasterLivePredecessor(long seed) {
     startSources(seed, 5);
-    sources.subList(1, 5).forEach(source -> source.responseDelayNanos = 2 * MILLISECOND);
+    sources.subList(1, 5).forEach(source -> source.responseDelayNanos = 4 * MILLISECOND);
 
     Replica successor = cluster.startSuccessor(0, checkpoint);
     cluster.runUntil(successor.store::isRestored);

@@ -41,6 +41,7 @@ public final class NodeFile implements NodeStore, AutoCloseable {
   private final NodeRecords records;
   private final NodeDirectory directory;
   private final WritePacer pacer;
+  private final AtomicLong scannedBytes = new AtomicLong();
   private final AtomicLong unsyncedBytes = new AtomicLong();
 
   /** Opens the file. No node is known before {@link #startScan}. */
@@ -64,14 +65,19 @@ public final class NodeFile implements NodeStore, AutoCloseable {
       int firstSector = region * BlockAllocator.REGION_SECTORS;
       workers.execute(
           () -> {
-            scanSectors(
-                firstSector, Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS));
+            records.scanRecords(
+                firstSector, Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS), this::addScannedNode);
             if (remainingCount.decrementAndGet() == 0) {
               onComplete.run();
             }
           });
     }
   }
+
+  /** Returns the size of the nodes that the scan has found so far. */
+  public long getScannedBytes() {
+ return scannedBytes.get();
+ }
 
   public @Nullable Extent findExtent(Digest digest) {
     return directory.findExtent(digest);
@@ -244,19 +250,9 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     unsyncedBytes.addAndGet(byteCount);
   }
 
-  private void scanSectors(int firstSector, int endSector) {
-    SequentialReader reader = new SequentialReader(file);
-    for (int sector = firstSector; sector < endSector; ) {
-      NodeSlice node = records.scanRecord(reader, sector);
-      if (node == null) {
-        // A stale header's length may span live records, so it is not skipped.
-        sector = records.findHeader(reader, sector + 1, endSector);
-      } else {
-        directory.addScannedNode(
-            node.digest(), new Extent(sector, node.length(), node.computeChecksum()));
-        sector += records.countSectors(node.length());
-      }
-    }
+  private void addScannedNode(Digest digest, Extent extent) {
+    directory.addScannedNode(digest, extent);
+    scannedBytes.addAndGet(extent.nodeBytes());
   }
 
   private List<NodeRef> readChildren(NodeRef ref) {

@@ -1,5 +1,6 @@
 package io.gridcast.replica.storage.file;
 
+import java.util.function.BiConsumer;
 import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.replica.storage.tree.Node;
 import io.gridcast.wormhole.api.Decoder;
@@ -21,12 +22,15 @@ final class NodeRecords {
 
   private static final int MAGIC_AND_VERSION = 'G' << 24 | 'C' << 16 | 'N' << 8 | 1;
 
-  private static final int SEARCH_SECTORS = 64;
 
   private final DiskFile file;
   private final int sectorBytes;
   private final long nonce;
   private final byte[] zeroBlock;
+
+  /** Takes the padding and the header between two nodes. Nothing reads it. */
+  private final byte[] discardedBytes;
+
   private final AtomicLong deviceReadCount = new AtomicLong();
 
   private record Header(int nodeBytes, Digest digest) {}
@@ -43,6 +47,7 @@ final class NodeRecords {
     this.sectorBytes = blockBytes / BlockAllocator.SECTORS_PER_BLOCK;
     this.nonce = nonce;
     zeroBlock = new byte[blockBytes];
+ discardedBytes = new byte[blockBytes + HEADER_BYTES];
   }
 
   int countSectors(int nodeBytes) {
@@ -76,17 +81,30 @@ final class NodeRecords {
     }
   }
 
-  /** Fills the nodes, without verifying them, with one bulk read for each run of adjacent ones. */
+  /** Fills the nodes, without verifying them. Nodes that only padding separates share one read. */
   void readRecords(List<PlacedNode> nodes) {
-    byte[] discarded = new byte[Math.max(zeroBlock.length, HEADER_BYTES)];
-    for (List<PlacedNode> run : splitIntoRuns(nodes)) {
-      List<ByteBuffer> pieces = new ArrayList<>();
-      for (PlacedNode placed : run) {
-        pieces.add(ByteBuffer.wrap(discarded, 0, HEADER_BYTES));
-        pieces.add(placed.node().wrapBytes());
-        pieces.add(ByteBuffer.wrap(discarded, 0, countPaddingBytes(placed)));
+    List<ByteBuffer> pieces = new ArrayList<>();
+    long runPosition = 0;
+    long endPosition = 0;
+    for (PlacedNode placed : nodes) {
+      long position = getPosition(placed.extent().firstSector()) + HEADER_BYTES;
+      long gapBytes = position - endPosition;
+      if (gapBytes >= 0 && gapBytes <= discardedBytes.length) {
+        pieces.add(ByteBuffer.wrap(discardedBytes, 0, (int) gapBytes));
+      } else {
+        readRun(runPosition, pieces);
+        runPosition = position;
       }
-      file.readBulk(getPosition(run.get(0).extent().firstSector()), pieces);
+      pieces.add(placed.node().wrapBytes());
+      endPosition = position + placed.node().length();
+    }
+    readRun(runPosition, pieces);
+  }
+
+  private void readRun(long position, List<ByteBuffer> pieces) {
+    if (!pieces.isEmpty()) {
+      file.readBulk(position, pieces);
+      pieces.clear();
     }
   }
 
@@ -125,35 +143,32 @@ final class NodeRecords {
     return new Header(node.length(), digest).equals(decodeHeader(record)) && node.matchesDigest();
   }
 
-  /** Returns the node of the intact record that starts at {@code sector}, if there is one. */
-  @Nullable NodeSlice scanRecord(SequentialReader reader, int sector) {
+  /** Reports each intact record that starts in a range of sectors within one region. */
+  void scanRecords(int firstSector, int endSector, BiConsumer<Digest, Extent> consumer) {
+    SequentialReader reader = new SequentialReader(file);
     byte[] headerBytes = new byte[HEADER_BYTES];
-    reader.readBytes(getPosition(sector), headerBytes);
-    Header header = decodeHeader(headerBytes);
-    int sectorsLeft = BlockAllocator.REGION_SECTORS - sector % BlockAllocator.REGION_SECTORS;
-    if (header == null || countSectors(header.nodeBytes) > sectorsLeft) {
-      return null;
-    }
-    NodeSlice node = new NodeSlice(header.digest, new byte[header.nodeBytes], 0, header.nodeBytes);
-    int readBytes = reader.readBytes(getPosition(sector) + HEADER_BYTES, node.array());
-    return readBytes == node.length() && node.matchesDigest() ? node : null;
-  }
-
-  /** Returns the first sector in the range that starts like a record, or {@code endSector}. */
-  int findHeader(SequentialReader reader, int firstSector, int endSector) {
-    ByteBuffer chunk = ByteBuffer.allocate(SEARCH_SECTORS * sectorBytes);
-    for (int sector = firstSector; sector < endSector; sector += SEARCH_SECTORS) {
-      int readBytes = reader.readBytes(getPosition(sector), chunk.array());
-      for (int offset = 0; offset + Integer.BYTES <= readBytes; offset += sectorBytes) {
-        if (chunk.getInt(offset) == MAGIC_AND_VERSION) {
-          return Math.min(endSector, sector + offset / sectorBytes);
-        }
+    byte[] buffer = new byte[0];
+    for (int sector = firstSector; sector < endSector; sector++) {
+      boolean isComplete = reader.readBytes(getPosition(sector), headerBytes) == HEADER_BYTES;
+      Header header = isComplete ? decodeHeader(headerBytes) : null;
+      if (header == null || countSectors(header.nodeBytes) > endSector - sector) {
+        continue;
+      }
+      buffer = buffer.length < header.nodeBytes ? new byte[header.nodeBytes] : buffer;
+      NodeSlice node = new NodeSlice(header.digest, buffer, 0, header.nodeBytes);
+      int readBytes = reader.readBytes(getPosition(sector) + HEADER_BYTES, buffer, node.length());
+      // A stale header's length may span live records, so only an intact record is skipped.
+      if (readBytes == node.length() && node.matchesDigest()) {
+        consumer.accept(node.digest(), new Extent(sector, node.length(), node.computeChecksum()));
+        sector += countSectors(node.length()) - 1;
       }
     }
-    return endSector;
   }
 
   private static @Nullable Header decodeHeader(byte[] bytes) {
+    if (bytes[0] == 0) {
+ return null; // Padding, which is common enough to avoid the allocation below.
+ }
     Decoder decoder = new Decoder(bytes);
     boolean hasMagic = decoder.getInt() == MAGIC_AND_VERSION;
     int nodeBytes = decoder.getInt();
@@ -174,16 +189,4 @@ final class NodeRecords {
         - placed.node().length();
   }
 
-  private List<List<PlacedNode>> splitIntoRuns(List<PlacedNode> nodes) {
-    List<List<PlacedNode>> runs = new ArrayList<>();
-    int endSector = -1;
-    for (PlacedNode placed : nodes) {
-      if (placed.extent().firstSector() != endSector) {
-        runs.add(new ArrayList<>());
-      }
-      runs.get(runs.size() - 1).add(placed);
-      endSector = placed.extent().firstSector() + countSectors(placed.extent().nodeBytes());
-    }
-    return runs;
-  }
 }
