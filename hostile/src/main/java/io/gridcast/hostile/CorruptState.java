@@ -15,8 +15,8 @@ final class CorruptState implements Behaviour {
   }
 
   /**
-   * Returns the answer that replaces a response. The first attacker corrupts it. Its accomplices first
-   * claim to lack nodes, which cannot be disproved, so that they stay sources for longer.
+   * Returns the answer that replaces a response. The first attacker corrupts it. Its accomplices
+   * first claim to lack nodes, which cannot be disproved, so that they stay sources for longer.
    */
   static byte[] corruptResponse(byte[] frame, long frameIndex, boolean isFirstAttacker) {
     return (isFirstAttacker || frameIndex >= DENIAL_COUNT)

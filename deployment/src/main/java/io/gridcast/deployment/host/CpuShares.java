@@ -23,6 +23,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>A suspect gets an eighth of a share, since its rebuild can wait long for the cell's budget. A
  * replica that merely timed out is spared: it may be correct, and short of CPU.
+ *
+ * <p>A state transfer needs one or two cores to meet its deadline. The joiners and sources of a
+ * host divide additional shares, so that together they get at most a third of a saturated host.
  */
 final class CpuShares implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 1000;
@@ -42,6 +45,12 @@ final class CpuShares implements AutoCloseable {
   /** A load falls slowly, since a group that is short of CPU commits fewer and larger batches. */
   private static final double LOAD_DECAY = 0.9;
 
+  /** The additional shares of all transfers together, for each group of the host. */
+  private static final double TRANSFER_SHARES_PER_GROUP = 0.5;
+
+  /** At least 4 correct sources divide the work that one joiner causes. */
+  private static final double SOURCE_DEMAND = 0.25;
+
   /** A smaller relative change is not worth a write, which takes every run queue's lock. */
   private static final double MIN_CHANGE = 0.2;
 
@@ -50,9 +59,30 @@ final class CpuShares implements AutoCloseable {
     void setShare(ReplicaEndpoint endpoint, double share) throws IOException;
   }
 
-  /** What the host's wormhole reports about one group and its local replica. */
+  /**
+   * What the host's wormhole reports about one group and its local replica.
+   *
+   * @param joinerEndpoint the endpoint of the local joiner that is within its deadline, or -1
+   * @param hasJoiner whether any host has such a joiner
+   */
   record Observation(
-      int group, long lastIndex, int endpoint, Member.State state, String suspicion) {}
+      int group,
+      long lastIndex,
+      int endpoint,
+      Member.State state,
+      String suspicion,
+      int joinerEndpoint,
+      boolean hasJoiner) {
+    /** Returns the transfer work on {@code localEndpoint}, as a fraction of a joiner's. */
+    double getTransferDemand(int localEndpoint) {
+      if (localEndpoint == joinerEndpoint) {
+        return 1;
+      }
+      return hasJoiner && localEndpoint == endpoint && state == Member.State.MEMBER
+          ? SOURCE_DEMAND
+          : 0;
+    }
+  }
 
   private static final class Account {
     long lastIndex;
@@ -89,6 +119,7 @@ final class CpuShares implements AutoCloseable {
 
   void updateShares(List<Observation> observations) throws IOException {
     double totalLoad = 0;
+    double totalDemand = 0;
     for (Observation observation : observations) {
       Account account = getAccount(observation);
       long entryCount = observation.lastIndex - account.lastIndex;
@@ -96,7 +127,9 @@ final class CpuShares implements AutoCloseable {
       account.load =
           Math.max(LOAD_DECAY * account.load, Math.min(MAX_LOAD, BASE_LOAD + entryCount));
       totalLoad += account.load;
+      totalDemand += observation.getTransferDemand(0) + observation.getTransferDemand(1);
     }
+    double joinerShare = TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand);
     for (Observation observation : observations) {
       Account account = getAccount(observation);
       boolean isSuspect =
@@ -104,7 +137,10 @@ final class CpuShares implements AutoCloseable {
               && THROTTLED_REASONS.contains(observation.suspicion);
       double loadShare = Math.max(1, account.load * observations.size() / totalLoad);
       for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
-        double share = isSuspect && endpoint == observation.endpoint ? SUSPECT_SHARE : loadShare;
+        double share =
+            isSuspect && endpoint == observation.endpoint
+                ? SUSPECT_SHARE
+                : loadShare + joinerShare * observation.getTransferDemand(endpoint);
         double oldShare = account.sharesByEndpoint[endpoint];
         if (Math.abs(share - oldShare) > MIN_CHANGE * oldShare) {
           setter.setShare(new ReplicaEndpoint(observation.group, endpoint), share);
@@ -136,7 +172,20 @@ final class CpuShares implements AutoCloseable {
   }
 
   private static Observation createObservation(GroupStatus group, GroupStatus.Slot slot) {
+    int joinerEndpoint = slot.successor().isPresent() ? 1 - slot.endpoint() : slot.endpoint();
     return new Observation(
-        group.group(), group.lastIndex(), slot.endpoint(), slot.state(), slot.suspicion());
+        group.group(),
+        group.lastIndex(),
+        slot.endpoint(),
+        slot.state(),
+        slot.suspicion(),
+        hasTimelyJoiner(group, slot) ? joinerEndpoint : -1,
+        group.slots().stream().anyMatch(anySlot -> hasTimelyJoiner(group, anySlot)));
+  }
+
+  /** A hostile joiner could otherwise keep the additional shares by never finishing. */
+  private static boolean hasTimelyJoiner(GroupStatus group, GroupStatus.Slot slot) {
+    return !slot.overdue()
+        && (slot.state() == Member.State.JOINING || group.view().hasSuccessor(slot.slot()));
   }
 }

@@ -25,14 +25,17 @@ class CpuSharesTest {
     try (CpuShares cpuShares =
         new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share))) {
       for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
-        cpuShares.updateShares(List.of(new Observation(3, 0, 0, Member.State.MEMBER, suspicion)));
+        cpuShares.updateShares(
+            List.of(new Observation(3, 0, 0, Member.State.MEMBER, suspicion, -1, false)));
         assertThat(shares).as(suspicion).isEmpty();
       }
 
-      cpuShares.updateShares(List.of(new Observation(3, 0, 0, Member.State.MEMBER, evidence)));
+      cpuShares.updateShares(
+          List.of(new Observation(3, 0, 0, Member.State.MEMBER, evidence, -1, false)));
       assertThat(shares).containsExactly("3_0=0.125");
 
-      cpuShares.updateShares(List.of(new Observation(3, 0, 0, Member.State.JOINING, evidence)));
+      cpuShares.updateShares(
+          List.of(new Observation(3, 0, 0, Member.State.JOINING, evidence, -1, false)));
       assertThat(shares).containsExactly("3_0=0.125", "3_0=1.0");
     }
   }
@@ -55,9 +58,39 @@ class CpuSharesTest {
     }
   }
 
+  @Test
+  void dividesAThirdOfTheHostAmongJoinersAndSources() throws IOException {
+    Map<ReplicaEndpoint, Double> shares = new HashMap<>();
+    List<Observation> observations = new ArrayList<>();
+    for (int group = 0; group < 60; group++) {
+      observations.add(new Observation(group, 0, 0, Member.State.MEMBER, "", -1, false));
+    }
+    try (CpuShares cpuShares = new CpuShares(shares::put)) {
+      observations.set(3, new Observation(3, 0, 0, Member.State.JOINING, "", 0, true));
+      cpuShares.updateShares(observations);
+      assertThat(shares).isEqualTo(Map.of(new ReplicaEndpoint(3, 0), 31.0));
+
+      observations.set(3, new Observation(3, 0, 0, Member.State.MEMBER, "", -1, false));
+      observations.set(4, new Observation(4, 0, 0, Member.State.MEMBER, "", 1, true));
+      observations.set(5, new Observation(5, 0, 1, Member.State.MEMBER, "", -1, true));
+      cpuShares.updateShares(observations);
+      assertThat(shares)
+          .isEqualTo(
+              Map.of(
+                  new ReplicaEndpoint(3, 0),
+                  1.0,
+                  new ReplicaEndpoint(4, 0),
+                  6.0,
+                  new ReplicaEndpoint(4, 1),
+                  21.0,
+                  new ReplicaEndpoint(5, 1),
+                  6.0));
+    }
+  }
+
   private static List<Observation> createObservations(long firstIndex, long secondIndex) {
     return List.of(
-        new Observation(0, firstIndex, 0, Member.State.MEMBER, ""),
-        new Observation(1, secondIndex, 0, Member.State.MEMBER, ""));
+        new Observation(0, firstIndex, 0, Member.State.MEMBER, "", -1, false),
+        new Observation(1, secondIndex, 0, Member.State.MEMBER, "", -1, false));
   }
 }

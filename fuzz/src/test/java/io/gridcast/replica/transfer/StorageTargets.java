@@ -33,7 +33,12 @@ public final class StorageTargets {
         FuzzTarget.createCodec("node-request", NodeRequest.class, NodeRequest::readFrom),
         FuzzTarget.create(
                 "node-response",
-                List.of(new Encoder(64).putByte(NodeRequest.VERSION).putInt(1).putBytes(new byte[8]).toBytes()),
+                List.of(
+                    new Encoder(64)
+                        .putByte(NodeRequest.VERSION)
+                        .putInt(1)
+                        .putBytes(new byte[8])
+                        .toBytes()),
                 StorageTargets::decodeResponse)
             .withException(MalformedDataException.class),
         FuzzTarget.create("tree-node", nodes, input -> new Node(input).createRef(Digest.ZERO))
@@ -44,7 +49,9 @@ public final class StorageTargets {
 
   private static void decodeResponse(byte[] input) {
     NodeResponse.readRequestId(input, input.length);
-    assertThat(NodeResponse.decodeFrame(input, input.length, List.of(Digest.ZERO, Digest.ZERO)).nodes())
+    assertThat(
+            NodeResponse.decodeFrame(input, input.length, List.of(Digest.ZERO, Digest.ZERO))
+                .nodes())
         .allMatch(node -> node.length() <= input.length - node.offset());
   }
 

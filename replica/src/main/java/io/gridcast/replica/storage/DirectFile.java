@@ -60,12 +60,12 @@ final class DirectFile implements AutoCloseable {
   void writePieces(long position, List<ByteBuffer> pieces, int length) throws IOException {
     permits.acquireUninterruptibly();
     try {
-    ByteBuffer buffer = takeBuffer(length);
-    pieces.forEach(buffer::put);
+      ByteBuffer buffer = takeBuffer(length);
+      pieces.forEach(buffer::put);
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }
-    IDLE_BUFFERS.add(buffer);
+      IDLE_BUFFERS.add(buffer);
     } finally {
       permits.release();
     }
@@ -85,8 +85,8 @@ final class DirectFile implements AutoCloseable {
   }
 
   /** Like {@link #readPieces}, for any channel. */
-  static boolean readThroughBuffer(FileChannel channel, long position, List<ByteBuffer> pieces, int length)
-      throws IOException {
+  static boolean readThroughBuffer(
+      FileChannel channel, long position, List<ByteBuffer> pieces, int length) throws IOException {
     int skippedBytes = (int) (position % ALIGNMENT_BYTES);
     int alignedLength = (skippedBytes + length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
     ByteBuffer buffer = takeBuffer(alignedLength).limit(alignedLength);

@@ -113,7 +113,10 @@ final class FileSystemFile implements DiskFile {
     boolean isRead =
         isUncached
             ? readDirect(position, pieces)
-            : pieces.size() > 1 && position >= MIN_DIRECT_POSITION && performRead(channel -> DirectFile.readThroughBuffer(channel, position, pieces, length));
+            : pieces.size() > 1
+                && position >= MIN_DIRECT_POSITION
+                && performRead(
+                    channel -> DirectFile.readThroughBuffer(channel, position, pieces, length));
     if (!isRead) {
       DiskFile.super.readBulk(position, pieces);
     }

@@ -9,7 +9,6 @@ final class MissingNode {
   /** A source that lacks a node may be a joiner that gets it soon, so it is asked again. */
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-
   final NodeRef ref;
 
   private int requestedSlotMask;
@@ -32,10 +31,14 @@ final class MissingNode {
     return requestedSlotMask == 0 && (lackingSlotMask & 1 << slot) == 0;
   }
 
-  /** Returns whether {@code slot} can be asked, and no source asked by {@code cutoffNanos} has answered. */
+  /**
+   * Returns whether {@code slot} can be asked, and no source asked by {@code cutoffNanos} has
+   * answered.
+   */
   boolean isOverdue(int slot, long cutoffNanos) {
     return ((requestedSlotMask | lackingSlotMask) & 1 << slot) == 0
-        && answeredSlotMask == 0 && cutoffNanos - lastActivityNanos >= 0;
+        && answeredSlotMask == 0
+        && cutoffNanos - lastActivityNanos >= 0;
   }
 
   /** Returns whether the predecessor should be asked. That happens once. */
@@ -49,8 +52,8 @@ final class MissingNode {
   }
 
   void markAnswered(int slot) {
- answeredSlotMask |= 1 << slot;
- }
+    answeredSlotMask |= 1 << slot;
+  }
 
   void markRequestedFromPredecessor() {
     requestedFromPredecessor = true;

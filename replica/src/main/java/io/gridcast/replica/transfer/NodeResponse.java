@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * The only frame that a source sends: the version, the identifier of a {@link NodeRequest}, and a
- * length and a node for each of its digests. The source lacks the nodes of length 0, and those after
- * the end of the frame. Nodes are read into a frame and verified there, without a copy.
+ * length and a node for each of its digests. The source lacks the nodes of length 0, and those
+ * after the end of the frame. Nodes are read into a frame and verified there, without a copy.
  *
  * @param nodes the unverified nodes, which are slices of {@code buffer}
  */
@@ -41,7 +41,8 @@ public record NodeResponse(byte[] buffer, int frameBytes, List<NodeSlice> nodes)
   /** Reads the header of an untrusted frame, or throws {@link MalformedDataException}. */
   static int readRequestId(byte[] buffer, int frameBytes) {
     if (frameBytes < HEADER_BYTES || buffer[0] != NodeRequest.VERSION) {
-      throw new MalformedDataException("the frame is no node response of version=" + NodeRequest.VERSION);
+      throw new MalformedDataException(
+          "the frame is no node response of version=" + NodeRequest.VERSION);
     }
     return ByteBuffer.wrap(buffer).getInt(1);
   }
@@ -53,7 +54,8 @@ public record NodeResponse(byte[] buffer, int frameBytes, List<NodeSlice> nodes)
     for (int index = 0; frame.hasRemaining(); index++) {
       int length = frame.remaining() < Integer.BYTES ? -1 : frame.getInt();
       if (index == digests.size() || length < 0 || length > frame.remaining()) {
-        throw new MalformedDataException("unexpected node of length=" + length + " at index=" + index);
+        throw new MalformedDataException(
+            "unexpected node of length=" + length + " at index=" + index);
       }
       if (length > 0) {
         nodes.add(new NodeSlice(digests.get(index), buffer, frame.position(), length));

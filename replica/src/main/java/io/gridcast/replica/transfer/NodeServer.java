@@ -4,9 +4,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.file.Extent;
-import io.gridcast.replica.storage.file.NodeSlice;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -14,10 +12,7 @@ import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +48,7 @@ final class NodeServer implements LinkListener {
     long lastSentNanos;
 
     Peer(int addressIndex, TokenBucket byteBudget, FrameBuffers buffers) {
- this.buffers = buffers;
+      this.buffers = buffers;
       this.addressIndex = addressIndex;
       this.byteBudget = byteBudget;
     }
@@ -64,7 +59,7 @@ final class NodeServer implements LinkListener {
       }
       link = null;
       requests.clear();
- buffers.discardIdleBuffers();
+      buffers.discardIdleBuffers();
     }
   }
 
@@ -143,7 +138,8 @@ final class NodeServer implements LinkListener {
   private long startReads(Peer peer, Link link, long nowNanos) {
     while (!peer.requests.isEmpty() && peer.readCount < MAX_CONCURRENT_READS) {
       if (link.getQueuedBytes() > NodeResponse.MAX_FRAME_BYTES) {
-        // Not every link polls when it drains. A peer that stops reading is checked ever more rarely.
+        // Not every link polls when it drains. A peer that stops reading is checked ever more
+        // rarely.
         return nowNanos + Math.max(MIN_DRAIN_CHECK_NANOS, (nowNanos - peer.lastSentNanos) / 4);
       }
       long waitNanos = peer.byteBudget.getWaitNanos(0, nowNanos);
@@ -159,14 +155,18 @@ final class NodeServer implements LinkListener {
                 NodeResponse response = readResponse(request, peer.buffers);
                 context
                     .mailbox()
-                    .postAction(readNanos -> sendResponse(peer, link, request, response, readNanos));
+                    .postAction(
+                        readNanos -> sendResponse(peer, link, request, response, readNanos));
               });
     }
     return Long.MAX_VALUE;
   }
 
-  private void sendResponse(Peer peer, Link link, NodeRequest request, NodeResponse response, long nowNanos) {
-    long costBytes = MIN_COST_BYTES + Math.max(response.frameBytes(), (long) request.digests().size() * MIN_COST_BYTES);
+  private void sendResponse(
+      Peer peer, Link link, NodeRequest request, NodeResponse response, long nowNanos) {
+    long costBytes =
+        MIN_COST_BYTES
+            + Math.max(response.frameBytes(), (long) request.digests().size() * MIN_COST_BYTES);
     int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
@@ -175,7 +175,10 @@ final class NodeServer implements LinkListener {
     }
     if (lease.coversView(view, nowNanos)) {
       peer.lastSentNanos = nowNanos;
-      link.sendBuffer(response.buffer(), response.frameBytes(), () -> peer.buffers.releaseBuffer(response.buffer()));
+      link.sendBuffer(
+          response.buffer(),
+          response.frameBytes(),
+          () -> peer.buffers.releaseBuffer(response.buffer()));
     } else {
       peer.closeLink(); // The lease expired during the read. A joiner reconnects and asks again.
     }
@@ -187,7 +190,8 @@ final class NodeServer implements LinkListener {
     int freeBytes = NodeRequest.MAX_RESPONSE_BYTES;
     for (int index = 0; index < nodeLengths.length; index++) {
       Extent extent = context.nodeFile().findExtent(request.digests().get(index));
-      nodeLengths[index] = extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
+      nodeLengths[index] =
+          extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
       freeBytes -= nodeLengths[index];
     }
     NodeResponse response = NodeResponse.allocateFrame(request, nodeLengths, buffers);
@@ -219,7 +223,8 @@ final class NodeServer implements LinkListener {
           new Peer(
               addressIndex,
               new TokenBucket(
-                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos), new FrameBuffers(context.options()));
+                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos),
+              new FrameBuffers(context.options()));
       peers[addressIndex] = peer;
     }
     return peer;

@@ -1,6 +1,5 @@
 package io.gridcast.replica.transfer;
 
-import java.util.Objects;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.storage.file.NodeSlice;
@@ -15,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,9 @@ final class PeerSource implements LinkListener {
   /** Without a link, when to connect. With unanswered requests, when to give the link up. */
   private long deadlineNanos;
 
-  PeerSource(TransferContext context, RestoreQueue queue, FrameBuffers buffers, int slot, long nowNanos) {
- this.buffers = buffers;
+  PeerSource(
+      TransferContext context, RestoreQueue queue, FrameBuffers buffers, int slot, long nowNanos) {
+    this.buffers = buffers;
 
     this.context = context;
     this.queue = queue;
@@ -78,8 +79,8 @@ final class PeerSource implements LinkListener {
   }
 
   int getUnansweredCount() {
- return unansweredRequests.size();
- }
+    return unansweredRequests.size();
+  }
 
   long getLastRequestNanos() {
     return lastRequestNanos;
@@ -192,8 +193,8 @@ final class PeerSource implements LinkListener {
   }
 
   /**
-   * Sends one request if any node is left to ask for, and returns whether it did. It hedges only when
-   * nothing else is left, so that a slow link carries no duplicates.
+   * Sends one request if any node is left to ask for, and returns whether it did. It hedges only
+   * when nothing else is left, so that a slow link carries no duplicates.
    */
   boolean trySendRequest(long nowNanos) {
     List<MissingNode> nodes = queue.selectNodes(node -> node.isUnrequested(slot));
@@ -212,9 +213,7 @@ final class PeerSource implements LinkListener {
     if (unansweredRequests.isEmpty()) {
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     }
-    unansweredRequests.put(
-        nextRequestId,
-        new PendingRequest(nodes, digests, nowNanos));
+    unansweredRequests.put(nextRequestId, new PendingRequest(nodes, digests, nowNanos));
     lastRequestNanos = nowNanos;
     Objects.requireNonNull(link).send(new NodeRequest(nextRequestId++, digests).encode());
     return true;
@@ -230,7 +229,9 @@ final class PeerSource implements LinkListener {
             () -> {
               if (response.nodes().stream().allMatch(NodeSlice::matchesDigest)) {
                 context.nodeFile().writeVerifiedNodes(response.nodes());
-                context.mailbox().postAction(nowNanos -> completeRequest(request, response, nowNanos));
+                context
+                    .mailbox()
+                    .postAction(nowNanos -> completeRequest(request, response, nowNanos));
               } else {
                 context
                     .mailbox()

@@ -1,13 +1,12 @@
 package io.gridcast.replica.transfer;
 
-import java.util.Collections;
-import java.util.Comparator;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +109,9 @@ final class Restore {
     List<PeerSource> candidates = new ArrayList<>(peers);
     candidates.removeIf(peer -> !peer.canSendRequest());
     while (openCount < MAX_OPEN_REQUESTS && !candidates.isEmpty()) {
-      PeerSource best = Collections.min(candidates, Comparator.comparingLong(peer -> estimateCost(peer, nowNanos)));
+      PeerSource best =
+          Collections.min(
+              candidates, Comparator.comparingLong(peer -> estimateCost(peer, nowNanos)));
       if (best.canSendRequest() && best.trySendRequest(nowNanos)) {
         openCount++;
       } else {
@@ -120,7 +121,8 @@ final class Restore {
   }
 
   private static long estimateCost(PeerSource peer, long nowNanos) {
-    return peer.getUnansweredCount() == 0 && nowNanos - peer.getLastRequestNanos() >= PROBE_INTERVAL_NANOS
+    return peer.getUnansweredCount() == 0
+            && nowNanos - peer.getLastRequestNanos() >= PROBE_INTERVAL_NANOS
         ? 0
         : peer.estimateLatencyNanos(nowNanos) * (1 + peer.getUnansweredCount());
   }

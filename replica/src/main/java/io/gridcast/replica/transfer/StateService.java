@@ -146,7 +146,7 @@ public final class StateService implements TransferHandler {
 
     @Override
     public StateStore.Statistics getStatistics() {
-      return context.counters().getStatistics();
+      return context.counters().getStatistics(context.nodeFile().getScannedBytes());
     }
   }
 }

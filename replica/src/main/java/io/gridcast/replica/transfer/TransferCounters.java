@@ -27,8 +27,9 @@ final class TransferCounters {
     return mask == 0 ? -1 : Integer.numberOfTrailingZeros(mask);
   }
 
-  StateStore.Statistics getStatistics() {
-    long total = totalBytes.get();
+  /** Until the root is known, {@code scannedBytes} stands in for the total, and shows progress. */
+  StateStore.Statistics getStatistics(long scannedBytes) {
+    long total = totalBytes.get() == 0 ? scannedBytes : totalBytes.get();
     long remainingBytes = Math.max(0, total - storedBytes.get());
     return new StateStore.Statistics(
         total, fetchedBytes.get(), remainingBytes, rejectedCount.get());

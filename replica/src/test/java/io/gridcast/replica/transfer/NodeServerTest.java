@@ -111,7 +111,8 @@ class NodeServerTest {
     requester.requestNodes(NodeRequest.MAX_DIGESTS);
     cluster.runFor(SECOND);
 
-    assertThat(requester.receivedBytes).isEqualTo(NodeResponse.HEADER_BYTES + Integer.BYTES + Node.MAX_BYTES);
+    assertThat(requester.receivedBytes)
+        .isEqualTo(NodeResponse.HEADER_BYTES + Integer.BYTES + Node.MAX_BYTES);
   }
 
   @Test

@@ -123,7 +123,8 @@ class StateTransferTest {
 
     restoreJoiner(new MemoryDisk());
 
-    assertThat(sources.stream().mapToLong(source -> source.servedBytes).sum()).isLessThan(stateBytes * 21 / 20);
+    assertThat(sources.stream().mapToLong(source -> source.servedBytes).sum())
+        .isLessThan(stateBytes * 21 / 20);
   }
 
   @ParameterizedTest

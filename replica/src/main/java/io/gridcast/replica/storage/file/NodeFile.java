@@ -66,7 +66,9 @@ public final class NodeFile implements NodeStore, AutoCloseable {
       workers.execute(
           () -> {
             records.scanRecords(
-                firstSector, Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS), this::addScannedNode);
+                firstSector,
+                Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS),
+                this::addScannedNode);
             if (remainingCount.decrementAndGet() == 0) {
               onComplete.run();
             }
@@ -76,8 +78,8 @@ public final class NodeFile implements NodeStore, AutoCloseable {
 
   /** Returns the size of the nodes that the scan has found so far. */
   public long getScannedBytes() {
- return scannedBytes.get();
- }
+    return scannedBytes.get();
+  }
 
   public @Nullable Extent findExtent(Digest digest) {
     return directory.findExtent(digest);

@@ -1,6 +1,5 @@
 package io.gridcast.replica.storage.file;
 
-import java.util.function.BiConsumer;
 import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.replica.storage.tree.Node;
 import io.gridcast.wormhole.api.Decoder;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,6 @@ final class NodeRecords {
   private static final int HEADER_BYTES = 4 + 4 + 8 + Digest.BYTES;
 
   private static final int MAGIC_AND_VERSION = 'G' << 24 | 'C' << 16 | 'N' << 8 | 1;
-
 
   private final DiskFile file;
   private final int sectorBytes;
@@ -47,7 +46,7 @@ final class NodeRecords {
     this.sectorBytes = blockBytes / BlockAllocator.SECTORS_PER_BLOCK;
     this.nonce = nonce;
     zeroBlock = new byte[blockBytes];
- discardedBytes = new byte[blockBytes + HEADER_BYTES];
+    discardedBytes = new byte[blockBytes + HEADER_BYTES];
   }
 
   int countSectors(int nodeBytes) {
@@ -167,8 +166,8 @@ final class NodeRecords {
 
   private static @Nullable Header decodeHeader(byte[] bytes) {
     if (bytes[0] == 0) {
- return null; // Padding, which is common enough to avoid the allocation below.
- }
+      return null; // Padding, which is common enough to avoid the allocation below.
+    }
     Decoder decoder = new Decoder(bytes);
     boolean hasMagic = decoder.getInt() == MAGIC_AND_VERSION;
     int nodeBytes = decoder.getInt();
@@ -188,5 +187,4 @@ final class NodeRecords {
         - HEADER_BYTES
         - placed.node().length();
   }
-
 }
