@@ -98,7 +98,7 @@ groups:
       - alert: GridcastAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"host_unreachable|clock_skew|rebuild_skipped|crash_loop|replica_diverged|application_failed|disk_low|resource_limit|files_restored|rollout_halted|image_refused"}) > 0
+          (gridcast_alarms{type=~"host_unreachable|clock_skew|transfer_too_slow|crash_loop|replica_diverged|application_failed|disk_low|resource_limit|files_restored|rollout_halted|image_refused"}) > 0
         for: 30s
         labels: {severity: warning}
         annotations:

@@ -21,6 +21,8 @@ final class ReplicaLink {
   private static final long MIN_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  final int endpoint;
+
   private final RandomGenerator random;
   private @Nullable Link link;
   private @Nullable VerificationKey remoteKey;
@@ -30,7 +32,8 @@ final class ReplicaLink {
   private long answerDueNanos = Long.MAX_VALUE;
   private long maxSilenceNanos = MIN_SILENCE_NANOS;
 
-  ReplicaLink(RandomGenerator random) {
+  ReplicaLink(int endpoint, RandomGenerator random) {
+    this.endpoint = endpoint;
     this.random = random;
   }
 
@@ -120,5 +123,11 @@ final class ReplicaLink {
     if (link == null) {
       dialAtNanos = nowNanos;
     }
+  }
+
+  /** Replaces any connection by one that is dialed at a random time within {@code spreadNanos}. */
+  void redialWithin(long spreadNanos, long nowNanos) {
+    close(0, nowNanos);
+    resetBackoff(nowNanos + random.nextLong(spreadNanos));
   }
 }

@@ -52,6 +52,7 @@ final class ReplicaLinks implements LinkListener {
   private final byte[] helloFrame;
   private final ReplicaLink[] links = new ReplicaLink[Thresholds.SLOT_COUNT];
   private final FloodDetector floodDetector = new FloodDetector();
+  private final StandbyLinks standby;
   private int openMask;
   private int memberMask;
   private int knownKeyMask;
@@ -67,7 +68,8 @@ final class ReplicaLinks implements LinkListener {
     this.lease = lease;
     this.listener = listener;
     this.helloFrame = new ClientFrame.Hello(credential).encode();
-    Arrays.setAll(links, slot -> new ReplicaLink(random));
+    Arrays.setAll(links, slot -> new ReplicaLink(0, random));
+    standby = new StandbyLinks(random);
   }
 
   int getOpenMask() {
@@ -112,9 +114,11 @@ final class ReplicaLinks implements LinkListener {
         dropLink(slot, 0, nowNanos);
       }
       if (nowNanos >= links[slot].getDialAtNanos()) {
-        links[slot].onDial(network.connect(slot, this));
+        links[slot].onDial(
+            network.connect(Member.getAddressIndex(slot, links[slot].endpoint), this));
       }
     }
+    standby.dialDueLinks(network, this, nowNanos);
   }
 
   long getDeadlineNanos() {
@@ -123,10 +127,11 @@ final class ReplicaLinks implements LinkListener {
       deadlineNanos =
           Math.min(deadlineNanos, Math.min(getDropAtNanos(slot), links[slot].getDialAtNanos()));
     }
-    return deadlineNanos;
+    return Math.min(deadlineNanos, standby.getDeadlineNanos());
   }
 
   void close(long nowNanos) {
+    standby.closeLinks(nowNanos);
     for (ReplicaLink link : links) {
       link.close(0, nowNanos);
     }
@@ -135,10 +140,18 @@ final class ReplicaLinks implements LinkListener {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    int slot = findSlot(link);
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     link.useSparseHeartbeats();
     link.send(helloFrame);
+    int standbySlot = standby.findSlot(link);
+    if (standbySlot >= 0) {
+      standby.getLink(standbySlot).onOpen(link.getRemoteKey(), nowNanos);
+      selectEndpoints(nowNanos);
+      updateActiveMask(nowNanos);
+      return;
+    }
+    int slot = findSlot(link);
+
     links[slot].onOpen(link.getRemoteKey(), nowNanos);
     updateLinkMasks();
     updateActiveMask(nowNanos);
@@ -147,6 +160,14 @@ final class ReplicaLinks implements LinkListener {
 
   @Override
   public void onFrame(Link link, byte[] frameBytes, long nowNanos) {
+    int standbySlot = standby.findSlot(link);
+    if (standbySlot >= 0) {
+      if (Slots.contains(activeMask, standbySlot)) {
+        standby.getLink(standbySlot).close(0, nowNanos);
+        return;
+      }
+      exchangeLinks(standbySlot, nowNanos); // Only a member sends, so the view may be obsolete.
+    }
     int slot = findSlot(link);
     links[slot].onFrame();
     if (floodDetector.addFrame(slot, frameBytes.length, nowNanos)) {
@@ -182,7 +203,38 @@ final class ReplicaLinks implements LinkListener {
 
   @Override
   public void onClose(Link link, long nowNanos) {
-    dropLink(findSlot(link), 0, nowNanos);
+    int standbySlot = standby.findSlot(link);
+    if (standbySlot >= 0) {
+      standby.getLink(standbySlot).close(0, nowNanos);
+    } else {
+      dropLink(findSlot(link), 0, nowNanos);
+    }
+  }
+
+  private boolean isSearching(long nowNanos) {
+    return !lease.isValid(nowNanos) || Integer.bitCount(memberMask) < Thresholds.QUORUM;
+  }
+
+  private void selectEndpoints(long nowNanos) {
+    // Exchanges may end the search, and then the view decides for every slot.
+    for (boolean searches : new boolean[] {true, false}) {
+      for (int slot = 0; slot < links.length && searches == isSearching(nowNanos); slot++) {
+        if (standby.isPreferred(slot, links[slot], lease.getView(), searches)) {
+          exchangeLinks(slot, nowNanos);
+        }
+      }
+    }
+    standby.updateView(lease.getView(), isSearching(nowNanos), nowNanos);
+  }
+
+  private void exchangeLinks(int slot, long nowNanos) {
+    links[slot] = standby.exchangeLink(slot, links[slot]);
+    links[slot].resetBackoff(nowNanos);
+    activeMask &= ~(1 << slot);
+    updateLinkMasks();
+    if (Slots.contains(openMask, slot)) {
+      listener.onLinkOpen(slot, Slots.contains(knownKeyMask, slot), nowNanos);
+    }
   }
 
   private int findSlot(Link link) {
@@ -209,6 +261,8 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private void applyView(View oldView, long nowNanos) {
+    updateLinkMasks();
+    selectEndpoints(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
       Member before = oldView.slots().get(slot);
       Member after = lease.getView().slots().get(slot);
@@ -246,6 +300,9 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private void updateActiveMask(long nowNanos) {
+    if (!standby.isCurrent(lease.getView(), isSearching(nowNanos))) {
+      selectEndpoints(nowNanos);
+    }
     int oldMask = activeMask;
     activeMask = lease.isValid(nowNanos) ? memberMask : 0;
     if ((activeMask & ~oldMask) != 0) {

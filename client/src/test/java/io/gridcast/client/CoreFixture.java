@@ -10,6 +10,7 @@ import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.Verifier;
 import java.net.InetSocketAddress;
@@ -151,14 +152,16 @@ final class CoreFixture implements Network {
   }
 
   @Override
-  public Link connect(int slot, LinkListener listener) {
-    dialCounts[slot]++;
+  public Link connect(int addressIndex, LinkListener listener) {
+    int slot = addressIndex % Thresholds.SLOT_COUNT;
+    boolean isListening = addressIndex == Member.getAddressIndex(slot, group.endpoint);
+    dialCounts[slot] += isListening ? 1 : 0;
     ScriptedReplica replica = router.apply(slot);
     MemoryLink clientEnd = new MemoryLink(scheduler, listener, replica.identity.getKey());
     MemoryLink replicaEnd = new MemoryLink(scheduler, replica, group.clientIdentity.getKey());
     clientEnd.peer = replicaEnd;
     replicaEnd.peer = clientEnd;
-    if (replica.isReachable) {
+    if (isListening && replica.isReachable) {
       replicaEnd.scheduleEvent(target -> target.onOpen(replicaEnd, scheduler.nowNanos));
       clientEnd.scheduleEvent(target -> target.onOpen(clientEnd, scheduler.nowNanos));
     } else {

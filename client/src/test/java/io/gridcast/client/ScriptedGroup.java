@@ -51,6 +51,10 @@ final class ScriptedGroup {
   HistoryId historyId = new HistoryId(1);
   View view = View.INITIAL;
   long epochMicros;
+
+  /** The endpoint on which the replicas listen. */
+  int endpoint;
+
   LongSupplier commitNanos = () -> 2 * MILLI;
   boolean isCommitting = true;
   boolean isSigning = true;
@@ -99,7 +103,9 @@ final class ScriptedGroup {
     long incarnation = view.slots().get(slot).incarnation() + 1;
     view =
         view.replaceSlot(
-            slot, new Member(Member.State.MEMBER, incarnation, replicas[slot].identity.getKey()));
+            slot,
+            new Member(
+                Member.State.MEMBER, incarnation, replicas[slot].identity.getKey(), endpoint));
     return replicas[slot];
   }
 

@@ -23,8 +23,6 @@ public enum AttackKind {
 
   /** The kinds that attack the protocol, and so need no operating system. */
   public static List<AttackKind> listProtocolKinds() {
-    return Stream.of(values())
-        .filter(kind -> kind != EXHAUST_HOST && kind != EVADE_REBUILD)
-        .toList();
+    return Stream.of(values()).filter(kind -> kind != EXHAUST_HOST).toList();
   }
 }

@@ -8,7 +8,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 
 /**
- * Votes for every request and proposal, and confirms every rebuild on arrival, and serves no batch.
+ * Votes for every request and proposal, and confirms every view on arrival, and serves no batch.
  * Its own batches go to a bare quorum, so that they commit with the fewest correct copies. It
  * withholds most replies, so that clients wait for a member that had to fetch.
  */
@@ -53,7 +53,7 @@ final class FalseAck implements Behaviour {
 
   @Override
   public void onEntry(LogEntry entry) {
-    if (entry instanceof LogEntry.RebuildAnnounced && attacker.view.isMember(attacker.getSlot())) {
+    if (entry instanceof LogEntry.ViewCommitted) {
       attacker.injectCall(AttackKind.FALSE_ACK, new WormholeCall.Synced(entry.index()));
     }
   }

@@ -1,14 +1,22 @@
 package io.gridcast.replica;
 
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Tells the wormhole, once a tick, whether this member can serve its clients. */
+/**
+ * Tells the wormhole, once a tick, whether this member can serve its clients, or this joiner makes
+ * progress.
+ */
 final class HeartbeatSender {
   private static final long BLOCKED_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
+  private static final long JOINER_BLOCKED_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final ReplicaContext context;
+  private StateStore.@Nullable Statistics lastStatistics;
   private long appliedMessageCount;
   private long lastProgressNanos;
 
@@ -23,14 +31,23 @@ final class HeartbeatSender {
   void sendHeartbeat(
       boolean hearsQuorum, boolean hasOpenProposal, long backlogStartNanos, long nowNanos) {
     long messageCount = context.getCounters().get(ReplicaCounter.APPLIED_MESSAGES);
-    if ((hearsQuorum && !hasOpenProposal) || messageCount != appliedMessageCount) {
+    StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
+    boolean isWorking =
+        context.isMember()
+            ? hearsQuorum && !hasOpenProposal
+            : backlogStartNanos == Long.MAX_VALUE || !statistics.equals(lastStatistics);
+    lastStatistics = statistics;
+    if (isWorking || messageCount != appliedMessageCount) {
       lastProgressNanos = nowNanos;
     }
     appliedMessageCount = messageCount;
     boolean isBlocked =
-        nowNanos - Math.min(lastProgressNanos, backlogStartNanos) > BLOCKED_AFTER_NANOS;
-    if (context.isMember()) {
-      context.getPorts().wormhole().send(new WormholeCall.Heartbeat(isBlocked));
-    }
+        context.isMember()
+            ? nowNanos - Math.min(lastProgressNanos, backlogStartNanos) > BLOCKED_AFTER_NANOS
+            : nowNanos - lastProgressNanos > JOINER_BLOCKED_AFTER_NANOS;
+    context
+        .getPorts()
+        .wormhole()
+        .send(new WormholeCall.Heartbeat(isBlocked, statistics.stateBytes()));
   }
 }

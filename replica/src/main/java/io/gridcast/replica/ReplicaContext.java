@@ -9,6 +9,7 @@ public final class ReplicaContext {
   private final ReplicaPorts ports;
   private final Counters counters;
   private View view = View.INITIAL;
+  private boolean isMember;
   private ViewLease lease = ViewLease.NONE;
   private long nextPollNanos = Long.MAX_VALUE;
 
@@ -51,7 +52,12 @@ public final class ReplicaContext {
 
   /** Returns whether this incarnation is admitted. It implies that the state is restored. */
   public boolean isMember() {
-    return view.isMember(settings.slot());
+    return isMember;
+  }
+
+  /** Returns whether this incarnation runs beside the one that it will replace. */
+  public boolean isSuccessor() {
+    return view.successors().get(settings.slot()).hasKey(ports.key());
   }
 
   /** Returns whether {@code deadlineNanos} has come. If not, the core is polled again by then. */
@@ -69,6 +75,7 @@ public final class ReplicaContext {
 
   void setView(View view) {
     this.view = view;
+    isMember = view.isMember(settings.slot()) && !isSuccessor();
   }
 
   long takeNextPollNanos() {

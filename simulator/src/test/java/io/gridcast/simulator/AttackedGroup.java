@@ -114,7 +114,10 @@ final class AttackedGroup {
             signer,
             environment
                 .getLinks()
-                .createNetwork(process, signer.getKey(), scenario.group::getAddress),
+                .createNetwork(
+                    process,
+                    signer.getKey(),
+                    slot -> scenario.group.getAddress(scenario.group.getAddressIndex(slot))),
             SEED,
             List.of(tactic));
     process.setPoller(client::poll);

@@ -43,7 +43,8 @@ class HealthScenarioTest {
   @Test
   void reportsStallThatTwoHostileMembersDeny() {
     compromiseTwoMembers(
-        call -> call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(false) : null);
+        call ->
+            call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(false, 0) : null);
     scenario.workload.setRate(5);
     pauseReplicas(2, 3);
     assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
@@ -53,7 +54,8 @@ class HealthScenarioTest {
   @Test
   void ignoresStallThatTwoHostileMembersClaim() {
     compromiseTwoMembers(
-        call -> call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(true) : call);
+        call ->
+            call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(true, 0) : call);
     scenario.faults.killWormhole(2);
     assertThat(runUntilStalled(2 * DETECTION_NANOS)).isFalse();
     assertThat(scenario.getStatus().groups().get(0).slots().get(0).progress())

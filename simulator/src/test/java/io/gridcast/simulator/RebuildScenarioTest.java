@@ -23,7 +23,6 @@ import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
@@ -107,16 +106,14 @@ class RebuildScenarioTest {
     RawClient client = scenario.createRawClient(2);
     client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 0));
     scenario.sendMessages(10);
+
     SignedRequest request = scenario.signUpdate(client, 2, 0);
     Digest digest = scenario.createProposal(2, request).digest();
-    List<Fault> partitions = new ArrayList<>();
-    scenario.group.addCommitListener(
-        entry -> {
-          if (entry instanceof LogEntry.RebuildAnnounced && partitions.isEmpty()) {
-            partitions.add(scenario.faults.partitionLinks(List.of(4, 5, 6)));
-            client.sendRequest(List.of(2), request);
-          }
-        });
+
+    Fault partition = scenario.faults.partitionLinks(List.of(4, 5, 6));
+    client.sendRequest(List.of(2), request);
+    scenario.waitUntil("the commit", () -> scenario.countCommits(digest) == 1);
+
     SimulatedReplica lastHolder = scenario.getReplica(2);
     scenario.faults.orderRebuild(2, 0, 2);
     scenario.waitUntil("the wipe", () -> !lastHolder.getProcess().isAlive());
@@ -125,7 +122,7 @@ class RebuildScenarioTest {
     // Two of the four voters were hostile and stored nothing, and one loses its disk.
     List.of(0, 1, 3).forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
     scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(2), () -> true);
-    partitions.forEach(Fault::end);
+    partition.end();
 
     scenario.waitForConvergence();
   }
@@ -135,18 +132,11 @@ class RebuildScenarioTest {
     // The laggards would get direct batches from the clients, and compute the checkpoint.
     Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
     scenario.sendMessages(10);
-    List<Integer> laggards = List.of(4, 5, 6);
-    List<Fault> pauses =
-        laggards.stream().map(slot -> scenario.faults.pauseReplica(0, slot)).toList();
+    Fault partition = scenario.faults.partitionLinks(List.of(4, 5, 6));
+    scenario.runTraffic(50, 3200 * Nanos.MILLISECOND); // The other four commit checkpoints.
     SimulatedReplica lastHolder = scenario.getReplica(2);
-    scenario.faults.orderRebuild(2, 0, 2);
-    scenario.cell.runFor(100 * Nanos.MILLISECOND);
-    Fault partition = scenario.faults.partitionLinks(laggards);
 
-    // The wipe waits for the laggards' reports, while the other four commit checkpoints.
-    scenario.runTraffic(50, 3200 * Nanos.MILLISECOND);
-    assertThat(lastHolder.getProcess().isAlive()).isTrue();
-    pauses.forEach(Fault::end);
+    scenario.faults.orderRebuild(2, 0, 2);
     scenario.waitUntil("the wipe", () -> !lastHolder.getProcess().isAlive());
     List.of(0, 1, 3).forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
     partition.end();

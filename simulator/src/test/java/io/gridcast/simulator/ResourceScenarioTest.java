@@ -96,7 +96,7 @@ class ResourceScenarioTest {
   }
 
   private static long getBatchLogBytes(Scenario scenario) {
-    Disk disk = scenario.getReplica(3).getDirectories().getCurrent();
+    Disk disk = scenario.getReplica(3).getDirectory().getFiles();
     return disk.listFiles().stream()
         .filter(name -> name.startsWith("batches-"))
         .mapToLong(name -> disk.openFile(name).getSize())

@@ -18,7 +18,7 @@ import java.util.Set;
  * @param hostTimeout a host's silence after which its replicas are removed from their views
  * @param coldStartTimeout how long a cold start waits for the seventh host
  * @param maxClockSkew the distance of a wall clock from the agreed time that raises an alarm
- * @param maxTransfersPerHost concurrent rebuilds on one host; at most half may be unplanned
+ * @param maxTransfersPerHost the joiners on one host at which further rebuilds wait
  * @param controlBytesPerSecond the budget for what this host sends on the control channel
  * @param segmentBytes the amount of log that is written between two snapshots
  */
@@ -73,7 +73,7 @@ public record CoreSettings(
         Duration.ofSeconds(3),
         Duration.ofSeconds(30),
         Duration.ofMillis(500),
-        4,
+        6,
         50_000_000,
         (2 << 20) + groups.size() * (128 << 10));
   }
@@ -84,6 +84,12 @@ public record CoreSettings(
     return third.isZero() || third.compareTo(MAX_REBUILD_DEADLINE) > 0
         ? MAX_REBUILD_DEADLINE
         : third;
+  }
+
+  /** Returns the least time between the view that names a successor and its swap. */
+  public Duration getSwapDelay() {
+    return Duration.ofNanos(
+        Math.min(2 * Budgets.SUCCESSOR_DIAL_NANOS, getRebuildDeadline().toNanos() / 4));
   }
 
   /** Returns the longest that a compromise lasts, or zero if the schedule is disabled. */

@@ -44,7 +44,7 @@ public final class CoreTargets {
   private static byte[] createSnapshot() {
     CellState state = new CellState(event -> {});
     state.applyCommand(Samples.createSample(Command.Launch.class));
-    state.applyCommand(Samples.createSample(Command.Announce.class));
+    state.applyCommand(Samples.createSample(Command.Rebuild.class));
     return encodeSnapshot(state);
   }
 

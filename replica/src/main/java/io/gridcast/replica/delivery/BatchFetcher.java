@@ -151,7 +151,9 @@ public final class BatchFetcher {
   private void attemptFetch(Digest digest, Search search, long nowNanos) {
     if (search.attemptCount == 0) {
       search.startNanos = nowNanos;
-    } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS) {
+    } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS && !context.isSuccessor()) {
+      // The directory is indexed once, so not while the predecessor still writes to it.
+
       byte[] batch = batchLog.readFromPredecessor(digest);
       if (batch != null) {
         storeIfMissing(digest, batch);

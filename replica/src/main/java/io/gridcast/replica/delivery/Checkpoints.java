@@ -9,8 +9,10 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Tracks this replica's checkpoints against the committed ones: which to vote for and to keep. */
@@ -21,7 +23,7 @@ public final class Checkpoints {
   /** The checkpoints that the store holds. */
   private final TreeMap<Long, Digest> syncedRoots = new TreeMap<>();
 
-  /** For each slot that is joining, the checkpoint that it restores. */
+  /** By the address index of each joiner, the checkpoint that it restores. */
   private final Map<Integer, Long> pinnedIndexes = new TreeMap<>();
 
   private Checkpoint latestCommitted;
@@ -51,15 +53,20 @@ public final class Checkpoints {
     expectedRoots.put(checkpoint.index(), checkpoint.root());
   }
 
-  /** Pins the latest committed checkpoint for each slot that starts to join in {@code view}. */
+  /**
+   * Pins the latest committed checkpoint for each incarnation that starts to join in {@code view}.
+   */
   void pinForJoiners(View view) {
+    Set<Integer> addressIndexes = new HashSet<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      if (view.slots().get(slot).state() == Member.State.JOINING) {
-        pinnedIndexes.putIfAbsent(slot, latestCommitted.index());
-      } else {
-        pinnedIndexes.remove(slot);
+      for (Member member : view.listIncarnations(slot)) {
+        if (member.state() == Member.State.JOINING) {
+          addressIndexes.add(Member.getAddressIndex(slot, member.endpoint()));
+        }
       }
     }
+    pinnedIndexes.keySet().retainAll(addressIndexes);
+    addressIndexes.forEach(index -> pinnedIndexes.putIfAbsent(index, latestCommitted.index()));
   }
 
   /**
@@ -96,7 +103,7 @@ public final class Checkpoints {
       verifiedIndex = expected.getKey();
     }
     if (!expectedRoots.isEmpty()) {
-      store.expediteCheckpoints(); // A joiner's admission, or a rebuild, may be waiting for them.
+      store.expediteCheckpoints(); // A joiner's admission may be waiting for them.
     }
     if (context.isMember() && getSyncedIndex() > Math.max(votedIndex, latestCommitted.index())) {
       voteForOldestUncommitted();

@@ -71,7 +71,10 @@ public final class DeliveryQueue {
   private int stalledFetchTickCount;
   private boolean isRestored;
   private boolean followsActivation;
-  private boolean hasRequestedAdmission;
+  private boolean isSuccessor;
+
+  /** The view through which a sync has yet to be reported, or {@code Long.MAX_VALUE}. */
+  private long unreportedViewIndex;
 
   /** Starts to restore the checkpoint of {@code welcome}. */
   public DeliveryQueue(
@@ -88,6 +91,7 @@ public final class DeliveryQueue {
     this.fetcher = fetcher;
     this.ordering = ordering;
     this.welcome = welcome;
+    unreportedViewIndex = welcome.viewIndex();
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
     this.prefetcher = new Prefetcher(context, predictor);
     this.syncReporter = new SyncReporter(context, checkpoints);
@@ -125,6 +129,10 @@ public final class DeliveryQueue {
     } else if (entry instanceof LogEntry.ViewCommitted change
         && entry.index() >= welcome.viewIndex()) {
       checkpoints.pinForJoiners(change.view());
+      if (isSuccessor && !context.isSuccessor()) {
+        unreportedViewIndex = entry.index(); // The predecessor's votes counted up to here.
+      }
+      isSuccessor = context.isSuccessor();
     }
     EncodedBatch cached = cachedBytes < MAX_CACHED_BYTES ? batch : null;
     cachedBytes += cached == null ? 0 : cached.bytes().length;
@@ -159,11 +167,10 @@ public final class DeliveryQueue {
       }
       workCount += applyOldestEntry(listener, nowNanos);
     }
-    if (!hasRequestedAdmission
-        && isReadyToJoin
-        && executor.getAppliedIndex() >= welcome.viewIndex()
+    if (isReadyToJoin
+        && executor.getAppliedIndex() >= unreportedViewIndex
         && countUnapplied() <= MAX_ADMISSION_BACKLOG) {
-      hasRequestedAdmission = true;
+      unreportedViewIndex = Long.MAX_VALUE;
       syncReporter.requestReport(executor.getAppliedIndex());
     }
     syncReporter.sendReport();
@@ -310,10 +317,7 @@ public final class DeliveryQueue {
   }
 
   private void followUpEntry(LogEntry entry) {
-    // After a view too, since a rebuild may have been announced before this replica was admitted.
-    if (entry instanceof LogEntry.RebuildAnnounced || entry instanceof LogEntry.ViewCommitted) {
-      syncReporter.requestReport(entry.index());
-    } else if (entry instanceof LogEntry.CheckpointCommitted) {
+    if (entry instanceof LogEntry.CheckpointCommitted) {
       // A member has read past its predecessor's removal, so it knows every vote that committed.
       retention.releaseThrough(
           checkpoints.getOlderCommittedIndex(),

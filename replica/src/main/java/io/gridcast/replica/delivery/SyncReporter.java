@@ -4,7 +4,7 @@ import io.gridcast.replica.ReplicaContext;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 
-/** Tells the wormhole how far this replica is durable: to be admitted, and to allow a rebuild. */
+/** Tells the wormhole how far this replica is durable, so that it is swapped in and admitted. */
 final class SyncReporter {
   private final ReplicaContext context;
   private final Checkpoints checkpoints;

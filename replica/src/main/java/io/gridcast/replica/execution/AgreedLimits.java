@@ -26,7 +26,9 @@ final class AgreedLimits implements Encodable {
   void applyView(LogEntry.ViewCommitted change) {
     long bits = change.joinerSettings();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      Member member = change.view().slots().get(slot);
+      Member member =
+          (change.view().hasSuccessor(slot) ? change.view().successors() : change.view().slots())
+              .get(slot);
       if (member.state() == Member.State.JOINING && member.incarnation() != incarnations[slot]) {
         incarnations[slot] = member.incarnation();
         declaredBits[slot] = bits;

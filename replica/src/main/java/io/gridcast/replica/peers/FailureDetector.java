@@ -59,14 +59,14 @@ final class FailureDetector {
     int promptCount = 0;
     for (Peer peer : peers) {
       promptCount +=
-          peer.slowTickCount == 0 && peer.isOpen && context.getView().isMember(peer.slot) ? 1 : 0;
+          peer.slowTickCount == 0 && peer.isOpen && peer.isMemberOf(context.getView()) ? 1 : 0;
     }
     // A replica that hears no quorum is more likely to be cut off itself than to be right.
     boolean hearsQuorum = promptCount + 1 >= Thresholds.QUORUM;
     for (Peer peer : peers) {
       peer.floodTickCount = peer.wasThrottledInTick ? peer.floodTickCount + 1 : 0;
       peer.wasThrottledInTick = false;
-      if (!hearsQuorum || !context.getView().isMember(peer.slot)) {
+      if (!hearsQuorum || !peer.isMemberOf(context.getView())) {
         peer.slowTickCount = Math.min(peer.slowTickCount, 1);
       }
       if (peer.faultReason != null) {
@@ -104,7 +104,7 @@ final class FailureDetector {
   }
 
   void accuse(Peer peer, AccusationReason reason) {
-    if (context.isMember() && context.getView().isMember(peer.slot)) {
+    if (context.isMember() && peer.isMemberOf(context.getView())) {
       context
           .getPorts()
           .wormhole()

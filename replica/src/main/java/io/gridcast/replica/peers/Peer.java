@@ -3,7 +3,9 @@ package io.gridcast.replica.peers;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.View;
 import org.jspecify.annotations.Nullable;
 
 /** The link to one incarnation of another slot, and what this replica holds against it. */
@@ -22,6 +24,9 @@ final class Peer {
   final Member member;
   final TokenBucket wasteBudget;
   final TokenBucket fetchBudget;
+
+  /** A successor may fetch batches, and nothing else. */
+  boolean isSuccessor;
 
   @Nullable Link link;
   boolean isOpen;
@@ -58,6 +63,15 @@ final class Peer {
     this.member = member;
     this.wasteBudget = new TokenBucket(WASTE_MICROS_PER_SECOND, WASTE_BURST_MICROS, nowNanos);
     this.fetchBudget = new TokenBucket(FETCH_BYTES_PER_SECOND, FETCH_BURST_BYTES, nowNanos);
+  }
+
+  /** Returns the slot, plus the slot count for a successor. */
+  int getId() {
+    return isSuccessor ? slot + Thresholds.SLOT_COUNT : slot;
+  }
+
+  boolean isMemberOf(View view) {
+    return !isSuccessor && view.isMember(slot);
   }
 
   void closeLink() {

@@ -13,6 +13,7 @@ import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,8 @@ public final class Peers implements LinkListener {
 
     void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos);
 
-    void onFetch(int slot, Digest digest, long nowNanos);
+    /** {@code peerId} is a slot, or identifies a successor. {@link Peers} takes it for a slot. */
+    void onFetch(int peerId, Digest digest, long nowNanos);
 
     void onFetched(int slot, PeerFrame.Fetched fetched, long nowNanos);
   }
@@ -74,13 +76,16 @@ public final class Peers implements LinkListener {
       }
     }
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      Member member = view.slots().get(slot);
-      if (slot != context.getSlot()
-          && member.state() != Member.State.DOWN
-          && findPeer(slot) == null) {
-        Peer peer = new Peer(slot, member, nowNanos);
-        detector.onPeerAdded(peer);
-        peers.add(peer);
+      for (Member member : view.listIncarnations(slot)) {
+        if (slot != context.getSlot()) {
+          Peer peer = findPeer(slot, member.key());
+          if (peer == null) {
+            peer = new Peer(slot, member, nowNanos);
+            detector.onPeerAdded(peer);
+            peers.add(peer);
+          }
+          peer.isSuccessor = member.equals(view.successors().get(slot));
+        }
       }
     }
     restrictHosts();
@@ -88,10 +93,8 @@ public final class Peers implements LinkListener {
 
   /** Adopts an accepted link if its key is that of {@code slot} in the newest view. */
   public boolean adoptLink(Link link, int slot, long nowNanos) {
-    Peer peer = findPeer(slot);
-    if (peer == null
-        || slot < context.getSlot()
-        || !peer.member.key().equals(link.getRemoteKey())) {
+    Peer peer = findPeer(slot, link.getRemoteKey());
+    if (peer == null || slot < context.getSlot()) {
       return false;
     }
     peer.closeLink();
@@ -109,7 +112,11 @@ public final class Peers implements LinkListener {
     for (Peer peer : peers) {
       if (peer.link == null) {
         if (peer.slot < context.getSlot() && context.isDue(peer.nextDialNanos, nowNanos)) {
-          peer.link = context.getPorts().network().connect(peer.slot, this);
+          peer.link =
+              context
+                  .getPorts()
+                  .network()
+                  .connect(Member.getAddressIndex(peer.slot, peer.member.endpoint()), this);
           peer.nextDialNanos =
               nowNanos
                   + (MIN_REDIAL_NANOS << Math.min(peer.failedDialCount++, MAX_REDIAL_DOUBLINGS));
@@ -154,13 +161,13 @@ public final class Peers implements LinkListener {
   public int getResponsiveSlots(long nowNanos) {
     int slots = 0;
     for (Peer peer : peers) {
-      slots |= detector.isResponsive(peer, nowNanos) ? 1 << peer.slot : 0;
+      slots |= !peer.isSuccessor && detector.isResponsive(peer, nowNanos) ? 1 << peer.slot : 0;
     }
     return slots;
   }
 
   public boolean areAllConnected() {
-    return peers.stream().allMatch(peer -> peer.isOpen);
+    return peers.stream().allMatch(peer -> peer.isOpen || peer.isSuccessor);
   }
 
   public boolean isFaulty(int slot) {
@@ -216,7 +223,7 @@ public final class Peers implements LinkListener {
     Peer peer = findPeer(slot);
     if (peer != null) {
       peer.fetchBudget.take(byteCount + FRAME_COST_MICROS * BYTES_PER_MICRO, nowNanos);
-      if (context.getView().isMember(slot) && peer.fetchCredit-- <= 0) {
+      if (peer.isMemberOf(context.getView()) && peer.fetchCredit-- <= 0) {
         peer.fetchCredit = 0;
         chargeUnproductiveFrame(slot, READ_COST_MICROS * BYTES_PER_MICRO, nowNanos);
       }
@@ -253,18 +260,18 @@ public final class Peers implements LinkListener {
     try {
       frame = Decoder.decode(bytes, PeerFrame::readFrom);
     } catch (MalformedDataException e) {
-      markFaulty(peer.slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
-      chargeUnproductiveFrame(peer.slot, bytes.length, nowNanos);
+      markFaulty(peer.getId(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
+      chargeUnproductiveFrame(peer.getId(), bytes.length, nowNanos);
       return;
     }
-    if (frame instanceof PeerFrame.Proposal proposal) {
+    if (frame instanceof PeerFrame.Proposal proposal && !peer.isSuccessor) {
       listener.onProposal(peer.slot, proposal, nowNanos);
     } else if (frame instanceof PeerFrame.Fetch fetch) {
-      listener.onFetch(peer.slot, fetch.digest(), nowNanos);
-    } else if (frame instanceof PeerFrame.Fetched fetched) {
+      listener.onFetch(peer.getId(), fetch.digest(), nowNanos);
+    } else if (frame instanceof PeerFrame.Fetched fetched && !peer.isSuccessor) {
       listener.onFetched(peer.slot, fetched, nowNanos);
     } else {
-      chargeUnproductiveFrame(peer.slot, 0, nowNanos);
+      chargeUnproductiveFrame(peer.getId(), bytes.length, nowNanos);
       if (frame instanceof PeerFrame.Ping ping && link.getQueuedBytes() < 2 * MAX_QUEUED_BYTES) {
         link.send(new PeerFrame.Pong(ping.token()).encode());
       } else if (frame instanceof PeerFrame.Pong pong) {
@@ -298,7 +305,9 @@ public final class Peers implements LinkListener {
     peer.isOpen = true;
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     detector.sendPing(peer, nowNanos);
-    listener.onPeerConnected(peer.slot);
+    if (!peer.isSuccessor) {
+      listener.onPeerConnected(peer.slot);
+    }
   }
 
   private static void send(Peer peer, byte[] frame) {
@@ -307,9 +316,16 @@ public final class Peers implements LinkListener {
     }
   }
 
-  private @Nullable Peer findPeer(int slot) {
+  private @Nullable Peer findPeer(int slot, VerificationKey key) {
+    return peers.stream()
+        .filter(peer -> peer.slot == slot && peer.member.hasKey(key))
+        .findAny()
+        .orElse(null);
+  }
+
+  private @Nullable Peer findPeer(int peerId) {
     for (Peer peer : peers) {
-      if (peer.slot == slot) {
+      if (peer.getId() == peerId) {
         return peer;
       }
     }

@@ -96,7 +96,7 @@ public final class AttackSchedule {
       replica.getProcess().addExitAction(() -> handleExit(replica));
     }
     List<Integer> accompliceSlots =
-        findHostileReplicas().stream().map(SimulatedReplica::getSlot).toList();
+        findHostileReplicas().stream().map(SimulatedReplica::getSlot).distinct().toList();
     long seed = random.nextLong();
     for (SimulatedReplica hostile : findHostileReplicas()) {
       environment.getTrace().recordEvent("ATTACK", hostile + " runs " + attacks);
@@ -131,8 +131,8 @@ public final class AttackSchedule {
     if (choice < 3 || hostiles.isEmpty()) {
       // Clients rank the first slot highest, so it is the most useful one.
       int slot = random.nextBoolean(0.2) ? targetSlots.get(0) : random.chooseElement(targetSlots);
-      group
-          .getReplica(slot)
+      random.shuffleElements(group.getReplicas(slot)).stream()
+          .findFirst()
           .filter(replica -> replica.isStarted() && group.getMembership().canCompromise(slot))
           .ifPresent(replica -> compromiseReplica(replica, drawAttacks()));
     } else if (choice < 6) {
@@ -202,9 +202,9 @@ public final class AttackSchedule {
   private void handleExit(SimulatedReplica replica) {
     KINDS.forEach(kind -> environment.addCoverage("ATTACK_" + kind, countActions(replica, kind)));
     switch (random.nextInt(3)) {
-      case 0 -> replica.getDirectories().eraseAll();
-      case 1 -> replica.getDirectories().damageFiles(random.nextInt(200), random);
-      default -> replica.getDirectories().restoreBackup();
+      case 0 -> replica.getDirectory().eraseAll();
+      case 1 -> replica.getDirectory().damageFiles(random.nextInt(200), random);
+      default -> replica.getDirectory().restoreBackup();
     }
   }
 

@@ -97,11 +97,11 @@ public final class Impostors {
       Network sources =
           environment.getLinks().createNetwork(process, stolen.key, group::getTransferAddress);
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-        Link peerLink = peers.connect(slot, FrameSink.DISCARD);
+        Link peerLink = peers.connect(group.getAddressIndex(slot), FrameSink.DISCARD);
         peerLink.send(new PeerFrame.Hello(stolen.slot).encode());
         peerLink.send(new PeerFrame.Ping(1).encode());
         peerLink.send(new PeerFrame.Fetch(lastBatch).encode());
-        Link transferLink = sources.connect(slot, FrameSink.DISCARD);
+        Link transferLink = sources.connect(group.getAddressIndex(slot), FrameSink.DISCARD);
         transferLink.send(new NodeRequest(0, List.of(Digest.ZERO)).encode());
         process.sendEvent(
             process, 2 * Nanos.SECOND, () -> List.of(peerLink, transferLink).forEach(Link::close));
@@ -116,11 +116,14 @@ public final class Impostors {
 
   private List<StolenKey> findMemberKeys(View view) {
     return stolenKeys.stream()
-        .filter(stolen -> view.isMember(stolen.slot) && view.hasKey(stolen.slot, stolen.key))
+        .filter(
+            stolen ->
+                view.isMember(stolen.slot) && view.slots().get(stolen.slot).hasKey(stolen.key))
         .toList();
   }
 
-  private LinkNetwork.Address getAddress(int slot) {
+  private LinkNetwork.Address getAddress(int addressIndex) {
+    int slot = addressIndex % Thresholds.SLOT_COUNT;
     return new LinkNetwork.Address(
         process.getMachine(), FIRST_PORT + group.getId() * Thresholds.SLOT_COUNT + slot);
   }

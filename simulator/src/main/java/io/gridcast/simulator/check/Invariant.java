@@ -19,12 +19,17 @@ public enum Invariant {
   TIMELINESS,
   /** Nothing is accepted from, or served to, an old incarnation. */
   OLD_KEY_REJECTED,
-  /** No slot goes without a rebuild for longer than the exposure bound. */
+  /** No incarnation runs on a directory that is older than the exposure bound. */
   BOUNDED_EXPOSURE,
   /** Queues, heaps, disks and the control channel's load stay within limits. */
   BOUNDED_RESOURCES,
   /** A correct member is excluded only if a fault gave its accusers a cause. */
   JUSTIFIED_EXCLUSION,
+  /**
+   * A live member leaves before its successor is ready only as a suspect, on an order or at its
+   * exposure bound, and never from a view of 4.
+   */
+  NO_SELF_INFLICTED_OUTAGE,
   /** Once faults end, every message is answered and all slots are members with equal state. */
   CONVERGENCE,
   /** No core throws, unless it has met a damaged disk or was cut off. */

@@ -3,7 +3,9 @@ package io.gridcast.simulator.check;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -35,6 +37,11 @@ public final class LogChecker {
   private final NavigableMap<Long, ViewCertificate> certificates = new TreeMap<>();
   private final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
   private final List<View> views = new ArrayList<>(List.of(View.INITIAL));
+  private final Map<VerificationKey, Long> syncedIndexes = new HashMap<>();
+
+  /** For each joiner, the view that named it or that removed its predecessor. */
+  private final Map<VerificationKey, Long> requiredIndexes = new HashMap<>();
+
   private final Consumer<LogEntry> commitListener;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
   private long checkpointCommitIndex;
@@ -68,8 +75,9 @@ public final class LogChecker {
   }
 
   /** Records a call as the replica sends it. */
-  public void recordCall(int slot, boolean isCorrect, WormholeCall call) {
-    if (call instanceof WormholeCall.Vote || call instanceof WormholeCall.CheckpointVote) {
+  public void recordCall(int slot, VerificationKey key, boolean isCorrect, WormholeCall call) {
+    if ((call instanceof WormholeCall.Vote && getView().slots().get(slot).hasKey(key))
+        || call instanceof WormholeCall.CheckpointVote) {
       voterMasks.merge(call, 1 << slot, (first, second) -> first | second);
     } else if (call instanceof WormholeCall.CertificateRequest request) {
       viewNumbersAtRequest.putIfAbsent(request.nonceRoot(), getView().number());
@@ -85,6 +93,10 @@ public final class LogChecker {
       checkEqualDigest(
           historyDigests, "history digest", slot, report.index(), report.historyDigest());
     }
+  }
+
+  public void recordSync(VerificationKey key, long index) {
+    syncedIndexes.merge(key, index, Math::max);
   }
 
   /** Checks a notice as the wormhole of {@code slot} sends it. */
@@ -129,11 +141,29 @@ public final class LogChecker {
       if (committed.view().number() != views.size()) {
         throw Invariant.AGREEMENT.createViolation("%s follows view=%d", entry, getView().number());
       }
+      checkAdmissions(committed);
       views.add(committed.view());
       Arrays.fill(nextNumbers, 0);
     }
     entries.add(entry);
     commitListener.accept(entry);
+  }
+
+  /** A new member must have synced all that its predecessors voted for. */
+  private void checkAdmissions(LogEntry.ViewCommitted change) {
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      Member member = change.view().slots().get(slot);
+      if (!getView().slots().get(slot).hasKey(member.key())) {
+        requiredIndexes.put(member.key(), change.index());
+      }
+      long requiredIndex = requiredIndexes.getOrDefault(member.key(), 0L);
+      if (change.view().isMember(slot)
+          && syncedIndexes.getOrDefault(member.key(), 0L) < requiredIndex) {
+        throw Invariant.DURABILITY.createViolation(
+            "slot=%d is a member of view=%d without a sync through index=%d",
+            slot, change.view().number(), requiredIndex);
+      }
+    }
   }
 
   private void checkVotes(LogEntry entry, WormholeCall vote) {

@@ -2,6 +2,7 @@ package io.gridcast.simulator.check;
 
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.Scheduler;
+import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
@@ -14,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -32,6 +35,7 @@ public final class MembershipChecker {
   private static final int MAX_FAULTY_SLOTS = 3;
 
   private final Scheduler scheduler;
+  private final RemovalChecker removalChecker;
   private final List<SlotRecord> slots = new ArrayList<>();
   private final Set<AuditEvent> seenEvents = new HashSet<>();
   private final Map<Incarnation, Set<Integer>> justifiedAccusers = new HashMap<>();
@@ -43,32 +47,42 @@ public final class MembershipChecker {
   /** When, and with which view, an incarnation left. */
   public record Removal(long timeNanos, long viewNumber) {}
 
+  /** When a directory was last empty, and whether its last incarnation is alive. */
+  private record Directory(long createdNanos, BooleanSupplier isInUse) {}
+
   private static final class SlotRecord {
     private long startedIncarnation;
-    private long wipedIncarnation;
+    private final Map<Integer, Directory> directoriesByEndpoint = new TreeMap<>();
     private long viewIncarnation;
     private long admittedIncarnation;
     private long hostileIncarnation = -1;
     private long lostDiskIncarnation = -1;
     private int activeFaultCount;
     private long causeUntilNanos;
-    private long lastRebuildNanos;
+
     private int finishedRebuildCount;
   }
 
-  public MembershipChecker(Scheduler scheduler) {
+  public MembershipChecker(Scheduler scheduler, long rebuildIntervalMillis) {
+    removalChecker = new RemovalChecker(rebuildIntervalMillis);
     this.scheduler = scheduler;
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       slots.add(new SlotRecord());
     }
   }
 
-  public void recordStart(int slot, long incarnation) {
+  public void recordStart(int slot, ReplicaLaunch launch, BooleanSupplier isAlive) {
+    long incarnation = launch.incarnation();
     if (incarnation <= slots.get(slot).startedIncarnation) {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
           "slot=%d started incarnation=%d twice", slot, incarnation);
     }
     slots.get(slot).startedIncarnation = incarnation;
+    Map<Integer, Directory> directories = slots.get(slot).directoriesByEndpoint;
+    Directory old = launch.wipesDirectory() ? null : directories.get(launch.endpoint());
+    directories.put(
+        launch.endpoint(),
+        new Directory(old == null ? scheduler.getNowNanos() : old.createdNanos, isAlive));
   }
 
   /**
@@ -102,26 +116,32 @@ public final class MembershipChecker {
       return true;
     }
     SlotRecord record = slots.get(event.slot());
+    removalChecker.checkEvent(event);
     switch (event.type()) {
       case VIEW -> recordView(event, record);
       case EXCLUDED -> checkExclusion(event);
-      case REBUILD_STARTED -> {
-        record.lastRebuildNanos = scheduler.getNowNanos();
-        record.wipedIncarnation = event.incarnation();
+      case SUCCESSOR -> {
+        if (event.reason().startsWith(Member.State.DOWN.name())) {
+          recordRemoval(event, event.incarnation());
+        }
       }
       case REBUILD_FINISHED -> record.finishedRebuildCount++;
-      case REBUILD_SKIPPED, OVERDUE, DIVERGED, SUCCESSOR -> {}
+      default -> {}
     }
     return true;
   }
 
-  /** Checks that the last rebuild of {@code slot} began at most {@code boundNanos} ago. */
+  /**
+   * Checks that no incarnation of {@code slot} runs on a directory older than {@code boundNanos}.
+   */
   public void checkExposure(int slot, long boundNanos) {
-    long ageNanos = scheduler.getNowNanos() - slots.get(slot).lastRebuildNanos;
-    if (ageNanos > boundNanos) {
-      throw Invariant.BOUNDED_EXPOSURE.createViolation(
-          "slot=%d has age=%s, above bound=%s",
-          slot, Nanos.formatSeconds(ageNanos), Nanos.formatSeconds(boundNanos));
+    for (Directory directory : slots.get(slot).directoriesByEndpoint.values()) {
+      long ageNanos = scheduler.getNowNanos() - directory.createdNanos;
+      if (ageNanos > boundNanos && directory.isInUse.getAsBoolean()) {
+        throw Invariant.BOUNDED_EXPOSURE.createViolation(
+            "slot=%d has age=%s, above bound=%s",
+            slot, Nanos.formatSeconds(ageNanos), Nanos.formatSeconds(boundNanos));
+      }
     }
   }
 
@@ -145,7 +165,7 @@ public final class MembershipChecker {
   }
 
   public void recordCompromise(int slot, long incarnation) {
-    slots.get(slot).hostileIncarnation = incarnation;
+    slots.get(slot).hostileIncarnation = Math.max(slots.get(slot).hostileIncarnation, incarnation);
     hostileIncarnations.add(new Incarnation(slot, incarnation));
   }
 
@@ -192,28 +212,27 @@ public final class MembershipChecker {
     boolean isDown = event.reason().startsWith(Member.State.DOWN.name());
     long firstPresent = isDown ? event.incarnation() + 1 : event.incarnation();
     for (; record.viewIncarnation < firstPresent; record.viewIncarnation++) {
-      removals.put(
-          new Incarnation(event.slot(), record.viewIncarnation),
-          new Removal(scheduler.getNowNanos(), event.viewNumber()));
+      recordRemoval(event, record.viewIncarnation);
     }
     if (event.reason().equals(Member.State.MEMBER.name())) {
       record.admittedIncarnation = Math.max(record.admittedIncarnation, event.incarnation());
     }
   }
 
-  /** A suspicion outlasts restarts, so any incarnation since the last wipe may have earned it. */
+  private void recordRemoval(AuditEvent event, long incarnation) {
+    removals.putIfAbsent(
+        new Incarnation(event.slot(), incarnation),
+        new Removal(scheduler.getNowNanos(), event.viewNumber()));
+  }
+
   private void checkExclusion(AuditEvent event) {
     if (event.reason().equals("CRASH_LOOP")) {
       return; // A crash without a cause has already ended the run.
     }
-    for (long number = slots.get(event.slot()).wipedIncarnation + 1;
-        number <= event.incarnation();
-        number++) {
-      Incarnation suspect = new Incarnation(event.slot(), number);
-      if (hostileIncarnations.contains(suspect)
-          || justifiedAccusers.getOrDefault(suspect, Set.of()).size() >= Thresholds.QUORUM) {
-        return;
-      }
+    Incarnation suspect = new Incarnation(event.slot(), event.incarnation());
+    if (hostileIncarnations.contains(suspect)
+        || justifiedAccusers.getOrDefault(suspect, Set.of()).size() >= Thresholds.QUORUM) {
+      return;
     }
     throw Invariant.JUSTIFIED_EXCLUSION.createViolation(
         "%s, but too few accusers had a cause", event.formatLine());

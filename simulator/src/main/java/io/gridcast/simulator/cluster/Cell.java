@@ -148,7 +148,7 @@ public final class Cell {
           checkSize(
               replica,
               "diskBytes",
-              replica.getDirectories().getCurrent().getTotalBytes(),
+              replica.getDirectory().getFiles().getTotalBytes(),
               MAX_DISK_BYTES);
         }
       }
@@ -246,20 +246,22 @@ public final class Cell {
     }
   }
 
-  /** Returns the agreed time at a wormhole that has committed {@code entry}. */
+  /** Returns the agreed time at a wormhole that has committed {@code entry} and knows that time. */
   private long getAgreedMicros(LogEntry entry) {
-    SimulatedWormhole wormhole =
-        hosts.stream()
-            .flatMap(host -> host.getWormhole().stream())
-            .filter(
-                candidate ->
-                    groups.stream()
-                        .flatMap(
-                            group ->
-                                candidate.getCore().getEntry(group.getId(), entry.index()).stream())
-                        .anyMatch(entry::equals))
-            .findFirst()
-            .orElseThrow();
-    return wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros();
+    return hosts.stream()
+        .flatMap(host -> host.getWormhole().stream())
+        .filter(
+            candidate ->
+                groups.stream()
+                    .flatMap(
+                        group ->
+                            candidate.getCore().getEntry(group.getId(), entry.index()).stream())
+                    .anyMatch(entry::equals))
+        .filter(wormhole -> wormhole.getCore().getStatus().log().clockKnown())
+        .findFirst()
+        .map(
+            wormhole ->
+                wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros())
+        .orElse(entry.timestampMicros());
   }
 }

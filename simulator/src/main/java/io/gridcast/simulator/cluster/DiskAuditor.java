@@ -34,7 +34,7 @@ final class DiskAuditor {
 
   DiskAuditor(SimulatedReplica replica) {
     this.replica = replica;
-    disk = replica.getDirectories().getCurrent().copySyncedContent(DiskDevice.createFaultless());
+    disk = replica.getDirectory().getFiles().copySyncedContent(DiskDevice.createFaultless());
   }
 
   /** Returns whether {@code call} claims that something is synced. */

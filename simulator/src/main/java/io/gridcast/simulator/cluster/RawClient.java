@@ -41,7 +41,11 @@ public final class RawClient {
             environment.getScheduler(),
             environment.getMachine(Environment.ATTACKER_MACHINE),
             group + ".raw." + credential.client());
-    network = environment.getLinks().createNetwork(process, signer.getKey(), group::getAddress);
+    network =
+        environment
+            .getLinks()
+            .createNetwork(
+                process, signer.getKey(), slot -> group.getAddress(group.getAddressIndex(slot)));
   }
 
   public static RawClient createWithNewKey(

@@ -6,6 +6,7 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.check.HistoryChecker;
+import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.runtime.LinkNetwork;
@@ -13,6 +14,7 @@ import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -20,11 +22,13 @@ import io.gridcast.wormhole.api.WormholeCall;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One group of a cell: its addresses, its incarnations and its checkers. */
@@ -43,7 +47,8 @@ public final class SimulatedGroup {
   private final LogChecker log = new LogChecker(this::handleCommit);
   private final HistoryChecker history;
   private final MembershipChecker membership;
-  private final @Nullable SimulatedReplica[] replicas = new SimulatedReplica[Thresholds.SLOT_COUNT];
+  private final @Nullable SimulatedReplica[] replicas =
+      new SimulatedReplica[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private final List<Consumer<LogEntry>> commitListeners = new ArrayList<>();
   private final List<Long> commitNanos = new ArrayList<>();
   private final Consumer<SimulatedReplica> startListener;
@@ -62,7 +67,9 @@ public final class SimulatedGroup {
     this.startListener = startListener;
     authority = environment.getKeys().createSigner();
     history = new HistoryChecker(environment.getScheduler());
-    membership = new MembershipChecker(environment.getScheduler());
+    membership =
+        new MembershipChecker(
+            environment.getScheduler(), environment.getSettings().rebuildIntervalMillis());
     descriptor =
         new GroupDescriptor(
             id,
@@ -101,31 +108,45 @@ public final class SimulatedGroup {
     return descriptor;
   }
 
-  public LinkNetwork.Address getAddress(int slot) {
-    return new LinkNetwork.Address(environment.getMachine(slot), 2 * id);
+  public LinkNetwork.Address getAddress(int addressIndex) {
+    return createAddress(addressIndex, 0);
   }
 
-  public LinkNetwork.Address getTransferAddress(int slot) {
-    return new LinkNetwork.Address(environment.getMachine(slot), 2 * id + 1);
+  public LinkNetwork.Address getTransferAddress(int addressIndex) {
+    return createAddress(addressIndex, 1);
   }
 
-  /** Returns the living incarnation of {@code slot}. */
+  /** Returns the address index of the slot's occupant in the newest view. */
+  public int getAddressIndex(int slot) {
+    return Member.getAddressIndex(slot, log.getView().slots().get(slot).endpoint());
+  }
+
+  /** Returns the oldest living incarnation of {@code slot}. */
   public Optional<SimulatedReplica> getReplica(int slot) {
-    return Optional.ofNullable(replicas[slot]).filter(replica -> replica.getProcess().isAlive());
+    return getReplicas(slot).stream().findFirst();
+  }
+
+  /** Returns the living incarnations of {@code slot}, a predecessor before its successor. */
+  public List<SimulatedReplica> getReplicas(int slot) {
+    return Stream.of(0, 1)
+        .flatMap(endpoint -> Stream.ofNullable(replicas[Member.getAddressIndex(slot, endpoint)]))
+        .filter(replica -> replica.getProcess().isAlive())
+        .sorted(Comparator.comparingLong(SimulatedReplica::getIncarnation))
+        .toList();
   }
 
   /** Returns the living incarnations. */
   public List<SimulatedReplica> getReplicas() {
     return IntStream.range(0, Thresholds.SLOT_COUNT)
-        .mapToObj(this::getReplica)
-        .flatMap(Optional::stream)
+        .mapToObj(this::getReplicas)
+        .flatMap(List::stream)
         .toList();
   }
 
   /** Returns whether {@code replica} is a member of the newest view. */
   public boolean isMember(SimulatedReplica replica) {
     return log.getView().isMember(replica.getSlot())
-        && log.getView().hasKey(replica.getSlot(), replica.getKey());
+        && log.getView().slots().get(replica.getSlot()).hasKey(replica.getKey());
   }
 
   /** Returns whether all slots have a correct member that has applied everything. */
@@ -180,19 +201,26 @@ public final class SimulatedGroup {
   }
 
   void addReplica(SimulatedReplica replica) {
-    membership.recordStart(replica.getSlot(), replica.getIncarnation());
-    replicas[replica.getSlot()] = replica;
+    membership.recordStart(replica.getSlot(), replica.getLaunch(), replica.getProcess()::isAlive);
+    replicas[Member.getAddressIndex(replica.getSlot(), replica.getLaunch().endpoint())] = replica;
     startListener.accept(replica);
   }
 
   void checkCall(SimulatedReplica replica, WormholeCall call) {
-    log.recordCall(replica.getSlot(), !replica.isHostile(), call);
+    log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call);
+    if (call instanceof WormholeCall.Synced synced) {
+      log.recordSync(replica.getKey(), synced.index());
+    } else if (call instanceof WormholeCall.Vote
+        && !replica.isHostile()
+        && log.getView().successors().get(replica.getSlot()).hasKey(replica.getKey())) {
+      throw Invariant.QUORUM.createViolation("the successor %s sent %s", replica, call);
+    }
     if (call instanceof WormholeCall.Accusation accusation) {
       environment.getTrace().recordEvent(replica, accusation);
       membership.recordAccusation(replica.getSlot(), replica.getIncarnation(), accusation);
     } else if (DiskAuditor.isClaim(call)
         && !replica.isHostile()
-        && !replica.getDirectories().wasDamaged()
+        && !replica.getDirectory().wasDamaged()
         && environment
             .getRandom()
             .nextBoolean(
@@ -215,6 +243,13 @@ public final class SimulatedGroup {
 
   AgreedTimeChecker getTimeChecker() {
     return timeChecker;
+  }
+
+  private LinkNetwork.Address createAddress(int addressIndex, int portOffset) {
+    int endpoint = addressIndex / Thresholds.SLOT_COUNT;
+    return new LinkNetwork.Address(
+        environment.getMachine(addressIndex % Thresholds.SLOT_COUNT),
+        4 * id + 2 * endpoint + portOffset);
   }
 
   private void handleCommit(LogEntry entry) {

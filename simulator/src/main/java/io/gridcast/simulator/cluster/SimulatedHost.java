@@ -27,7 +27,7 @@ public final class SimulatedHost {
   private final Machine machine;
   private final DiskDevice device;
   private final Signer signer;
-  private final List<ReplicaDirectories> replicaDirectories = new ArrayList<>();
+  private final List<List<ReplicaDirectory>> replicaDirectories = new ArrayList<>();
   private SimulatedDirectory wormholeDirectory;
   private SimulatedDirectory wormholeBackup;
   private SimulatedProcess process;
@@ -51,7 +51,7 @@ public final class SimulatedHost {
             machine, environment.getSettings().syncNanos(), environment.getRandom().split());
     signer = environment.getKeys().createSigner();
     for (int group = 0; group < environment.getSettings().groupCount(); group++) {
-      replicaDirectories.add(new ReplicaDirectories(device));
+      replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
     }
     wormholeDirectory = formatDirectory(Cell.ID, index);
     process = new SimulatedProcess(environment.getScheduler(), machine, "installer");
@@ -70,7 +70,8 @@ public final class SimulatedHost {
     return device;
   }
 
-  public ReplicaDirectories getReplicaDirectories(int group) {
+  /** Returns the directory of each endpoint. */
+  public List<ReplicaDirectory> getReplicaDirectories(int group) {
     return replicaDirectories.get(group);
   }
 
@@ -100,8 +101,11 @@ public final class SimulatedHost {
     machine.powerOff();
     stopWormhole();
     wormholeDirectory.losePower(survivalProbability, environment.getRandom());
-    replicaDirectories.forEach(
-        directories -> directories.losePower(survivalProbability, environment.getRandom()));
+    replicaDirectories.stream()
+        .flatMap(List::stream)
+        .forEach(
+            directory ->
+                directory.getFiles().losePower(survivalProbability, environment.getRandom()));
   }
 
   /** Starts the wormhole, unless another outage is still in effect. */

@@ -10,6 +10,7 @@ import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.LogUnavailableException;
 import io.gridcast.replica.storage.DamagedStateException;
+import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.replica.transfer.StatePorts;
@@ -25,8 +26,10 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -47,7 +50,7 @@ public final class SimulatedReplica {
   private final Environment environment;
   private final SimulatedGroup group;
   private final SimulatedHost host;
-  private final long incarnation;
+  private final ReplicaLaunch launch;
   private final Image image;
   private final Signer signer;
   private final SeededRandom random;
@@ -67,16 +70,16 @@ public final class SimulatedReplica {
       Environment environment,
       SimulatedGroup group,
       SimulatedHost host,
-      long incarnation,
+      ReplicaLaunch launch,
       Image image) {
     this.environment = environment;
     this.group = group;
     this.host = host;
-    this.incarnation = incarnation;
+    this.launch = launch;
     this.image = image;
     signer = environment.getKeys().createSigner();
     random = environment.getRandom().split();
-    String name = "g" + group.getId() + ".r" + host.getIndex() + "." + incarnation;
+    String name = "g" + group.getId() + ".r" + host.getIndex() + "." + launch.incarnation();
     orderingThread = createThread(name);
     transferThread = createThread(name + ".transfer");
     workerThread = createThread(name + ".worker");
@@ -90,7 +93,11 @@ public final class SimulatedReplica {
   }
 
   public long getIncarnation() {
-    return incarnation;
+    return launch.incarnation();
+  }
+
+  public ReplicaLaunch getLaunch() {
+    return launch;
   }
 
   public Image getImage() {
@@ -106,8 +113,8 @@ public final class SimulatedReplica {
     return orderingThread;
   }
 
-  public ReplicaDirectories getDirectories() {
-    return host.getReplicaDirectories(group.getId());
+  public ReplicaDirectory getDirectory() {
+    return host.getReplicaDirectories(group.getId()).get(launch.endpoint());
   }
 
   public boolean isStarted() {
@@ -204,7 +211,7 @@ public final class SimulatedReplica {
 
   /** An exception ends the incarnation. It is a violation unless a fault explains it. */
   void handleFailure(RuntimeException failure) {
-    boolean isDamage = failure instanceof DamagedStateException && getDirectories().wasDamaged();
+    boolean isDamage = failure instanceof DamagedStateException && getDirectory().wasDamaged();
     boolean isCutOff =
         failure instanceof LogUnavailableException
             && group.wasDisturbedSinceCommit(
@@ -223,11 +230,16 @@ public final class SimulatedReplica {
 
   private void startCores(WormholePort wormhole) {
     ReplicaWrapper wrapper = group.createWrapper(this);
-    ReplicaDirectories directories = getDirectories();
+    Disk disk = getDirectory().getFiles();
+    Disk keptDisk =
+        launch.readsKeptDirectory()
+            ? host.getReplicaDirectories(group.getId()).get(1 - launch.endpoint()).getFiles()
+            : null;
+    int addressIndex = Member.getAddressIndex(getSlot(), launch.endpoint());
     StatePorts statePorts =
         new StatePorts(
-            directories.getCurrent(),
-            directories.getPrevious(),
+            disk,
+            keptDisk,
             environment
                 .getLinks()
                 .createNetwork(transferThread, getKey(), group::getTransferAddress),
@@ -238,15 +250,14 @@ public final class SimulatedReplica {
     TransferHandler transfer =
         wrapper.createTransfer(
             statePorts,
-            ports -> stateService = new StateService(getSlot(), StoreOptions.TINY, ports));
+            ports -> stateService = new StateService(addressIndex, StoreOptions.TINY, ports));
     ReplicaSettings settings = group.createReplicaSettings(getSlot());
     ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
             environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
-            new SegmentedBatchLog(
-                directories.getCurrent(), directories.getPrevious(), SEGMENT_BYTES),
+            new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES),
             Objects.requireNonNull(stateService).getStore(),
             this::verifySignature,
             Runnable::run,
@@ -267,12 +278,12 @@ public final class SimulatedReplica {
     environment
         .getLinks()
         .listenAt(
-            group.getAddress(getSlot()),
+            group.getAddress(addressIndex),
             new LinkNetwork.Endpoint(orderingThread, getKey(), handler));
     environment
         .getLinks()
         .listenAt(
-            group.getTransferAddress(getSlot()),
+            group.getTransferAddress(addressIndex),
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
     orderingThread.setPoller(handler::poll);
     transferThread.setPoller(transfer::poll);

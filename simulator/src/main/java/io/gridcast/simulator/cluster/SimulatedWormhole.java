@@ -13,6 +13,7 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
@@ -56,8 +57,7 @@ public final class SimulatedWormhole implements WormholePorts {
                     process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
     process.setPoller(nowNanos -> core.poll());
 
-    process.addExitAction(
-        () -> List.copyOf(sockets.keySet()).forEach(group -> killReplica(group, 0)));
+    process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
     environment.getControlChannel().bindReceiver(process, core::onControlFrame);
     environment.getTrace().recordEvent(process, "started");
   }
@@ -130,13 +130,13 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
-    WormholeSocket socket = sockets.get(group);
+    WormholeSocket socket = sockets.get(getSocketId(group, endpoint));
     return socket != null && socket.trySendNotice(notice);
   }
 
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
-    WormholeSocket socket = sockets.get(unsigned.group());
+    WormholeSocket socket = sockets.get(getSocketId(unsigned.group(), endpoint));
     if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
     }
@@ -158,18 +158,16 @@ public final class SimulatedWormhole implements WormholePorts {
       throw Invariant.DURABILITY.createViolation("%s joined the cell on a foreign disk", process);
     }
     SimulatedGroup group = cell.getGroup(launch.group());
-    host.getReplicaDirectories(launch.group()).prepareLaunch(launch.wipesDirectory() ? 1 : 0);
+    if (launch.wipesDirectory()) {
+      eraseDirectory(launch.group(), launch.endpoint());
+    }
     SimulatedReplica replica =
         new SimulatedReplica(
-            environment,
-            group,
-            host,
-            launch.incarnation(),
-            cell.getImages().getImage(launch.image()));
+            environment, group, host, launch, cell.getImages().getImage(launch.image()));
     WormholeSocket socket = new WormholeSocket(environment, group, this, replica);
-    if (sockets.put(launch.group(), socket) != null) {
+    if (sockets.put(getSocketId(launch.group(), launch.endpoint()), socket) != null) {
       throw Invariant.OLD_KEY_REJECTED.createViolation(
-          "%s was started while its predecessor was not killed", replica);
+          "%s was started while its endpoint was in use", replica);
     }
     environment.getTrace().recordEvent(replica, "starting, " + launch);
     group.addReplica(replica);
@@ -183,7 +181,11 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public void killReplica(int group, int endpoint) {
-    WormholeSocket socket = sockets.remove(group);
+    killReplica(getSocketId(group, endpoint));
+  }
+
+  private void killReplica(int socketId) {
+    WormholeSocket socket = sockets.remove(socketId);
     if (socket != null) {
       socket.disconnect();
       socket.getReplica().kill();
@@ -192,7 +194,11 @@ public final class SimulatedWormhole implements WormholePorts {
 
   @Override
   public void eraseDirectory(int group, int endpoint) {
-    host.getReplicaDirectories(group).erasePrevious();
+    if (sockets.containsKey(getSocketId(group, endpoint))) {
+      throw Invariant.DURABILITY.createViolation(
+          "%s erased the directory of a running replica", process);
+    }
+    host.getReplicaDirectories(group).get(endpoint).wipeFiles();
   }
 
   @Override
@@ -202,8 +208,12 @@ public final class SimulatedWormhole implements WormholePorts {
 
   /** Forgets a replica that has exited by itself, and tells the core. */
   void handleExit(int group, WormholeSocket socket) {
-    if (sockets.remove(group, socket)) {
+    if (sockets.values().remove(socket)) {
       core.onReplicaExited(group, socket.getReplica().getIncarnation());
     }
+  }
+
+  private static int getSocketId(int group, int endpoint) {
+    return Member.ENDPOINT_COUNT * group + endpoint;
   }
 }

@@ -136,7 +136,12 @@ public final class FaultInjector {
 
   private Fault injectHostFault(FaultKind kind, int group, int host) {
     return switch (kind) {
-      case KILL_REPLICA -> runInstantFault(() -> faults.killReplica(group, host));
+      case KILL_REPLICA ->
+          runInstantFault(
+              () ->
+                  random.shuffleElements(cell.getGroup(group).getReplicas(host)).stream()
+                      .limit(1)
+                      .forEach(SimulatedReplica::kill));
       case PAUSE_REPLICA -> faults.pauseReplica(group, host);
       case EMPTY_REPLICA_DISK, STALE_REPLICA_DISK ->
           runInstantFault(

@@ -8,7 +8,11 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /**
  * Chooses when and where faults strike. Most bugs need a fault inside a short window, so faults are
@@ -26,6 +30,7 @@ public final class FaultSchedule {
   private final SeededRandom random;
   private final List<FaultKind> kinds;
   private final long meanGapNanos;
+  private final Map<Integer, View> lastViews = new HashMap<>();
   private boolean isRunning = true;
 
   /** Starts to inject faults. Each run enables a random subset of the kinds, to vary the mix. */
@@ -65,21 +70,36 @@ public final class FaultSchedule {
   }
 
   private void handleCommit(int group, LogEntry entry) {
-    if (entry instanceof LogEntry.RebuildAnnounced announced
+    int successorSlot =
+        entry instanceof LogEntry.ViewCommitted change
+            ? findNewSuccessor(group, change.view())
+            : -1;
+    if (successorSlot >= 0
         && kinds.contains(FaultKind.ENDANGER_LAST_COPY)
         && random.nextBoolean(0.5)) {
-      // The slot that is about to be wiped then holds the only copy of what commits meanwhile.
+      // The slot that is about to be swapped then holds the only copy of what commits meanwhile.
       long durationNanos = drawDurationNanos();
+      long swapDelayNanos =
+          cell.getEnvironment().getSettings().toCoreSettings(0).getSwapDelay().toNanos();
       scheduler.scheduleAfter(
-          0,
+          random.nextUniform(0, swapDelayNanos),
           () ->
               injector.injectFault(
-                  FaultKind.ENDANGER_LAST_COPY, group, announced.slot(), durationNanos));
+                  FaultKind.ENDANGER_LAST_COPY, group, successorSlot, durationNanos));
     } else if (isRunning
         && !(entry instanceof LogEntry.BatchCommitted)
         && random.nextBoolean(TRIGGER_PROBABILITY)) {
       scheduler.scheduleAfter(0, this::aimFault);
     }
+  }
+
+  /** Returns the slot whose successor {@code view} is the first to name, or -1. */
+  private int findNewSuccessor(int group, View view) {
+    View oldView = Objects.requireNonNullElse(lastViews.put(group, view), View.INITIAL);
+    return Faults.ALL_HOSTS.stream()
+        .filter(slot -> view.hasSuccessor(slot) && !oldView.hasSuccessor(slot))
+        .findFirst()
+        .orElse(-1);
   }
 
   private void aimFault() {

@@ -2,19 +2,17 @@ package io.gridcast.simulator.fault;
 
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
-import io.gridcast.simulator.cluster.ReplicaDirectories;
+import io.gridcast.simulator.cluster.ReplicaDirectory;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -115,9 +113,12 @@ public final class Faults {
   }
 
   public Fault pauseReplica(int group, int slot) {
-    Optional<SimulatedReplica> replica = cell.getGroup(group).getReplica(slot);
-    replica.ifPresent(SimulatedReplica::pause);
-    return trackDisturbance(List.of(slot), () -> replica.ifPresent(SimulatedReplica::resume));
+    return pauseReplicas(slot, cell.getGroup(group).getReplicas(slot));
+  }
+
+  private Fault pauseReplicas(int slot, List<SimulatedReplica> replicas) {
+    replicas.forEach(SimulatedReplica::pause);
+    return trackDisturbance(List.of(slot), () -> replicas.forEach(SimulatedReplica::resume));
   }
 
   public Fault pauseWormhole(int host) {
@@ -138,9 +139,13 @@ public final class Faults {
     List<Fault> pauses = new ArrayList<>();
     Consumer<LogEntry> listener =
         entry -> {
-          if (entry instanceof LogEntry.ViewCommitted committed
-              && committed.view().slots().get(slot).state() == Member.State.JOINING) {
-            pauses.add(pauseReplica(group, slot));
+          if (entry instanceof LogEntry.ViewCommitted committed) {
+            for (SimulatedReplica replica : cell.getGroup(group).getReplicas(slot)) {
+              if (committed.view().listJoiners().stream()
+                  .anyMatch(joiner -> joiner.hasKey(replica.getKey()))) {
+                pauses.add(pauseReplicas(slot, List.of(replica)));
+              }
+            }
           }
         };
     cell.getGroup(group).addCommitListener(listener);
@@ -165,22 +170,21 @@ public final class Faults {
     return trackDisturbance(List.of(host), cell.getHost(host)::endOutage);
   }
 
-  /** Kills the replica, and empties its directory or rolls it back to the last backup. */
+  /** Kills the replicas, and empties their directories or rolls them back to the last backup. */
   public void loseReplicaDisk(int group, int slot, boolean isRolledBack) {
-    killReplica(group, slot);
+    cell.getGroup(group).getReplicas(slot).forEach(SimulatedReplica::kill);
     cell.getGroup(group).getMembership().recordDiskLoss(slot);
-    ReplicaDirectories directories = cell.getHost(slot).getReplicaDirectories(group);
-    if (isRolledBack) {
-      directories.restoreBackup();
-    } else {
-      directories.eraseAll();
-    }
+    cell.getHost(slot)
+        .getReplicaDirectories(group)
+        .forEach(isRolledBack ? ReplicaDirectory::restoreBackup : ReplicaDirectory::eraseAll);
   }
 
   /** Flips bits in the replica's files while it runs. */
   public void damageReplicaDisk(int group, int slot, int bitCount) {
     cell.getGroup(group).getMembership().recordDiskLoss(slot);
-    cell.getHost(slot).getReplicaDirectories(group).damageFiles(bitCount, environment.getRandom());
+    cell.getHost(slot)
+        .getReplicaDirectories(group)
+        .forEach(directory -> directory.damageFiles(bitCount, environment.getRandom()));
   }
 
   /** Empties or rolls back every directory of a host that has no power. */
@@ -193,7 +197,11 @@ public final class Faults {
   public void saveBackup(int host) {
     cell.getHost(host).saveWormholeBackup();
     cell.getGroups()
-        .forEach(group -> cell.getHost(host).getReplicaDirectories(group.getId()).saveBackup());
+        .forEach(
+            group ->
+                cell.getHost(host)
+                    .getReplicaDirectories(group.getId())
+                    .forEach(ReplicaDirectory::saveBackup));
   }
 
   /** Orders a rebuild through the wormhole of {@code viaHost}. It is queued until it is safe. */

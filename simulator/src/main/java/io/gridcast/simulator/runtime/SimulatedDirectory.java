@@ -46,6 +46,12 @@ public final class SimulatedDirectory implements Disk {
     durableFiles.putAll(files);
   }
 
+  /** Removes all files, as a fault does. One that is open stays readable. */
+  public void loseFiles() {
+    files.clear();
+    durableFiles.clear();
+  }
+
   /** Makes the creation of one file durable. */
   public void syncEntry(String name) {
     durableFiles.put(name, Objects.requireNonNull(files.get(name), name));

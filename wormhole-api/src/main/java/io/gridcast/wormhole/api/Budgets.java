@@ -34,6 +34,9 @@ public final class Budgets {
   /** How long a client trusts a view, from the creation of its nonce. */
   public static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** Clients dial a new successor within this time. Its swap waits twice as long. */
+  public static final long SUCCESSOR_DIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** How long an accusation counts. */
   public static final long ACCUSATION_NANOS = TimeUnit.SECONDS.toNanos(10);
 

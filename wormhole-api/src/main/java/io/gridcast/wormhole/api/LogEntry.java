@@ -52,14 +52,6 @@ public sealed interface LogEntry extends WormholeNotice {
     }
   }
 
-  /** {@code slot} will be wiped once a quorum of other members has synced through this entry. */
-  record RebuildAnnounced(long index, long timestampMicros, int slot) implements LogEntry {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(5).putLong(index).putLong(timestampMicros).putByte(slot);
-    }
-  }
-
   /** Later entries are applied with the application {@code version}. A checkpoint is due here. */
   record ApplicationActivated(long index, long timestampMicros, Digest version)
       implements LogEntry {

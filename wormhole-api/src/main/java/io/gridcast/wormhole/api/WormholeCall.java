@@ -49,9 +49,9 @@ public sealed interface WormholeCall extends Encodable {
   }
 
   /**
-   * States that every batch and committed checkpoint through {@code index} is synced. From a joiner
-   * that has passed the view that names it, it asks for admission; from a member, it answers a
-   * {@link LogEntry.RebuildAnnounced}.
+   * States that every batch and committed checkpoint through {@code index} is synced. A joiner
+   * sends it once it has passed the view that names it, and again after the view that removes its
+   * predecessor.
    */
   record Synced(long index) implements WormholeCall {
     @Override
@@ -94,11 +94,14 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
-  /** Untrusted, for the operator's status. A member sends one at least every second. */
-  record Heartbeat(boolean blocked) implements WormholeCall {
+  /**
+   * Untrusted, for the operator's status and the admission of transfers. A replica sends one at
+   * least every second.
+   */
+  record Heartbeat(boolean blocked, long stateBytes) implements WormholeCall {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(8).putBoolean(blocked);
+      encoder.putByte(8).putBoolean(blocked).putLong(stateBytes);
     }
   }
 
@@ -159,7 +162,7 @@ public sealed interface WormholeCall extends Encodable {
       case 7 ->
           new CounterReport(
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
-      case 8 -> new Heartbeat(decoder.getBoolean());
+      case 8 -> new Heartbeat(decoder.getBoolean(), decoder.getCounter());
       case 9 -> FailureReport.readFields(decoder);
       default -> throw new MalformedDataException("unknown call type=" + type);
     };

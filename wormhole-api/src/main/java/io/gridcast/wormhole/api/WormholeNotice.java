@@ -65,9 +65,7 @@ public sealed interface WormholeNotice extends Encodable
       case 4 ->
           new LogEntry.CheckpointCommitted(
               decoder.getCounter(), decoder.getCounter(), Checkpoint.readFrom(decoder));
-      case 5 ->
-          new LogEntry.RebuildAnnounced(
-              decoder.getCounter(), decoder.getCounter(), decoder.getSlot());
+
       case 6 ->
           new LogEntry.ApplicationActivated(
               decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));

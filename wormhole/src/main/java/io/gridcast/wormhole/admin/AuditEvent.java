@@ -9,8 +9,8 @@ import java.util.Locale;
  * @param timestampMicros that record's committed time since the Unix epoch
  * @param viewNumber the group's view after the event
  * @param kind the kind of the slot's current rebuild, or {@code NONE}
- * @param reason one word: for {@code VIEW} the slot's new state and, after a colon, why it is down;
- *     for a reactive rebuild the accusation's reason or {@code CRASH_LOOP}
+ * @param reason one word: for {@code VIEW} the slot's new state and, after a colon, why its last
+ *     incarnation ended; for a reactive rebuild the accusation's reason or {@code CRASH_LOOP}
  */
 public record AuditEvent(
     long cellIndex,
@@ -28,14 +28,15 @@ public record AuditEvent(
   /** What happened to the slot. */
   public enum Type {
     VIEW,
-    /** A suspect was removed; its {@code REBUILD_STARTED} follows. */
+    /** A suspect was removed. */
     EXCLUDED,
-    /** The slot left the view in order to be wiped. */
+    /** The slot got a successor. Its member, if it has not been removed first, goes on serving. */
     REBUILD_STARTED,
-    /** The wiped slot is a member again. */
+    /** The successor is a member. */
     REBUILD_FINISHED,
-    /** An announced rebuild did not get a quorum of progress reports. */
+    /** Only in the logs of release 0.1.0. */
     REBUILD_SKIPPED,
+
     /** A rebuild, or a restart if the kind is {@code NONE}, missed its deadline. */
     OVERDUE,
     /** Correct members voted for different checkpoints. The slot is -1. */

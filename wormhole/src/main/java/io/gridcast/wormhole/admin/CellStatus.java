@@ -55,7 +55,7 @@ public record CellStatus(
     HOST_UNREACHABLE,
     CLOCK_SKEW,
     OVERDUE,
-    REBUILD_SKIPPED,
+
     EXPOSURE_EXCEEDED,
     CRASH_LOOP,
     RESOURCE_LIMIT,
@@ -68,6 +68,7 @@ public record CellStatus(
     REPLICA_DIVERGED,
     APPLICATION_FAILED,
     STALLED,
-    THROTTLED
+    THROTTLED,
+    TRANSFER_TOO_SLOW
   }
 }

@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param throttled whether batches are held back because the group stopped checkpointing
  * @param stalled whether the group has a quorum of members, and yet cannot serve its clients
  * @param applications the application versions that its retained entries need; the last is active
- * @param rebuildingSlot the slot that holds the group's rebuild position, or -1
+ * @param rebuildingSlot a slot whose rebuild is under way and not overdue, or -1
  * @param nextTurnMicros when the next planned rebuild is due, or 0 without a schedule
  * @param local what this host alone knows about its replica
  * @param localSuccessor the same for the successor in its slot, while that runs
@@ -35,14 +35,14 @@ public record GroupStatus(
    *
    * @param incarnation the last incarnation that was started, other than as the present successor
    * @param endpoint the endpoint of that incarnation
-   * @param ageMillis the time since the slot's last rebuild began
+   * @param ageMillis the time since the first start on that incarnation's directory
    * @param rebuildCount how many rebuilds of the slot have begun
    * @param rebuildKind the kind of its unfinished rebuild, or {@code NONE}
    * @param suspicion why the slot awaits a reactive rebuild, or empty
    * @param ordered whether an operator's order is waiting
    * @param image the image of that incarnation, or {@link Digest#ZERO} before the first
    * @param fallbackImage the image that it returns to if a rollout stops
-   * @param progress meaningful only for a member
+   * @param progress meaningful only while that incarnation runs
    */
   public record Slot(
       int slot,

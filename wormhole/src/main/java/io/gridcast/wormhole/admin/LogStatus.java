@@ -12,6 +12,7 @@ import java.util.Map;
  * @param diskEmpty whether this host's disk was lost and has not caught up since
  * @param commitHash the hash of the chain through {@code commitIndex}
  * @param reachableHosts the hosts heard recently, this one included
+ * @param clockKnown whether this host has learned the agreed time since its machine booted
  * @param clockOffsetMicros the agreed time minus this host's wall clock
  * @param counts how often each event occurred in this boot
  */
@@ -25,6 +26,7 @@ public record LogStatus(
     Digest commitHash,
     long lastIndex,
     List<Integer> reachableHosts,
+    boolean clockKnown,
     long clockOffsetMicros,
     Map<Event, Long> counts) {
   /** Countable events. Elections and cold starts are counted by the host that wins them. */

@@ -1,9 +1,12 @@
 package io.gridcast.wormhole.admin;
 
-/** What a member's heartbeats tell its wormhole. A hostile member can choose any of these. */
+/** What a replica's heartbeats tell its wormhole. A hostile replica can choose any of these. */
 public enum Progress {
   ACTIVE,
-  /** It hears no quorum, its proposals do not commit, or it cannot apply what has committed. */
+  /**
+   * It hears no quorum, its proposals do not commit, or it cannot apply what has committed. A
+   * joiner's transfer has stalled.
+   */
   BLOCKED,
   SILENT
 }

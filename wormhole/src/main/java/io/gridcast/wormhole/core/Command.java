@@ -27,6 +27,13 @@ sealed interface Command extends Encodable {
     int group();
   }
 
+  /** A command that has an effect only while that incarnation runs. */
+  sealed interface IncarnationCommand extends GroupCommand {
+    int slot();
+
+    long incarnation();
+  }
+
   /** From a host it is its replica's vote; in the log it is a quorum's. */
   record Batch(int group, WormholeCall.Vote vote) implements GroupCommand {
     @Override
@@ -51,16 +58,18 @@ sealed interface Command extends Encodable {
     }
   }
 
-  /** Ends {@code incarnation}, and lets the boot {@code bootId} start its successor. */
-  record Launch(int group, int slot, long incarnation, long bootId) implements GroupCommand {
+  /** Ends the incarnation on {@code endpoint}, and lets the boot {@code bootId} start another. */
+  record Launch(int group, int slot, int endpoint, long lastIncarnation, long bootId)
+      implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(2).putInt(group).putByte(slot).putLong(incarnation).putLong(bootId);
+      encoder.putByte(2).putInt(group).putByte(slot).putByte(endpoint);
+      encoder.putLong(lastIncarnation).putLong(bootId);
     }
   }
 
   record Join(int group, int slot, long incarnation, VerificationKey key, long settings)
-      implements GroupCommand {
+      implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder
@@ -73,10 +82,12 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record Admit(int group, int slot, long incarnation) implements GroupCommand {
+  /** Records a joiner's sync: a successor replaces its predecessor, and any other is a member. */
+  record Admit(int group, int slot, long incarnation, long syncedIndex)
+      implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(4).putInt(group).putByte(slot).putLong(incarnation);
+      encoder.putByte(4).putInt(group).putByte(slot).putLong(incarnation).putLong(syncedIndex);
     }
   }
 
@@ -91,10 +102,14 @@ sealed interface Command extends Encodable {
     REBUILD,
     /** An exit that is no evidence against the replica. */
     DISK_FULL,
-    REPLAY
+    REPLAY,
+    /** Its successor was ready. */
+    SWAPPED,
+    EXPOSURE_BOUND
   }
 
-  record Stop(int group, int slot, long incarnation, StopCause cause) implements GroupCommand {
+  record Stop(int group, int slot, long incarnation, StopCause cause)
+      implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(5).putInt(group).putByte(slot).putLong(incarnation).putEnum(cause);
@@ -109,10 +124,10 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record MarkOverdue(int group, int slot, long downAtMicros) implements GroupCommand {
+  record MarkOverdue(int group, int slot, long deadlineStartMicros) implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(7).putInt(group).putByte(slot).putLong(downAtMicros);
+      encoder.putByte(7).putInt(group).putByte(slot).putLong(deadlineStartMicros);
     }
   }
 
@@ -124,54 +139,36 @@ sealed interface Command extends Encodable {
   }
 
   /**
-   * Takes the group's free rebuild permit.
+   * Gives the slot a successor, unless it has one and {@code kind} is not an operator's order.
    *
+   * @param viewNumber the view in which the scheduler counted the other members
+   * @param removesFirst whether the slot's occupant leaves now, before its successor is ready
+   * @param turnMicros the planned turn that this uses up, or 0
    * @param groupRefillMicros when the group's budget for reactive rebuilds is full again
    * @param cellRefillMicros the same for the cell's budget
    */
-  record Announce(
-      int group, int slot, RebuildKind kind, long groupRefillMicros, long cellRefillMicros)
+  record Rebuild(
+      int group,
+      int slot,
+      long viewNumber,
+      RebuildKind kind,
+      boolean removesFirst,
+      long turnMicros,
+      long groupRefillMicros,
+      long cellRefillMicros)
       implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(9).putInt(group).putByte(slot).putEnum(kind);
+      encoder.putByte(9).putInt(group).putByte(slot).putLong(viewNumber).putEnum(kind);
+      encoder.putBoolean(removesFirst).putLong(turnMicros);
       encoder.putLong(groupRefillMicros).putLong(cellRefillMicros);
     }
   }
 
-  /**
-   * Removes the announced slot, after reports from members of view {@code viewNumber}.
-   *
-   * @param turnMicros the planned turn that this uses up, or 0
-   * @param keepsPermit false if the host is unreachable, and wipes when it returns
-   */
-  record Wipe(int group, long viewNumber, long announceIndex, long turnMicros, boolean keepsPermit)
-      implements GroupCommand {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder
-          .putByte(10)
-          .putInt(group)
-          .putLong(viewNumber)
-          .putLong(announceIndex)
-          .putLong(turnMicros)
-          .putBoolean(keepsPermit);
-    }
-  }
-
-  /** Abandons an announcement that did not get its reports. */
-  record Skip(int group, long announceIndex) implements GroupCommand {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(11).putInt(group).putLong(announceIndex);
-    }
-  }
-
-  /** A host's latest progress, checkpoint votes and accusations. It never enters the log. */
+  /** A host's latest checkpoint votes and accusations. It never enters the log. */
   record MemberReport(
       int group,
       long incarnation,
-      long syncedIndex,
       List<Checkpoint> checkpoints,
       List<WormholeCall.Accusation> accusations)
       implements GroupCommand {
@@ -181,7 +178,6 @@ sealed interface Command extends Encodable {
           .putByte(12)
           .putInt(group)
           .putLong(incarnation)
-          .putLong(syncedIndex)
           .putList(checkpoints)
           .putList(accusations);
     }
@@ -226,11 +222,12 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record SetProgress(int group, int slot, long incarnation, Progress progress)
-      implements GroupCommand {
+  record SetProgress(int group, int slot, long incarnation, Progress progress, long stateBytes)
+      implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(18).putInt(group).putByte(slot).putLong(incarnation).putEnum(progress);
+      encoder.putLong(stateBytes);
     }
   }
 
@@ -283,11 +280,11 @@ sealed interface Command extends Encodable {
     return switch (type) {
       case 0 -> new Batch(in.getInt(), readCall(in, WormholeCall.Vote.class));
       case 1 -> new CommitCheckpoint(in.getInt(), in.getLong(), Checkpoint.readFrom(in));
-      case 2 -> new Launch(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
+      case 2 -> new Launch(in.getInt(), in.getSlot(), in.getByte(), in.getLong(), in.getLong());
       case 3 ->
           new Join(
               in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in), in.getLong());
-      case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong());
+      case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
       case 5 -> new Stop(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(StopCause.values()));
       case 6 ->
           new MarkSuspect(
@@ -295,18 +292,18 @@ sealed interface Command extends Encodable {
       case 7 -> new MarkOverdue(in.getInt(), in.getSlot(), in.getLong());
       case 8 -> new OrderRebuild(in.getInt(), in.getSlot(), in.getLong());
       case 9 ->
-          new Announce(
+          new Rebuild(
               in.getInt(),
               in.getSlot(),
+              in.getLong(),
               in.getEnum(RebuildKind.values()),
+              in.getBoolean(),
+              in.getLong(),
               in.getLong(),
               in.getLong());
-      case 10 -> new Wipe(in.getInt(), in.getLong(), in.getLong(), in.getLong(), in.getBoolean());
-      case 11 -> new Skip(in.getInt(), in.getLong());
       case 12 ->
           new MemberReport(
               in.getInt(),
-              in.getLong(),
               in.getLong(),
               in.getList(Budgets.CHECKPOINT_WINDOW, Checkpoint::readFrom),
               in.getList(
@@ -318,7 +315,8 @@ sealed interface Command extends Encodable {
       case 16 -> new CommitPin(in.getLong());
       case 17 -> new Activate(in.getInt());
       case 18 ->
-          new SetProgress(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()));
+          new SetProgress(
+              in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()), in.getLong());
       case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 26 -> new SetTransferRate(in.getSlot(), in.getLong());

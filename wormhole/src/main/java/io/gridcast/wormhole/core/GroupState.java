@@ -2,13 +2,13 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -18,7 +18,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** What the cell has agreed about one group. */
 final class GroupState implements Encodable {
@@ -27,21 +26,6 @@ final class GroupState implements Encodable {
 
   private static final int ENTRIES_PER_DOUBLING = 128;
   private static final int MAX_DOUBLING_COUNT = 32;
-
-  /** The holder of the group's one rebuild permit. It is {@code wiped} once it left the view. */
-  record Rebuild(
-      int slot, RebuildKind kind, long announceIndex, long announcedAtMicros, boolean wiped)
-      implements Encodable {
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder
-          .putByte(slot)
-          .putEnum(kind)
-          .putLong(announceIndex)
-          .putLong(announcedAtMicros)
-          .putBoolean(wiped);
-    }
-  }
 
   final int id;
   final long createdAtMicros;
@@ -56,7 +40,6 @@ final class GroupState implements Encodable {
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
   EntryHistory history = new EntryHistory(1);
-  @Nullable Rebuild rebuild;
 
   /** How the votes for the next checkpoint differ, or empty. */
   String divergence = "";
@@ -66,10 +49,10 @@ final class GroupState implements Encodable {
   /** Planned turns up to this time are used up. */
   long lastTurnMicros;
 
-  /** When the last finished or abandoned rebuild took the permit, and when it freed it. */
-  long permitAcquiredAtMicros;
+  /** When the last finished rebuild began, and when it finished. */
+  long rebuildStartedAtMicros;
 
-  long permitReleasedAtMicros;
+  long rebuildFinishedAtMicros;
 
   /** When the budget for reactive rebuilds is full again. */
   long reactiveRefillMicros;
@@ -100,9 +83,8 @@ final class GroupState implements Encodable {
   }
 
   /**
-   * Returns the least time between two starts or two announcements for a slot, which each add
-   * entries. It doubles as a throttled group's history grows, so that stays bounded, and yet the
-   * group can still recover.
+   * Returns the least time between two starts in a slot, which each add entries. It doubles as a
+   * throttled group's history grows, so that stays bounded, and yet the group can still recover.
    */
   long getRetryDelayMicros() {
     long excessCount = history.getLastIndex() - checkpoint.index() - MAX_UNCHECKPOINTED_ENTRIES;
@@ -114,15 +96,24 @@ final class GroupState implements Encodable {
   void postponeSchedule(long stepMicros) {
     lastTurnMicros += stepMicros;
     for (SlotState slot : slots) {
-      slot.rebuiltAtMicros += stepMicros;
-      slot.downAtMicros += stepMicros;
+      slot.listOccupants().forEach(occupant -> occupant.createdAtMicros += stepMicros);
+      slot.deadlineStartMicros += stepMicros;
     }
   }
 
-  void releaseRebuildPermit(long nowMicros) {
-    permitAcquiredAtMicros = Objects.requireNonNull(rebuild).announcedAtMicros();
-    permitReleasedAtMicros = nowMicros;
-    rebuild = null;
+  /** Returns the state of {@code occupant}, which belongs to {@code slot}, in the view. */
+  Member.State getMemberState(int slot, Occupant occupant) {
+    return (occupant.equals(slots[slot].current) ? view.slots() : view.successors())
+        .get(slot)
+        .state();
+  }
+
+  /** Returns a reported size of the state that the hostile slots alone cannot raise or lower. */
+  long getStateBytes() {
+    return Arrays.stream(slots)
+        .mapToLong(slot -> slot.stateBytes)
+        .sorted()
+        .toArray()[slots.length - Thresholds.MATCHING_COPIES];
   }
 
   /** Returns whether {@code vote} is for the current view, and within its lane's window. */
@@ -134,6 +125,15 @@ final class GroupState implements Encodable {
     }
     long offset = vote.number() - nextNumbers[vote.lane()];
     return vote.viewNumber() == view.number() && offset >= 0 && offset < Budgets.LANE_WINDOW;
+  }
+
+  /** Returns whether the slot has an unfinished restart or rebuild. */
+  boolean awaitsJoiner(int slot) {
+    return !view.isMember(slot) || slots[slot].successor != null;
+  }
+
+  boolean hasQuorumExcept(int excludedSlot) {
+    return countMembersExcept(excludedSlot) >= Thresholds.QUORUM;
   }
 
   int countMembersExcept(int excludedSlot) {
@@ -170,18 +170,10 @@ final class GroupState implements Encodable {
     group.history = EntryHistory.readFrom(decoder);
     group.lastBatchMicros = decoder.getLong();
     group.lastTurnMicros = decoder.getLong();
-    group.permitAcquiredAtMicros = decoder.getLong();
-    group.permitReleasedAtMicros = decoder.getLong();
+    group.rebuildStartedAtMicros = decoder.getLong();
+    group.rebuildFinishedAtMicros = decoder.getLong();
     group.reactiveRefillMicros = decoder.getLong();
-    if (decoder.getBoolean()) {
-      group.rebuild =
-          new Rebuild(
-              decoder.getSlot(),
-              decoder.getEnum(RebuildKind.values()),
-              decoder.getLong(),
-              decoder.getLong(),
-              decoder.getBoolean());
-    }
+
     return group;
   }
 
@@ -199,12 +191,8 @@ final class GroupState implements Encodable {
         .put(history)
         .putLong(lastBatchMicros)
         .putLong(lastTurnMicros)
-        .putLong(permitAcquiredAtMicros)
-        .putLong(permitReleasedAtMicros)
-        .putLong(reactiveRefillMicros)
-        .putBoolean(rebuild != null);
-    if (rebuild != null) {
-      encoder.put(rebuild);
-    }
+        .putLong(rebuildStartedAtMicros)
+        .putLong(rebuildFinishedAtMicros)
+        .putLong(reactiveRefillMicros);
   }
 }

@@ -100,16 +100,6 @@ final class GroupTally {
     }
   }
 
-  /** Counts the members, other than {@code excludedSlot}, that have synced through an index. */
-  int countSynced(GroupState group, int excludedSlot, long index) {
-    int count = 0;
-    for (int slot = 0; slot < SLOT_COUNT; slot++) {
-      MemberReport report = getMemberReport(group, slot);
-      count += slot != excludedSlot && report != null && report.syncedIndex() >= index ? 1 : 0;
-    }
-    return count;
-  }
-
   /** Returns the most frequent reason if a quorum accuses the slot's running incarnation. */
   Optional<AccusationReason> findAccusation(GroupState group, int accusedSlot, long nowNanos) {
     List<AccusationReason> reasons = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 record HostContext(
     int host,
     long bootId,
+    long swapDelayNanos,
     Supplier<HistoryId> historyId,
     WormholePorts ports,
     CellState state,

@@ -17,7 +17,7 @@ public record InitialGroup(int id, View lastView, Checkpoint checkpoint) {
       group.checkpoint = initial.checkpoint;
       group.history = new EntryHistory(initial.checkpoint.index() + 1);
       for (int slot = 0; slot < group.slots.length; slot++) {
-        group.slots[slot].incarnation = initial.lastView.slots().get(slot).incarnation();
+        group.slots[slot].lastIncarnation = initial.lastView.slots().get(slot).incarnation();
       }
       state.groups.put(initial.id, group);
     }

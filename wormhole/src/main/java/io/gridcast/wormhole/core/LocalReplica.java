@@ -1,33 +1,25 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.GroupStatus;
-import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps this host's process for one group in line with the committed state. It reacts to that state
- * and not to single commands, so a host that missed some, or installed a snapshot, needs no more.
- */
+/** This host's slot of one group: its member, and during a rebuild that member's successor. */
 final class LocalReplica {
-  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** An incarnation that ran this long is restarted without a delay. */
-  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A failure report outlasts its incarnation by this long, so that monitoring samples it. */
   private static final long FAILURE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   final int groupId;
-  @Nullable ReplicaSession session;
 
   /** Why the last start was refused, or empty. */
   String imageError = "";
@@ -36,12 +28,7 @@ final class LocalReplica {
   long deadlineNanos = Long.MAX_VALUE;
 
   private final HostContext context;
-  private final RepeatedCommand lifecycleCommand;
-  private long startedIncarnation;
-  private long startedAtNanos;
-  private StopCause stopCause = StopCause.CRASHED;
-  private long backoffNanos;
-  private long launchAtNanos = Long.MIN_VALUE;
+  private final LocalEndpoint[] endpoints = new LocalEndpoint[Member.ENDPOINT_COUNT];
   private long droppedCallCount;
   private WormholeCall.@Nullable FailureReport failure;
   private long failedAtNanos;
@@ -49,29 +36,26 @@ final class LocalReplica {
   LocalReplica(HostContext context, int groupId) {
     this.context = context;
     this.groupId = groupId;
-    lifecycleCommand = new RepeatedCommand(context.outbox());
+    Arrays.setAll(endpoints, endpoint -> new LocalEndpoint(context, groupId, endpoint));
   }
 
   void onCall(long incarnation, WormholeCall call, long nowNanos) {
-    if (session != null && session.incarnation == incarnation) {
-      imageError = "";
-      if (call instanceof WormholeCall.FailureReport report) {
-        failure = report;
-        failedAtNanos = nowNanos;
-      } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
-        droppedCallCount++;
+    for (LocalEndpoint endpoint : endpoints) {
+      ReplicaSession session = endpoint.session;
+      if (session != null && session.incarnation == incarnation) {
+        imageError = call instanceof WormholeCall.Hello ? "" : imageError;
+        if (call instanceof WormholeCall.FailureReport report) {
+          failure = report;
+          failedAtNanos = nowNanos;
+        } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
+          droppedCallCount++;
+        }
       }
     }
   }
 
   void onFailure(long incarnation, StopCause cause, long nowNanos) {
-    if (session != null && session.incarnation == incarnation) {
-      killProcess();
-      stopCause = cause;
-      backoffNanos = nowNanos - startedAtNanos >= STABLE_NANOS ? 0 : backoffNanos;
-      launchAtNanos = nowNanos + backoffNanos;
-      backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
-    }
+    Arrays.stream(endpoints).forEach(endpoint -> endpoint.onFailure(incarnation, cause, nowNanos));
   }
 
   Optional<WormholeCall.FailureReport> findRecentFailure() {
@@ -80,68 +64,49 @@ final class LocalReplica {
   }
 
   void killProcess() {
-    if (session != null) {
-      session = null;
-      context.ports().killReplica(groupId, 0);
+    Arrays.stream(endpoints).forEach(LocalEndpoint::killProcess);
+  }
+
+  List<ReplicaSession> listSessions() {
+    return Arrays.stream(endpoints)
+        .flatMap(endpoint -> Stream.ofNullable(endpoint.session))
+        .toList();
+  }
+
+  boolean hasWaitingCertificate() {
+    for (LocalEndpoint endpoint : endpoints) {
+      if (endpoint.session != null && endpoint.session.hasWaitingCertificate()) {
+        return true;
+      }
     }
+    return false;
   }
 
   /** Returns when to call again. */
   long poll(long nowNanos) {
     GroupState group = context.state().getGroup(groupId);
-    SlotState slot = group.slots[context.host()];
-    boolean owned = slot.bootId == context.bootId();
-    if (session != null && !(owned && slot.incarnation == session.incarnation)) {
-      killProcess();
-    } else if (session != null
-        && (session.hasFallenBehind(group)
-            || !session.historyId.equals(context.historyId().get()))) {
-      onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
-    }
-    if (owned && slot.incarnation > startedIncarnation) {
-      startedIncarnation = slot.incarnation;
-      startedAtNanos = nowNanos;
-      session = new ReplicaSession(context, slot.incarnation, nowNanos);
-
-      context
-          .ports()
-          .startReplica(
-              new ReplicaLaunch(
-                  groupId, slot.incarnation, 0, slot.wipePending, true, slot.image.digest()));
-    }
-    if (session != null) {
-      return session.poll(group, nowNanos);
-    } else if (owned) {
-      return lifecycleCommand.sendIfDue(
-          new Command.Stop(groupId, context.host(), slot.incarnation, stopCause), nowNanos);
-    }
-    // The first start of a boot is never delayed, so an operator can end the wait by a restart.
-    long retryAtNanos =
-        startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
-    if (slot.stopCause == StopCause.REPLAY) {
+    Occupant current = group.slots[context.host()].current;
+    if (current.bootId == 0 && current.stopCause == StopCause.REPLAY) {
       failure = null;
-    } else if (nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
-      return Math.max(launchAtNanos, retryAtNanos);
     }
-    return lifecycleCommand.sendIfDue(
-        new Command.Launch(groupId, context.host(), slot.incarnation, context.bootId()), nowNanos);
+    // The other endpoint is first, so that a predecessor is killed before its directory is erased.
+    return Math.min(
+        endpoints[1 - current.endpoint].poll(group, nowNanos),
+        endpoints[current.endpoint].poll(group, nowNanos));
   }
 
-  /** Only a change enters the log, so a working group adds nothing to the control channel. */
   void reportProgress(long nowNanos) {
     GroupState group = context.state().getGroup(groupId);
-    if (session != null && group.view.isMember(context.host())) {
-      Progress progress = session.getProgress(nowNanos);
-      if (progress != group.slots[context.host()].progress) {
-        context
-            .outbox()
-            .trySend(
-                new Command.SetProgress(groupId, context.host(), session.incarnation, progress));
+    for (Occupant occupant : group.slots[context.host()].listOccupants()) {
+      ReplicaSession session = endpoints[occupant.endpoint].session;
+      if (session != null) {
+        session.reportProgress(group, occupant, nowNanos);
       }
     }
   }
 
-  GroupStatus.Local getStatus() {
+  GroupStatus.Local getStatus(Occupant occupant) {
+    ReplicaSession session = endpoints[occupant.endpoint].session;
     long controlBytes = context.outbox().getByteCount(groupId);
     return session == null
         ? new GroupStatus.Local(

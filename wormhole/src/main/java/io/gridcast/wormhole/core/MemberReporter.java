@@ -4,14 +4,13 @@ import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall.Accusation;
-import io.gridcast.wormhole.core.GroupState.Rebuild;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** One incarnation's progress, checkpoint votes and accusations, sent as one bounded report. */
+/** One incarnation's checkpoint votes and accusations, sent as one bounded report. */
 final class MemberReporter {
   /** The interval at which a report is repeated while any part of it is undecided. */
   static final long REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -26,24 +25,13 @@ final class MemberReporter {
   private final TokenBucket budget;
   private final NavigableMap<Long, Checkpoint> checkpoints = new TreeMap<>();
   private final Map<Integer, TimedAccusation> accusations = new TreeMap<>();
-  private long syncedIndex;
+
   private long dueAtNanos = Long.MIN_VALUE;
 
   MemberReporter(ReportOutbox outbox, long incarnation, long nowNanos) {
     this.outbox = outbox;
     this.incarnation = incarnation;
     budget = new TokenBucket(REPORTS_PER_SECOND, REPORT_BURST, nowNanos);
-  }
-
-  long getSyncedIndex() {
-    return syncedIndex;
-  }
-
-  void setSyncedIndex(long index) {
-    if (index > syncedIndex) {
-      syncedIndex = index;
-      resendReport();
-    }
   }
 
   void addCheckpoint(Checkpoint checkpoint) {
@@ -81,11 +69,9 @@ final class MemberReporter {
                     nowNanos >= timed.expiresAtNanos()
                         || !group.slots[timed.accusation().slot()].isRunning(
                             timed.accusation().incarnation()));
-    Rebuild rebuild = group.rebuild;
-    boolean progressAwaited =
-        rebuild != null && !rebuild.wiped() && syncedIndex >= rebuild.announceIndex();
+
     long waitNanos = budget.getWaitNanos(1, nowNanos);
-    if (!progressAwaited && !withdrawn && checkpoints.isEmpty() && accusations.isEmpty()) {
+    if (!withdrawn && checkpoints.isEmpty() && accusations.isEmpty()) {
       dueAtNanos = Long.MAX_VALUE;
     } else if (waitNanos > 0) {
       dueAtNanos = nowNanos + waitNanos;
@@ -95,7 +81,7 @@ final class MemberReporter {
           accusations.values().stream().map(TimedAccusation::accusation).toList();
       outbox.trySend(
           new Command.MemberReport(
-              group.id, incarnation, syncedIndex, List.copyOf(checkpoints.values()), active));
+              group.id, incarnation, List.copyOf(checkpoints.values()), active));
       dueAtNanos = nowNanos + REPEAT_NANOS;
     }
     return dueAtNanos;

@@ -1,11 +1,12 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.core.Command.StopCause;
-import io.gridcast.wormhole.core.GroupState.Rebuild;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -26,7 +28,6 @@ import java.util.stream.IntStream;
  */
 final class RebuildScheduler {
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final long MAX_ANNOUNCE_MICROS = TimeUnit.SECONDS.toMicros(5);
 
   /** Reactive rebuilds of one group: a burst, then f in every 3 deadlines (one interval). */
   private static final int GROUP_REACTIVE_BURST = Thresholds.MAX_HOSTILE + 1;
@@ -34,13 +35,20 @@ final class RebuildScheduler {
   private static final int CELL_REACTIVE_BURST = Thresholds.SLOT_COUNT;
 
   /** Rebuilds that start together also load the hosts together, in each of their phases. */
-  private static final long MAX_UNPLANNED_GAP_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+  private static final long MAX_UNPLANNED_GAP_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
   private static final int MAX_JOIN_BACKOFF_SHIFT = 4;
+  private static final int MAX_TRANSFER_DEADLINES = 8;
 
   private record SlotId(int group, int slot) {}
 
-  private record Candidate(int slot, RebuildKind kind) {}
+  /** A rebuild that is due. {@code turnMicros} is the planned turn that it uses up, or 0. */
+  private record Candidate(
+      GroupState group, int slot, RebuildKind kind, boolean removesFirst, long turnMicros) {
+    long getCreatedAtMicros() {
+      return group.slots[slot].current.createdAtMicros;
+    }
+  }
 
   private final CoreSettings settings;
   private final CellLog log;
@@ -48,7 +56,13 @@ final class RebuildScheduler {
   private final CommandQueue queue;
   private final Function<GroupState, GroupTally> getTally;
   private final long deadlineMicros;
-  private final long announceTimeoutMicros;
+
+  /** The age at which a slot's rebuild is due, or {@code Long.MAX_VALUE / 2} without a schedule. */
+  private final long dueAgeMicros;
+
+  /** The exposure bound, less the time that a scan and a commit may take. */
+  private final long killAgeMicros;
+
   private final Set<Command> unappliedCommands = new HashSet<>();
 
   /** The time in which a group's budget gains one reactive rebuild. */
@@ -61,14 +75,13 @@ final class RebuildScheduler {
   private final long cellTokenMicros;
 
   private final Map<SlotId, Long> accusedSinceNanos = new HashMap<>();
-  private final int[] transferCounts = new int[Thresholds.SLOT_COUNT];
-  private final int[] unplannedTransferCounts = new int[Thresholds.SLOT_COUNT];
+  private final TransferAdmission[] admissions = new TransferAdmission[Thresholds.SLOT_COUNT];
   private long scanAtNanos = Long.MIN_VALUE;
   private long nextUnplannedNanos = Long.MIN_VALUE;
   private long nowNanos;
   private long nowMicros;
 
-  /** The committed value, with the announcements of the current scan. */
+  /** The committed value, with the rebuilds of the current scan. */
   private long cellRefillMicros;
 
   RebuildScheduler(
@@ -83,7 +96,13 @@ final class RebuildScheduler {
     this.queue = queue;
     this.getTally = getTally;
     deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
-    announceTimeoutMicros = Math.min(MAX_ANNOUNCE_MICROS, deadlineMicros / 2);
+    long intervalMicros = settings.rebuildInterval().toMillis() * 1000;
+    dueAgeMicros =
+        intervalMicros == 0 ? Long.MAX_VALUE / 2 : Thresholds.SLOT_COUNT * intervalMicros;
+    killAgeMicros =
+        dueAgeMicros
+            + deadlineMicros
+            - Math.min(deadlineMicros / 8, settings.electionTimeout().toMillis() * 4000);
     groupTokenMicros = 3 * deadlineMicros / Thresholds.MAX_HOSTILE;
     cellTokenMicros = Math.min(groupTokenMicros, 3 * deadlineMicros / settings.groups().size());
   }
@@ -101,15 +120,14 @@ final class RebuildScheduler {
     nowNanos = pollNanos;
     nowMicros = log.getCellMicros();
     cellRefillMicros = state.reactiveRefillMicros;
-    Arrays.fill(transferCounts, 0);
-    Arrays.fill(unplannedTransferCounts, 0);
+    Arrays.setAll(admissions, host -> new TransferAdmission(settings, state.transferRates[host]));
     if (state.rollout.hasProposal()
         && IntStream.range(0, Thresholds.SLOT_COUNT)
             .filter(log::isReachable)
             .noneMatch(state.rollout::awaitsHost)) {
       queue.addCommand(new Command.CommitPin(state.rollout.pinCount));
     }
-    List<GroupState> idleGroups = new ArrayList<>();
+    List<Candidate> candidates = new ArrayList<>();
     for (int groupId : settings.groups()) {
       GroupState group = state.groups.get(groupId);
       if (group == null) {
@@ -118,6 +136,9 @@ final class RebuildScheduler {
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
         checkLiveness(group, slot);
         checkAccusations(group, slot);
+        if (isTransferring(group, slot)) {
+          admissions[slot].addJoiner(group.getStateBytes());
+        }
       }
       if (group.divergence.isEmpty()) {
         getTally
@@ -129,37 +150,50 @@ final class RebuildScheduler {
       if (state.rollout.canActivate(group)) {
         proposeCommand(new Command.Activate(group.id));
       }
-      Rebuild rebuild = group.rebuild;
-      if (rebuild == null) {
-        idleGroups.add(group);
-      } else {
-        countTransfer(rebuild.slot(), rebuild.kind());
-        advanceRebuild(group, rebuild);
+      if (group.hasQuorumExcept(-1)) {
+        addPlannedCandidates(group, candidates);
+        addUnplannedCandidates(group, candidates);
       }
     }
-    // Under the transfer limit, the group that has waited longest for a rebuild goes first.
-    idleGroups.sort(Comparator.comparingLong(group -> group.lastTurnMicros));
-    idleGroups.removeIf(this::tryPlannedTurn);
-    idleGroups.forEach(this::tryUnplannedRebuild);
+    candidates.sort(Comparator.comparingLong(Candidate::getCreatedAtMicros)); // The earliest bound.
+    Set<GroupState> changedGroups = new HashSet<>();
+    for (Candidate candidate : candidates) {
+      if (!changedGroups.contains(candidate.group) && isAdmitted(candidate)) {
+        changedGroups.add(candidate.group);
+        proposeRebuild(candidate);
+      }
+    }
   }
 
   private void checkLiveness(GroupState group, int slotIndex) {
     SlotState slot = group.slots[slotIndex];
-    boolean member = group.view.isMember(slotIndex);
-    // With a fixed timeout, an overloaded host would restart its joiners for ever.
-    long joinTimeoutMicros =
-        deadlineMicros << Math.min(slot.joinTimeoutCount, MAX_JOIN_BACKOFF_SHIFT);
-    if (slot.bootId != 0 && !log.isReachable(slotIndex)) {
-      proposeCommand(
-          new Command.Stop(group.id, slotIndex, slot.incarnation, StopCause.HOST_UNREACHABLE));
-    } else if (slot.bootId != 0
-        && !member
-        && nowMicros - slot.launchedAtMicros > joinTimeoutMicros) {
-      proposeCommand(
-          new Command.Stop(group.id, slotIndex, slot.incarnation, StopCause.JOIN_TIMEOUT));
+    if (log.isReachable(slotIndex) && !group.awaitsJoiner(slotIndex)) {
+      return;
     }
-    if (!member && !slot.overdue && nowMicros - slot.downAtMicros > deadlineMicros) {
-      proposeCommand(new Command.MarkOverdue(group.id, slotIndex, slot.downAtMicros));
+    for (Occupant occupant : slot.listOccupants()) {
+      // With a fixed timeout, an overloaded host would restart its joiners for ever.
+      boolean progresses =
+          occupant.progress == Progress.ACTIVE
+              && group.getMemberState(slotIndex, occupant) == Member.State.JOINING;
+      int shift =
+          progresses
+              ? MAX_JOIN_BACKOFF_SHIFT
+              : Math.min(occupant.joinTimeoutCount, MAX_JOIN_BACKOFF_SHIFT);
+      if (occupant.bootId != 0 && !log.isReachable(slotIndex)) {
+        proposeCommand(
+            new Command.Stop(
+                group.id, slotIndex, occupant.incarnation, StopCause.HOST_UNREACHABLE));
+      } else if (occupant.bootId != 0
+          && group.getMemberState(slotIndex, occupant) != Member.State.MEMBER
+          && nowMicros - occupant.launchedAtMicros > deadlineMicros << shift) {
+        proposeCommand(
+            new Command.Stop(group.id, slotIndex, occupant.incarnation, StopCause.JOIN_TIMEOUT));
+      }
+    }
+    if (group.awaitsJoiner(slotIndex)
+        && !slot.overdue
+        && nowMicros - slot.deadlineStartMicros > deadlineMicros) {
+      proposeCommand(new Command.MarkOverdue(group.id, slotIndex, slot.deadlineStartMicros));
     }
   }
 
@@ -173,75 +207,99 @@ final class RebuildScheduler {
       accusedSinceNanos.remove(id);
     } else if (log.getHeardAtNanos(slotIndex)
         > accusedSinceNanos.computeIfAbsent(id, key -> nowNanos)) {
-      proposeCommand(new Command.MarkSuspect(group.id, slotIndex, slot.incarnation, reason.get()));
-    }
-  }
-
-  private void advanceRebuild(GroupState group, Rebuild rebuild) {
-    if (rebuild.wiped()) {
-      return;
-    }
-    if (getTally.apply(group).countSynced(group, rebuild.slot(), rebuild.announceIndex())
-        >= Thresholds.QUORUM) {
-      // An unreachable host wipes on its return, so its slot uses neither permit nor turn.
-      boolean reachable = log.isReachable(rebuild.slot());
-      boolean usesTurn = reachable && rebuild.kind() == RebuildKind.PLANNED;
-      long turnMicros = usesTurn ? Math.max(nowMicros, group.getNextTurnMicros(settings)) : 0;
       proposeCommand(
-          new Command.Wipe(
-              group.id, group.view.number(), rebuild.announceIndex(), turnMicros, reachable));
-    } else if (nowMicros - rebuild.announcedAtMicros() > announceTimeoutMicros) {
-      proposeCommand(new Command.Skip(group.id, rebuild.announceIndex()));
+          new Command.MarkSuspect(group.id, slotIndex, slot.current.incarnation, reason.get()));
     }
   }
 
   /**
-   * Returns whether the group's permit is reserved for its planned turn. An unplanned rebuild that
-   * could last into the turn brings the turn forward instead, and so never postpones it.
+   * Returns whether the slot has a joiner that runs or is about to, and has not stalled. Progress
+   * is the joiner's own claim, so it counts for a limited time.
    */
-  private boolean tryPlannedTurn(GroupState group) {
+  private boolean isTransferring(GroupState group, int slot) {
+    Occupant joiner = group.slots[slot].getNewest();
+    return group.awaitsJoiner(slot)
+        && (joiner.bootId != 0 || joiner.incarnation == 0)
+        && joiner.progress == Progress.ACTIVE
+        && nowMicros - Math.max(joiner.createdAtMicros, joiner.launchedAtMicros)
+            < MAX_TRANSFER_DEADLINES * deadlineMicros;
+  }
+
+  /**
+   * A turn goes to the oldest slot that is not being rebuilt. One that has missed its turn is due
+   * by its age, so the slot of an unreachable host uses none.
+   */
+  private void addPlannedCandidates(GroupState group, List<Candidate> candidates) {
     long turnMicros = group.getNextTurnMicros(settings);
-    if (turnMicros == 0 || nowMicros < turnMicros - deadlineMicros - announceTimeoutMicros) {
-      return false;
-    }
-    int slot =
-        findOldestSlot(
-            group, candidate -> candidate.lastMemberIncarnation > 0 || candidate.overdue);
-    if (slot < 0) {
-      return false;
-    }
-    long maxAgeMicros = settings.rebuildInterval().toMillis() * 1000 * Thresholds.SLOT_COUNT;
-    boolean due =
-        nowMicros >= turnMicros
-            || nowMicros - group.slots[slot].rebuiltAtMicros >= maxAgeMicros
-            || findUnplannedRebuild(group).isPresent();
-    if (due && transferCounts[slot] < settings.maxTransfersPerHost()) {
-      announceRebuild(group, new Candidate(slot, RebuildKind.PLANNED));
-    }
-    return true;
-  }
-
-  private void tryUnplannedRebuild(GroupState group) {
-    Optional<Candidate> candidate =
-        nowNanos < nextUnplannedNanos ? Optional.empty() : findUnplannedRebuild(group);
-    if (candidate.isPresent()) {
-      nextUnplannedNanos =
-          nowNanos + Math.min(MAX_UNPLANNED_GAP_MICROS, cellTokenMicros / 4) * 1000;
-      announceRebuild(group, candidate.get());
+    int turnSlot =
+        turnMicros == 0 || nowMicros < turnMicros
+            ? -1
+            : findOldestSlot(
+                group,
+                slot -> group.slots[slot].rebuildKind == RebuildKind.NONE && log.isReachable(slot));
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      long ageMicros = nowMicros - group.slots[slot].current.createdAtMicros;
+      boolean isAtBound = ageMicros >= killAgeMicros && group.hasQuorumExcept(slot);
+      if (slot == turnSlot
+          || isAtBound
+          || (ageMicros >= dueAgeMicros && group.slots[slot].rebuildKind == RebuildKind.NONE)) {
+        candidates.add(
+            new Candidate(
+                group, slot, RebuildKind.PLANNED, isAtBound, slot == turnSlot ? nowMicros : 0));
+      }
     }
   }
 
-  private Optional<Candidate> findUnplannedRebuild(GroupState group) {
-    RebuildKind kind = RebuildKind.ORDERED;
-    int slot = findOldestSlot(group, candidate -> candidate.ordered);
-    if (slot < 0 && isReactiveRebuildAllowed(group)) {
-      kind = RebuildKind.REACTIVE;
-      slot = findOldestSlot(group, candidate -> !candidate.suspicion.isEmpty());
+  /**
+   * Orders and suspects remove a member first, one at a time. Where that is unsafe, the member is
+   * swapped like any other.
+   */
+  private void addUnplannedCandidates(GroupState group, List<Candidate> candidates) {
+    for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
+      SlotState slot = group.slots[index];
+      if ((!slot.ordered && slot.suspicion.isEmpty())
+          || hasOtherSlot(group, index, RebuildScheduler::delaysUnplannedRebuilds)) {
+        continue;
+      }
+      boolean mayExclude =
+          group.hasQuorumExcept(index) && !hasOtherSlot(group, index, SlotState::isVacated);
+      if (slot.ordered && group.hasQuorumExcept(index)) {
+        boolean isComplete = group.countMembersExcept(-1) == Thresholds.SLOT_COUNT;
+        candidates.add(new Candidate(group, index, RebuildKind.ORDERED, isComplete, 0));
+      } else if (!slot.suspicion.isEmpty()
+          && (slot.successor == null ? isReactiveRebuildAllowed(group) : mayExclude)) {
+        candidates.add(new Candidate(group, index, RebuildKind.REACTIVE, mayExclude, 0));
+      }
     }
-    int limit = settings.maxTransfersPerHost();
-    return slot >= 0 && transferCounts[slot] < limit && unplannedTransferCounts[slot] < limit / 2
-        ? Optional.of(new Candidate(slot, kind))
-        : Optional.empty();
+  }
+
+  private static boolean delaysUnplannedRebuilds(SlotState slot) {
+    return !slot.overdue
+        && (slot.isVacated()
+            || (slot.successor != null && slot.rebuildKind != RebuildKind.PLANNED));
+  }
+
+  /** Returns whether a slot of another reachable host matches. */
+  private boolean hasOtherSlot(GroupState group, int excludedSlot, Predicate<SlotState> filter) {
+    return findOldestSlot(
+            group,
+            slot -> slot != excludedSlot && log.isReachable(slot) && filter.test(group.slots[slot]))
+        >= 0;
+  }
+
+  private boolean isAdmitted(Candidate candidate) {
+    int slot = candidate.slot;
+    boolean isPlanned = candidate.kind == RebuildKind.PLANNED;
+    // So close to the bound, waiting would only add the loss of a member to the transfer.
+    if ((isPlanned
+            && nowMicros - candidate.getCreatedAtMicros() >= dueAgeMicros + deadlineMicros / 2)
+        || (candidate.kind == RebuildKind.REACTIVE && candidate.group.slots[slot].successor != null)
+        || !log.isReachable(slot)) {
+      return true;
+    }
+    return (isPlanned || nowNanos >= nextUnplannedNanos)
+        && (isTransferring(candidate.group, slot)
+            || admissions[slot].requestRoom(candidate.group.getStateBytes()));
   }
 
   /**
@@ -249,45 +307,50 @@ final class RebuildScheduler {
    * attackers would keep the group in a transfer, beside the erasure of the last directory.
    */
   private boolean isReactiveRebuildAllowed(GroupState group) {
-    long lastDurationMicros = group.permitReleasedAtMicros - group.permitAcquiredAtMicros;
-    return nowMicros - group.permitReleasedAtMicros
+    long lastDurationMicros = group.rebuildFinishedAtMicros - group.rebuildStartedAtMicros;
+    return nowMicros - group.rebuildFinishedAtMicros
             >= Math.min(deadlineMicros, 2 * lastDurationMicros)
         && group.reactiveRefillMicros - nowMicros <= (GROUP_REACTIVE_BURST - 1) * groupTokenMicros
         && cellRefillMicros - nowMicros <= (CELL_REACTIVE_BURST - 1) * cellTokenMicros;
   }
 
-  /** Returns the oldest removable slot that matches, or -1. Ties rotate, to spread the hosts. */
-  private int findOldestSlot(GroupState group, Predicate<SlotState> filter) {
+  /** Returns the oldest slot that matches, or -1. Ties rotate, to spread the hosts. */
+  private int findOldestSlot(GroupState group, IntPredicate filter) {
     int oldest = -1;
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
       int index = Math.floorMod(group.id - 1 - offset, Thresholds.SLOT_COUNT);
-      SlotState slot = group.slots[index];
-      if (filter.test(slot)
-          && nowMicros - slot.skippedAtMicros
-              > Math.max(deadlineMicros, group.getRetryDelayMicros())
-          && group.countMembersExcept(index) >= Thresholds.QUORUM
-          && (oldest < 0 || slot.rebuiltAtMicros < group.slots[oldest].rebuiltAtMicros)) {
+      if (filter.test(index)
+          && (oldest < 0
+              || group.slots[index].current.createdAtMicros
+                  < group.slots[oldest].current.createdAtMicros)) {
         oldest = index;
       }
     }
     return oldest;
   }
 
-  private void announceRebuild(GroupState group, Candidate candidate) {
+  private void proposeRebuild(Candidate candidate) {
+    GroupState group = candidate.group;
     long groupRefillMicros = group.reactiveRefillMicros;
-    if (candidate.kind() == RebuildKind.REACTIVE) {
+    if (candidate.kind == RebuildKind.REACTIVE && group.slots[candidate.slot].successor == null) {
       groupRefillMicros = Math.max(groupRefillMicros, nowMicros) + groupTokenMicros;
       cellRefillMicros = Math.max(cellRefillMicros, nowMicros) + cellTokenMicros;
     }
-    countTransfer(candidate.slot(), candidate.kind());
+    if (candidate.kind != RebuildKind.PLANNED) {
+      nextUnplannedNanos =
+          nowNanos + Math.min(MAX_UNPLANNED_GAP_MICROS, cellTokenMicros / 4) * 1000;
+    }
+    admissions[candidate.slot].addJoiner(group.getStateBytes());
     proposeCommand(
-        new Command.Announce(
-            group.id, candidate.slot(), candidate.kind(), groupRefillMicros, cellRefillMicros));
-  }
-
-  private void countTransfer(int host, RebuildKind kind) {
-    transferCounts[host]++;
-    unplannedTransferCounts[host] += kind == RebuildKind.PLANNED ? 0 : 1;
+        new Command.Rebuild(
+            group.id,
+            candidate.slot,
+            group.view.number(),
+            candidate.kind,
+            candidate.removesFirst,
+            candidate.turnMicros,
+            groupRefillMicros,
+            cellRefillMicros));
   }
 
   private void proposeCommand(Command command) {

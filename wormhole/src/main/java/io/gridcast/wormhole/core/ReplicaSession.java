@@ -30,6 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaSession {
   private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
 
+  /** A process on a busy host may need this long for its first call. */
+  private static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A state's size is logged once it has changed by this much and by an eighth. */
+  private static final long MIN_SIZE_CHANGE_BYTES = 16 << 20;
+
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
@@ -53,11 +59,15 @@ final class ReplicaSession {
 
   private boolean admitted;
   private boolean blocked;
-  private long heartbeatAtNanos;
+  private long heartbeatDueNanos;
+  private long stateBytes;
+  private long syncedIndex;
+  private long helloAtNanos;
 
   ReplicaSession(HostContext context, long incarnation, long nowNanos) {
     this.context = context;
     this.incarnation = incarnation;
+    heartbeatDueNanos = nowNanos + START_TIMEOUT_NANOS;
     historyId = context.historyId().get();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
@@ -74,7 +84,8 @@ final class ReplicaSession {
       return onVote(group, vote);
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
-      heartbeatAtNanos = nowNanos;
+      stateBytes = heartbeat.stateBytes();
+      heartbeatDueNanos = nowNanos + HEARTBEAT_TIMEOUT_NANOS;
     } else if (call instanceof AppliedReport report) {
       appliedReport = report;
     } else if (call instanceof CounterReport report) {
@@ -82,8 +93,10 @@ final class ReplicaSession {
     } else if (call instanceof Hello hello && key == null) {
       key = hello.key();
       settings = hello.settings();
+      helloAtNanos = nowNanos;
+      heartbeatDueNanos = nowNanos + HEARTBEAT_TIMEOUT_NANOS;
     } else if (call instanceof Synced synced && synced.index() < nextIndex) {
-      reporter.setSyncedIndex(synced.index());
+      syncedIndex = Math.max(syncedIndex, synced.index());
     } else if (call instanceof CheckpointVote vote && vote.checkpoint().index() < nextIndex) {
       reporter.addCheckpoint(vote.checkpoint());
     } else if (call instanceof Accusation accusation && accusation.slot() != context.host()) {
@@ -104,11 +117,18 @@ final class ReplicaSession {
     reporter.resendReport();
   }
 
-  Progress getProgress(long nowNanos) {
-    if (nowNanos - heartbeatAtNanos > HEARTBEAT_TIMEOUT_NANOS) {
-      return Progress.SILENT;
+  /** Only a change enters the log, so a working group adds nothing to the control channel. */
+  void reportProgress(GroupState group, Occupant occupant, long nowNanos) {
+    Progress claimed = blocked ? Progress.BLOCKED : Progress.ACTIVE;
+    Progress progress = nowNanos > heartbeatDueNanos ? Progress.SILENT : claimed;
+    long changeBytes = Math.abs(stateBytes - group.slots[context.host()].stateBytes);
+    if (progress != occupant.progress
+        || (admitted && changeBytes > Math.max(MIN_SIZE_CHANGE_BYTES, stateBytes / 8))) {
+      context
+          .outbox()
+          .trySend(
+              new Command.SetProgress(group.id, context.host(), incarnation, progress, stateBytes));
     }
-    return blocked ? Progress.BLOCKED : Progress.ACTIVE;
   }
 
   boolean hasWaitingCertificate() {
@@ -116,39 +136,35 @@ final class ReplicaSession {
   }
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */
-  boolean hasFallenBehind(GroupState group) {
-    long neededIndex =
-        nextIndex > 0 ? nextIndex : group.slots[context.host()].joinCheckpoint.index() + 1;
-    return getMemberState(group) != Member.State.DOWN
+  boolean hasFallenBehind(GroupState group, Occupant occupant) {
+    long neededIndex = nextIndex > 0 ? nextIndex : occupant.joinCheckpoint.index() + 1;
+    return group.getMemberState(context.host(), occupant) != Member.State.DOWN
         && neededIndex < group.history.getFirstIndex();
   }
 
   /**
    * Does all that is due for this incarnation, which must be running. Returns when to call again.
    */
-  long poll(GroupState group, long nowNanos) {
-    Member.State memberState = getMemberState(group);
+  long poll(GroupState group, Occupant occupant, long nowNanos) {
+    Member.State memberState = group.getMemberState(context.host(), occupant);
     if (memberState == Member.State.DOWN) {
       return key == null
           ? Long.MAX_VALUE
           : joinCommand.sendIfDue(
               new Command.Join(group.id, context.host(), incarnation, key, settings), nowNanos);
     }
-    deliverNotices(group);
-    sendCertificates(group);
+    deliverNotices(group, occupant);
+    sendCertificates(group, occupant.endpoint);
     long deadlineNanos = admitCertificateRequest(nowNanos);
     if (memberState == Member.State.JOINING) {
-      return reporter.getSyncedIndex() < group.slots[context.host()].joinIndex
-          ? deadlineNanos
-          : Math.min(
-              deadlineNanos,
-              joinCommand.sendIfDue(
-                  new Command.Admit(group.id, context.host(), incarnation), nowNanos));
+      return Math.min(deadlineNanos, requestAdmission(group, occupant, nowNanos));
     }
     if (!admitted) {
       admitted = true;
-      heartbeatAtNanos = nowNanos;
-      context.ports().eraseDirectory(group.id, 1);
+      blocked = false;
+      if (group.slots[context.host()].successor == null) {
+        context.ports().eraseDirectory(group.id, 1 - occupant.endpoint);
+      }
     }
     return Math.min(
         deadlineNanos,
@@ -170,23 +186,35 @@ final class ReplicaSession {
         || (vote.viewNumber() == viewNumber && vote.number() < openNumber);
   }
 
-  private void deliverNotices(GroupState group) {
+  /** A successor's request waits until the clients have had time to connect to it. */
+  private long requestAdmission(GroupState group, Occupant occupant, long nowNanos) {
+    long swapAtNanos = helloAtNanos + context.swapDelayNanos();
+    if (syncedIndex < occupant.requiredIndex) {
+      return Long.MAX_VALUE;
+    } else if (occupant.equals(group.slots[context.host()].successor) && nowNanos < swapAtNanos) {
+      return swapAtNanos;
+    }
+    return joinCommand.sendIfDue(
+        new Command.Admit(group.id, context.host(), incarnation, occupant.requiredIndex), nowNanos);
+  }
+
+  private void deliverNotices(GroupState group, Occupant occupant) {
     if (nextIndex == 0 && writable) {
-      SlotState slot = group.slots[context.host()];
-      View view = ((LogEntry.ViewCommitted) group.history.getEntry(slot.joinIndex)).view();
+
+      View view = ((LogEntry.ViewCommitted) group.history.getEntry(occupant.joinIndex)).view();
       writable =
           context
               .ports()
               .trySendNotice(
                   group.id,
-                  0,
+                  occupant.endpoint,
                   new WormholeNotice.Welcome(
                       historyId,
                       view,
-                      slot.joinIndex,
-                      slot.joinCheckpoint,
-                      group.getApplicationAfter(slot.joinCheckpoint.index())));
-      nextIndex = writable ? slot.joinCheckpoint.index() + 1 : 0;
+                      occupant.joinIndex,
+                      occupant.joinCheckpoint,
+                      group.getApplicationAfter(occupant.joinCheckpoint.index())));
+      nextIndex = writable ? occupant.joinCheckpoint.index() + 1 : 0;
     }
     while (writable && nextIndex <= group.history.getLastIndex()) {
       LogEntry entry = group.history.getEntry(nextIndex);
@@ -197,7 +225,7 @@ final class ReplicaSession {
             new LogEntry.ApplicationActivated(
                 nextIndex, entry.timestampMicros(), group.getApplicationAfter(nextIndex));
       }
-      writable = context.ports().trySendNotice(group.id, 0, entry);
+      writable = context.ports().trySendNotice(group.id, occupant.endpoint, entry);
       nextIndex += writable ? 1 : 0;
     }
   }
@@ -216,13 +244,13 @@ final class ReplicaSession {
     return Long.MAX_VALUE;
   }
 
-  private void sendCertificates(GroupState group) {
+  private void sendCertificates(GroupState group, int endpoint) {
     while (!certificates.isEmpty()
         && context.barriers().isCommitted(certificates.getFirst().barrierNumber())) {
       context
           .ports()
           .sendCertificate(
-              0,
+              endpoint,
               incarnation,
               new ViewCertificate(
                   historyId,
@@ -235,9 +263,5 @@ final class ReplicaSession {
                   context.host(),
                   new byte[Signer.SIGNATURE_BYTES]));
     }
-  }
-
-  private Member.State getMemberState(GroupState group) {
-    return group.view.slots().get(context.host()).state();
   }
 }

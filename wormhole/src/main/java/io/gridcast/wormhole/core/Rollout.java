@@ -75,20 +75,26 @@ final class Rollout implements Encodable {
     }
   }
 
-  /** Returns the image of the slot's next incarnation. A restart after a crash keeps its image. */
-  Image selectImage(GroupState group, int slotIndex, boolean hostReturned) {
-    SlotState slot = group.slots[slotIndex];
-    boolean isRestart = !hostReturned && !slot.wipePending && slot.image.equals(slot.provenImage);
-    if (slot.stopCause == Command.StopCause.REPLAY) {
+  /**
+   * Returns the image of the occupant's next incarnation. A restart after a crash keeps its image.
+   */
+  Image selectImage(GroupState group, int slotIndex, Occupant occupant, boolean hostReturned) {
+    boolean isRestart =
+        !hostReturned
+            && !occupant.wipePending
+            && occupant.image.equals(group.slots[slotIndex].provenImage);
+    if (occupant.stopCause == Command.StopCause.REPLAY) {
       return pinnedImage;
     } else if (failure.isEmpty()) {
-      return isRestart && group.canRun(slot.image) ? slot.image : pinnedImage;
+      return isRestart && group.canRun(occupant.image) ? occupant.image : pinnedImage;
     }
     // The slot's own last image that worked, or else one that works in another slot.
     for (int offset = 0; offset < Thresholds.SLOT_COUNT; offset++) {
       int index = (slotIndex + offset) % Thresholds.SLOT_COUNT;
       Image image =
-          group.view.isMember(index) ? group.slots[index].image : group.slots[index].provenImage;
+          group.view.isMember(index)
+              ? group.slots[index].current.image
+              : group.slots[index].provenImage;
       if (group.canRun(image)) {
         return image;
       }
@@ -99,12 +105,11 @@ final class Rollout implements Encodable {
   /**
    * Stops the rollout if the slot has failed on a newly pinned image before it has worked on it.
    */
-  void recordFailure(GroupState group, int slotIndex) {
-    SlotState slot = group.slots[slotIndex];
+  void recordFailure(GroupState group, int slotIndex, Occupant occupant) {
     if (failure.isEmpty()
         && !ignoresFailures
-        && slot.image.equals(pinnedImage)
-        && !slot.provenImage.equals(pinnedImage)
+        && occupant.image.equals(pinnedImage)
+        && !group.slots[slotIndex].provenImage.equals(pinnedImage)
         && pinCount > 1) {
       failure =
           "image="
@@ -114,7 +119,7 @@ final class Rollout implements Encodable {
               + " slot="
               + slotIndex
               + " with cause="
-              + slot.stopCause;
+              + occupant.stopCause;
     }
   }
 
@@ -122,10 +127,11 @@ final class Rollout implements Encodable {
   boolean canActivate(GroupState group) {
     Digest version = pinnedImage.manifest().getTargetApplication();
     return failure.isEmpty()
-        && group.countMembersExcept(-1) >= Thresholds.QUORUM
+        && group.hasQuorumExcept(-1)
         && !version.equals(group.getApplicationAfter(Long.MAX_VALUE))
         && Arrays.stream(group.slots)
-            .allMatch(slot -> slot.bootId == 0 || slot.image.hasApplication(version));
+            .flatMap(slot -> slot.listOccupants().stream())
+            .allMatch(occupant -> occupant.bootId == 0 || occupant.image.hasApplication(version));
   }
 
   /** Returns whether {@code replay} is current, and changes the version of any entry. */

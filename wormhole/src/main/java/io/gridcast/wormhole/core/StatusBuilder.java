@@ -7,6 +7,7 @@ import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
@@ -15,6 +16,7 @@ import io.gridcast.wormhole.log.CellLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -45,6 +47,7 @@ final class StatusBuilder {
     if (!rollout.failure.isEmpty()) {
       alarms.add(new Alarm(AlarmType.ROLLOUT_HALTED, -1, -1, rollout.failure));
     }
+    checkTransferRates();
     List<GroupStatus> groups = replicas.stream().map(this::buildGroup).toList();
     return new CellStatus(
         logStatus,
@@ -107,6 +110,29 @@ final class StatusBuilder {
     }
   }
 
+  /**
+   * Each state must fit T_D, and all of them the 7 intervals in which a host rebuilds each once.
+   */
+  private void checkTransferRates() {
+    LongSummaryStatistics sizes =
+        state.groups.values().stream().mapToLong(GroupState::getStateBytes).summaryStatistics();
+    long roundMillis = Thresholds.SLOT_COUNT * settings.rebuildInterval().toMillis();
+    long requiredRate =
+        1000
+            * Math.max(
+                sizes.getMax() / settings.getRebuildDeadline().toMillis(),
+                roundMillis == 0 ? 0 : sizes.getSum() / roundMillis);
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      long rate = state.transferRates[host];
+      if (rate > 0 && rate < requiredRate) {
+        String message =
+            "host=%s measured bytesPerSecond=%s; rebuilds need %s"
+                .formatted(host, rate, requiredRate);
+        alarms.add(new Alarm(AlarmType.TRANSFER_TOO_SLOW, -1, host, message));
+      }
+    }
+  }
+
   private GroupStatus buildGroup(LocalReplica replica) {
     GroupState group =
         state.groups.getOrDefault(replica.groupId, new GroupState(replica.groupId, nowMicros));
@@ -126,6 +152,7 @@ final class StatusBuilder {
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       slots.add(buildSlot(group, slot));
     }
+    SlotState ownSlot = group.slots[settings.host()];
     return new GroupStatus(
         group.id,
         group.view,
@@ -134,11 +161,15 @@ final class StatusBuilder {
         group.isThrottled(),
         checkStall(group),
         List.copyOf(group.applications.values()),
-        group.rebuild == null ? -1 : group.rebuild.slot(),
+        slots.stream()
+            .filter(slot -> slot.rebuildKind() != RebuildKind.NONE && !slot.overdue())
+            .mapToInt(GroupStatus.Slot::slot)
+            .findFirst()
+            .orElse(-1),
         group.getNextTurnMicros(settings),
         slots,
-        replica.getStatus(),
-        Optional.empty());
+        replica.getStatus(ownSlot.current),
+        Optional.ofNullable(ownSlot.successor).map(replica::getStatus));
   }
 
   private void addApplicationAlarms(GroupState group, LocalReplica replica) {
@@ -167,11 +198,13 @@ final class StatusBuilder {
     List<Integer> activeSlots =
         IntStream.range(0, Thresholds.SLOT_COUNT)
             .filter(
-                slot -> group.view.isMember(slot) && group.slots[slot].progress == Progress.ACTIVE)
+                slot ->
+                    group.view.isMember(slot)
+                        && group.slots[slot].current.progress == Progress.ACTIVE)
             .boxed()
             .toList();
     if (activeSlots.size() >= Thresholds.QUORUM
-        || group.countMembersExcept(-1) < Thresholds.QUORUM
+        || !group.hasQuorumExcept(-1)
         || (activeSlots.size() > Thresholds.MAX_HOSTILE
             && nowMicros - group.lastBatchMicros < RECENT_COMMIT_MICROS)) {
       return false;
@@ -192,7 +225,7 @@ final class StatusBuilder {
 
   private GroupStatus.Slot buildSlot(GroupState group, int index) {
     SlotState slot = group.slots[index];
-    long ageMillis = (nowMicros - slot.rebuiltAtMicros) / 1000;
+    long ageMillis = getAgeMillis(slot.current);
     long boundMillis = settings.getExposureBound().toMillis();
     if (slot.overdue) {
       alarms.add(
@@ -200,19 +233,14 @@ final class StatusBuilder {
               AlarmType.OVERDUE,
               group.id,
               index,
-              "not a member for downSeconds="
-                  + (nowMicros - slot.downAtMicros) / 1_000_000
+              (slot.successor == null
+                      ? "not a member for downSeconds="
+                      : "its successor is not ready after seconds=")
+                  + (nowMicros - slot.deadlineStartMicros) / 1_000_000
                   + ", lastStop="
-                  + slot.stopCause));
+                  + slot.getNewest().stopCause));
     }
-    if (slot.skippedAtMicros != 0) {
-      alarms.add(
-          new Alarm(
-              AlarmType.REBUILD_SKIPPED,
-              group.id,
-              index,
-              "fewer than quorum=" + Thresholds.QUORUM + " other members reported progress"));
-    }
+
     if (boundMillis > 0 && ageMillis + Budgets.LEASE_NANOS / 1_000_000 > boundMillis) {
       alarms.add(
           new Alarm(
@@ -221,23 +249,37 @@ final class StatusBuilder {
               index,
               "ageMillis=" + ageMillis + " plus one lease exceeds boundMillis=" + boundMillis));
     }
-    if (slot.suspicion.equals(CellState.CRASH_LOOP)) {
-      alarms.add(new Alarm(AlarmType.CRASH_LOOP, group.id, index, "crashCount=" + slot.crashCount));
+    if (slot.suspicion.equals(SlotLifecycle.CRASH_LOOP)) {
+      alarms.add(
+          new Alarm(
+              AlarmType.CRASH_LOOP, group.id, index, "crashCount=" + slot.current.crashCount));
     }
     return new GroupStatus.Slot(
         index,
         group.view.slots().get(index).state(),
-        slot.incarnation,
+        slot.successor == null ? slot.lastIncarnation : slot.current.incarnation,
         ageMillis,
         slot.rebuildCount,
         slot.rebuildKind,
         slot.suspicion,
         slot.ordered || orders.isRebuildPending(group, index),
         slot.overdue,
-        slot.image.digest(),
+        slot.current.image.digest(),
         slot.provenImage.digest(),
-        slot.progress,
-        0,
-        Optional.empty());
+        slot.current.progress,
+        slot.current.endpoint,
+        Optional.ofNullable(slot.successor).map(this::buildSuccessor));
+  }
+
+  private GroupStatus.Successor buildSuccessor(Occupant successor) {
+    return new GroupStatus.Successor(
+        successor.incarnation,
+        getAgeMillis(successor),
+        successor.image.digest(),
+        successor.progress);
+  }
+
+  private long getAgeMillis(Occupant occupant) {
+    return (nowMicros - occupant.createdAtMicros) / 1000;
   }
 }

@@ -60,7 +60,14 @@ public final class WormholeCore {
     barriers = new Barriers(outbox, log.getBootId());
     HostContext context =
         new HostContext(
-            settings.host(), log.getBootId(), log::getHistoryId, ports, state, outbox, barriers);
+            settings.host(),
+            log.getBootId(),
+            settings.getSwapDelay().toNanos(),
+            log::getHistoryId,
+            ports,
+            state,
+            outbox,
+            barriers);
     orders = new OperatorOrders(context);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
@@ -95,10 +102,8 @@ public final class WormholeCore {
   /** Resumes notices after {@link WormholePorts#trySendNotice} refused one. */
   public void onReplicaWritable(int group) {
     LocalReplica replica = getReplica(group);
-    if (replica.session != null) {
-      replica.session.writable = true;
-      requestPoll(replica);
-    }
+    replica.listSessions().forEach(session -> session.writable = true);
+    requestPoll(replica);
   }
 
   /** Reports that the process ended, closed its socket or sent a malformed frame. */
@@ -245,7 +250,7 @@ public final class WormholeCore {
           requestPoll(replicas.get(groupCommand.group()));
         } else if (command instanceof Command.Barrier barrier && barriers.onCommitted(barrier)) {
           replicas.values().stream()
-              .filter(replica -> replica.session != null && replica.session.hasWaitingCertificate())
+              .filter(LocalReplica::hasWaitingCertificate)
               .forEach(WormholeCore.this::requestPoll);
         }
         if (coordinator != null) {
@@ -282,9 +287,7 @@ public final class WormholeCore {
                   settings, log, state, new CommandQueue(log.getBudget(), outbox::countBytes))
               : null;
       for (LocalReplica replica : replicas.values()) {
-        if (replica.session != null) {
-          replica.session.onCoordinatorChanged();
-        }
+        replica.listSessions().forEach(ReplicaSession::onCoordinatorChanged);
         requestPoll(replica);
       }
     }

@@ -204,6 +204,7 @@ public final class CellLog {
         node.store.getPosition(node.commitIndex).hash(),
         node.store.getLastIndex(),
         List.copyOf(reachableHosts),
+        node.clock.isKnown(),
         node.getCellMicros() - node.ports.getWallMicros(),
         new EnumMap<>(node.counts));
   }

@@ -78,13 +78,7 @@ final class ReplicaSupervisor {
                     "wormhole: " + Instant.now() + " starting incarnation=" + launch.incarnation());
                 // Before the bind, so that the old process cannot connect as the new one.
                 awaitExit(socket.endpoint);
-                if (launch
-                    .wipesDirectory()) { // Until the core alternates endpoints, the old directory
-                  // is kept on the other one.
-                  config
-                      .getReplicaDirectory(socket.endpoint)
-                      .toFile()
-                      .renameTo(config.getReplicaDirectory(socket.endpoint.getOther()).toFile());
+                if (launch.wipesDirectory()) {
                   directories.eraseDirectory(socket.endpoint);
                 }
                 ProcessTree process =

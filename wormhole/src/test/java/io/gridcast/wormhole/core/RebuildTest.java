@@ -3,10 +3,10 @@ package io.gridcast.wormhole.core;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.EXCLUDED;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.OVERDUE;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_FINISHED;
-import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_SKIPPED;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
@@ -20,6 +20,8 @@ import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RebuildTest {
   @Test
@@ -31,7 +33,7 @@ class RebuildTest {
     assertThat(cell.hosts.get(3).launches)
         .last()
         .isEqualTo(
-            new ReplicaLaunch(0, 2, 0, false, true, SimulatedHost.CONFIGURED_IMAGE.digest()));
+            new ReplicaLaunch(0, 2, 0, false, false, SimulatedHost.CONFIGURED_IMAGE.digest()));
     assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
     assertThat(cell.getGroup(0).slots().get(3).ageMillis()).isGreaterThan(6000);
   }
@@ -83,7 +85,7 @@ class RebuildTest {
       cell.runTraffic(0, 1000);
       assertThat(cell.countBatches(0)).isGreaterThan(batchCount + 190);
     }
-    assertThat(cell.getEvents(REBUILD_SKIPPED)).isNotEmpty();
+    assertThat(cell.getEvents(REBUILD_FINISHED)).hasSize(5);
   }
 
   @Test
@@ -107,8 +109,8 @@ class RebuildTest {
     assertAgesStayBounded(cell, 90, 6, 6);
     assertThat(cell.getEvents(OVERDUE)).isNotEmpty().allMatch(event -> event.slot() == 6);
     assertThat(cell.hosts.get(6).launches.subList(1, 3))
-        .extracting(launch -> launch.wipesDirectory() ? 1L : 0L)
-        .containsExactly(1L, 0L);
+        .extracting(ReplicaLaunch::wipesDirectory)
+        .containsExactly(true, false);
   }
 
   @Test
@@ -132,8 +134,8 @@ class RebuildTest {
     cell.runFor(2000);
     assertThat(cell.isComplete()).isTrue();
     assertThat(paused.launches)
-        .extracting(launch -> launch.wipesDirectory() ? 1L : 0L)
-        .containsExactly(0L, 0L, 0L, 0L);
+        .extracting(ReplicaLaunch::wipesDirectory)
+        .containsExactly(false, false, false, false);
     assertThat(cell.getFollower(1).launches.size() + cell.getFollower(2).launches.size())
         .isLessThanOrEqualTo(6);
   }
@@ -164,7 +166,7 @@ class RebuildTest {
                           .count()
                       <= 1);
       assertThat(groups.stream().filter(group -> group.rebuildingSlot() == 6))
-          .hasSizeLessThanOrEqualTo(4);
+          .hasSizeLessThanOrEqualTo(6);
     }
     List<RebuildKind> kinds =
         cell.getEvents(REBUILD_FINISHED).stream()
@@ -174,6 +176,84 @@ class RebuildTest {
     assertThat(Collections.frequency(kinds, RebuildKind.PLANNED)).isGreaterThanOrEqualTo(58);
     assertThat(Collections.frequency(kinds, RebuildKind.ORDERED)).isEqualTo(30);
     assertThat(Collections.frequency(kinds, RebuildKind.REACTIVE)).isBetween(60, 30 * 7);
+  }
+
+  @Test
+  void finishesOrderForOneSlotOfSixtyGroupsWithinThirtySeconds() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 60, 180);
+    cell.replicaStartNanos = 2_000_000_000;
+    for (int group = 0; group < 60; group++) {
+      cell.hosts.get(1).core.orderRebuild(group, 3, false);
+    }
+
+    cell.runFor(30_000);
+
+    assertThat(
+            cell.getEvents(REBUILD_FINISHED).stream()
+                .filter(event -> event.kind() == RebuildKind.ORDERED)
+                .count())
+        .isEqualTo(60);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200000000, 1", "650000000, 3"})
+  void admitsLargeTransfersByMeasuredRateAndSmallOnesBesideThem(
+      long bytesPerSecond, int expectedCount) {
+    SimulatedCell cell = startCellWithLargeGroups(bytesPerSecond);
+
+    for (int group = 0; group < 5; group++) {
+      cell.hosts.get(1).core.orderRebuild(group, 3, false);
+    }
+    cell.runFor(5000);
+
+    assertThat(cell.getEvents(REBUILD_STARTED))
+        .extracting(AuditEvent::group)
+        .hasSize(expectedCount + 1)
+        .contains(4);
+  }
+
+  @Test
+  void overdueRestartHoldsItsShareUntilItStalls() {
+    SimulatedCell cell = startCellWithLargeGroups(200_000_000);
+    cell.hosts.get(3).core.onReplicaExited(0, 1);
+    cell.runFor(100);
+    cell.hosts.get(1).core.orderRebuild(1, 3, false);
+
+    cell.runFor(70_000);
+    assertThat(cell.getEvents(OVERDUE)).hasSize(1);
+    assertThat(cell.getReplica(0, 3).launch.incarnation()).as("not restarted").isEqualTo(2);
+    assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
+
+    cell.getReplica(0, 3).silent = true;
+    cell.runFor(3500);
+    assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
+  }
+
+  @Test
+  void swapsOrderedSlotAndSuspectWhileAnOverdueRebuildLacksItsMember() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    cell.hosts.get(3).onReplicaStarted = replica -> replica.reportsSyncs = false;
+    cell.hosts.get(1).core.orderRebuild(0, 3, false);
+    cell.runFor(61_000);
+
+    cell.hosts.get(1).core.orderRebuild(0, 5, false);
+    sendAccusations(cell, 0, 6, 0, 1, 2, 4);
+    cell.runFor(10_000);
+
+    assertThat(cell.getEvents(AuditEvent.Type.VIEW))
+        .filteredOn(event -> event.reason().contains(":"))
+        .extracting(AuditEvent::reason)
+        .containsExactly("DOWN:REBUILD", "JOINING:SWAPPED", "JOINING:SWAPPED");
+    assertThat(cell.getEvents(EXCLUDED)).extracting(AuditEvent::slot).containsExactly(6);
+  }
+
+  @Test
+  void raisesAlarmForHostWhoseRateCannotMeetTheDeadline() {
+    SimulatedCell cell = startCellWithLargeGroups(60_000_000);
+
+    assertThat(cell.hosts.get(0).core.getStatus().alarms())
+        .extracting(CellStatus.Alarm::type, CellStatus.Alarm::slot)
+        .containsExactly(tuple(AlarmType.TRANSFER_TOO_SLOW, 3));
   }
 
   @Test
@@ -230,15 +310,27 @@ class RebuildTest {
     assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::slot).containsExactly(6);
   }
 
+  /** Groups 0 to 3 hold 4 GB, as 2 members of group 4 claim to. Host 3's joiners never finish. */
+  private static SimulatedCell startCellWithLargeGroups(long bytesPerSecond) {
+    SimulatedCell cell = SimulatedCell.startCell(1, 5, 0);
+    cell.getStateBytes = (group, slot) -> group < 4 || slot < 2 ? 4_000_000_000L : 0;
+    cell.hosts.get(3).core.setTransferRate(bytesPerSecond);
+    cell.hosts.get(3).onReplicaStarted = replica -> replica.reportsSyncs = false;
+    cell.runFor(2000);
+    return cell;
+  }
+
   private static void assertAgesStayBounded(
       SimulatedCell cell, int seconds, int intervalSeconds, int exemptSlot) {
     for (int second = 0; second < seconds; second++) {
       cell.runFor(1000);
       for (GroupStatus group : cell.getCoordinator().core.getStatus().groups()) {
         assertThat(group.slots())
+            .filteredOn(slot -> slot.slot() != exemptSlot)
             .allMatch(
                 slot ->
-                    slot.slot() == exemptSlot || slot.ageMillis() < 7_000L * intervalSeconds + 200);
+                    slot.ageMillis()
+                        < 7_000L * intervalSeconds + (slot.successor().isEmpty() ? 200 : 1000));
       }
     }
   }

@@ -25,6 +25,7 @@ final class ScriptedReplica {
   View view = View.INITIAL;
   long lastIndex;
   boolean silent;
+  boolean reportsSyncs = true;
   boolean reading = true;
   boolean checkpointing = true;
 
@@ -54,8 +55,7 @@ final class ScriptedReplica {
       } else if (entry instanceof LogEntry.BatchCommitted batch) {
         nextNumbers[batch.lane()] = batch.number() + 1;
       }
-      if (lastIndex == joinIndex
-          || (lastIndex > joinIndex && entry instanceof LogEntry.RebuildAnnounced)) {
+      if (lastIndex >= joinIndex && entry instanceof LogEntry.ViewCommitted && reportsSyncs) {
         sendCall(new WormholeCall.Synced(lastIndex));
       }
       if (checkpointing && lastIndex % CHECKPOINT_INTERVAL == 0) {

@@ -27,6 +27,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
 
 /** Seven cores on a seeded network and clock. Every delivered entry is checked for agreement. */
@@ -43,6 +44,7 @@ final class SimulatedCell {
   boolean allowsHaltedHosts;
   IntBinaryOperator getDelayNanos = (sender, receiver) -> 200_000;
   long replicaStartNanos = 200_000_000;
+  ToLongBiFunction<Integer, Integer> getStateBytes = (group, slot) -> 0;
   double lossFraction;
   BiPredicate<Integer, Integer> linkFilter = (sender, receiver) -> true;
 

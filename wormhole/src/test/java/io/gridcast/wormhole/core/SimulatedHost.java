@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One host of a {@link SimulatedCell}: a core, its ports and its scripted replicas. */
 final class SimulatedHost implements WormholePorts {
@@ -29,6 +30,7 @@ final class SimulatedHost implements WormholePorts {
 
   final int index;
   final Map<Integer, ScriptedReplica> replicas = new TreeMap<>();
+  final Map<Integer, ScriptedReplica> successors = new TreeMap<>();
   final List<ReplicaLaunch> launches = new ArrayList<>();
   final List<AuditEvent> auditEvents = new ArrayList<>();
   MemoryStorage storage;
@@ -69,6 +71,7 @@ final class SimulatedHost implements WormholePorts {
   void crash() {
     core = null;
     replicas.clear();
+    successors.clear();
     storage.crash(cell.random);
   }
 
@@ -139,7 +142,7 @@ final class SimulatedHost implements WormholePorts {
 
   @Override
   public boolean trySendNotice(int group, int endpoint, WormholeNotice notice) {
-    ScriptedReplica replica = replicas.get(group);
+    ScriptedReplica replica = findReplica(group, endpoint);
     if (replica.reading) {
       cell.checkAgreement(group, notice);
       replica.onNotice(notice);
@@ -149,7 +152,7 @@ final class SimulatedHost implements WormholePorts {
 
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
-    replicas.get(unsigned.group()).certificates.add(unsigned);
+    findReplica(unsigned.group(), endpoint).certificates.add(unsigned);
   }
 
   @Override
@@ -170,7 +173,8 @@ final class SimulatedHost implements WormholePorts {
             call ->
                 scheduleEvent(
                     50_000, () -> core.onReplicaCall(launch.group(), launch.incarnation(), call)));
-    assertThat(replicas.put(launch.group(), replica)).isNull();
+    assertThat(findReplica(launch.group(), launch.endpoint())).isNull();
+    (replicas.containsKey(launch.group()) ? successors : replicas).put(launch.group(), replica);
     launches.add(launch);
     onReplicaStarted.accept(replica);
     VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
@@ -182,8 +186,10 @@ final class SimulatedHost implements WormholePorts {
     scheduleEvent(
         1_000_000_000,
         () -> {
-          if (replica.equals(replicas.get(replica.launch.group()))) {
-            replica.sendCall(new WormholeCall.Heartbeat(false));
+          if (replica.equals(findReplica(replica.launch.group(), replica.launch.endpoint()))) {
+            replica.sendCall(
+                new WormholeCall.Heartbeat(
+                    false, cell.getStateBytes.applyAsLong(replica.launch.group(), index)));
             scheduleHeartbeat(replica);
           }
         });
@@ -191,7 +197,17 @@ final class SimulatedHost implements WormholePorts {
 
   @Override
   public void killReplica(int group, int endpoint) {
-    replicas.remove(group);
+    ScriptedReplica successor = successors.remove(group);
+    if (successor == null || successor.launch.endpoint() != endpoint) {
+      replicas.compute(group, (key, killed) -> successor);
+    }
+  }
+
+  private ScriptedReplica findReplica(int group, int endpoint) {
+    return Stream.of(replicas.get(group), successors.get(group))
+        .filter(replica -> replica != null && replica.launch.endpoint() == endpoint)
+        .findAny()
+        .orElse(null);
   }
 
   @Override

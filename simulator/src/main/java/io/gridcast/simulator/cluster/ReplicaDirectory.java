@@ -1,0 +1,55 @@
+package io.gridcast.simulator.cluster;
+
+import io.gridcast.simulator.runtime.DiskDevice;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.simulator.runtime.SimulatedDirectory;
+
+/** The data directory of one endpoint of a slot. */
+public final class ReplicaDirectory {
+  private final DiskDevice device;
+  private SimulatedDirectory files;
+  private SimulatedDirectory backup;
+  private boolean wasDamaged;
+
+  ReplicaDirectory(DiskDevice device) {
+    this.device = device;
+    files = new SimulatedDirectory(device);
+    backup = new SimulatedDirectory(device);
+  }
+
+  public SimulatedDirectory getFiles() {
+    return files;
+  }
+
+  /** Returns whether the directory may hold flipped bits. */
+  boolean wasDamaged() {
+    return wasDamaged;
+  }
+
+  /** Erases the directory on the wormhole's order. */
+  void wipeFiles() {
+    eraseAll();
+    wasDamaged = false;
+  }
+
+  public void saveBackup() {
+    backup = files.copySyncedContent();
+  }
+
+  /** Rolls the disk back to the last backup. The replica must not be running. */
+  public void restoreBackup() {
+    eraseAll();
+    files = backup.copySyncedContent();
+  }
+
+  /** Loses all files, also for a successor that reads them. The replica must not be running. */
+  public void eraseAll() {
+    files.loseFiles();
+    files = new SimulatedDirectory(device);
+  }
+
+  public void damageFiles(int bitCount, SeededRandom random) {
+    files.damageFiles(bitCount, random);
+    wasDamaged = true;
+  }
+}

@@ -1,0 +1,107 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.ReplicaLaunch;
+import io.gridcast.wormhole.core.Command.StopCause;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the process on one endpoint in line with the committed state. It reacts to that state and
+ * not to single commands, so a host that missed some, or installed a snapshot, needs no more.
+ */
+final class LocalEndpoint {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** An incarnation that ran this long is restarted without a delay. */
+  private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  @Nullable ReplicaSession session;
+
+  private final HostContext context;
+  private final int groupId;
+  private final int endpoint;
+  private final RepeatedCommand lifecycleCommand;
+  private long startedIncarnation;
+  private long startedAtNanos;
+  private StopCause stopCause = StopCause.CRASHED;
+  private long backoffNanos;
+  private long launchAtNanos = Long.MIN_VALUE;
+
+  LocalEndpoint(HostContext context, int groupId, int endpoint) {
+    this.context = context;
+    this.groupId = groupId;
+    this.endpoint = endpoint;
+    lifecycleCommand = new RepeatedCommand(context.outbox());
+  }
+
+  void onFailure(long incarnation, StopCause cause, long nowNanos) {
+    if (session != null && session.incarnation == incarnation) {
+      killProcess();
+      stopCause = cause;
+      backoffNanos = nowNanos - startedAtNanos >= STABLE_NANOS ? 0 : backoffNanos;
+      launchAtNanos = nowNanos + backoffNanos;
+      backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+    }
+  }
+
+  void killProcess() {
+    if (session != null) {
+      session = null;
+      context.ports().killReplica(groupId, endpoint);
+    }
+  }
+
+  /** Returns when to call again. */
+  long poll(GroupState group, long nowNanos) {
+    SlotState slot = group.slots[context.host()];
+    Occupant occupant = slot.findOnEndpoint(endpoint);
+    if (occupant == null || occupant.bootId != context.bootId()) {
+      killProcess();
+      return occupant != null && slot.mayLaunch(endpoint, context.bootId())
+          ? requestLaunch(group, occupant, nowNanos)
+          : Long.MAX_VALUE;
+    }
+    if (session != null && session.incarnation != occupant.incarnation) {
+      killProcess();
+    } else if (session != null
+        && (session.hasFallenBehind(group, occupant)
+            || !session.historyId.equals(context.historyId().get()))) {
+      onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
+    }
+    if (occupant.incarnation > startedIncarnation) {
+      startedIncarnation = occupant.incarnation;
+      startedAtNanos = nowNanos;
+      session = new ReplicaSession(context, occupant.incarnation, nowNanos);
+      boolean isRebuild = slot.isVacated() || occupant.equals(slot.successor);
+      context
+          .ports()
+          .startReplica(
+              new ReplicaLaunch(
+                  groupId,
+                  occupant.incarnation,
+                  endpoint,
+                  occupant.wipePending,
+                  isRebuild,
+                  occupant.image.digest()));
+    }
+    return session != null
+        ? session.poll(group, occupant, nowNanos)
+        : lifecycleCommand.sendIfDue(
+            new Command.Stop(groupId, context.host(), occupant.incarnation, stopCause), nowNanos);
+  }
+
+  private long requestLaunch(GroupState group, Occupant occupant, long nowNanos) {
+    // The first start of a boot is never delayed, so an operator can end the wait by a restart.
+    long retryAtNanos =
+        startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
+    if (occupant.stopCause != StopCause.REPLAY
+        && nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
+      return Math.max(launchAtNanos, retryAtNanos);
+    }
+    long lastIncarnation = group.slots[context.host()].lastIncarnation;
+    return lifecycleCommand.sendIfDue(
+        new Command.Launch(groupId, context.host(), endpoint, lastIncarnation, context.bootId()),
+        nowNanos);
+  }
+}

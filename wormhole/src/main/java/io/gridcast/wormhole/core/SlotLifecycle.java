@@ -1,0 +1,290 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.core.Command.StopCause;
+import java.util.concurrent.TimeUnit;
+
+/** The state machine's transitions for one slot: starts, stops, admissions and rebuilds. */
+final class SlotLifecycle {
+  static final String CRASH_LOOP = "CRASH_LOOP";
+
+  /** An occupant is wiped after this many crashes, each within the window of the one before. */
+  private static final int CRASH_LOOP_COUNT = 3;
+
+  private static final long CRASH_WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  private final CellState cell;
+  private final GroupState group;
+  private final int index;
+  private final SlotState slot;
+
+  SlotLifecycle(CellState cell, GroupState group, int index) {
+    this.cell = cell;
+    this.group = group;
+    this.index = index;
+    slot = group.slots[index];
+  }
+
+  void applyToIncarnation(Command.IncarnationCommand command) {
+    Occupant occupant = slot.isRunning(command.incarnation()) ? slot.current : slot.getNewest();
+    if (!occupant.isRunning(command.incarnation())) {
+      return;
+    }
+    Member.State state = group.getMemberState(index, occupant);
+    if (command instanceof Command.Join join && state == Member.State.DOWN) {
+      addJoiner(occupant, join);
+    } else if (command instanceof Command.Admit admit
+        && state == Member.State.JOINING
+        && admit.syncedIndex() >= occupant.requiredIndex) {
+      if (occupant.equals(slot.current)) {
+        admitJoiner();
+      } else {
+        replaceOccupant(occupant, StopCause.SWAPPED);
+      }
+    } else if (command instanceof Command.Stop stop) {
+      stopIncarnation(occupant, stop.cause());
+    } else if (command instanceof Command.SetProgress report) {
+      occupant.progress = report.progress();
+      slot.stateBytes = state == Member.State.MEMBER ? report.stateBytes() : slot.stateBytes;
+    }
+  }
+
+  void launchIncarnation(Command.Launch launch) {
+    Occupant occupant = slot.findOnEndpoint(launch.endpoint());
+    if (occupant == null
+        || slot.lastIncarnation != launch.lastIncarnation()
+        || cell.rollout.pinCount == 0) {
+      return;
+    }
+    if (occupant.bootId != 0) {
+      stopIncarnation(occupant, StopCause.HOST_RESTARTED);
+    }
+    if (slot.mayLaunch(launch.endpoint(), launch.bootId())) {
+      boolean hostReturned =
+          occupant.lastBootId != launch.bootId()
+              || occupant.stopCause == StopCause.HOST_UNREACHABLE;
+      occupant.image = cell.rollout.selectImage(group, index, occupant, hostReturned);
+      occupant.incarnation = ++slot.lastIncarnation;
+      occupant.lastBootId = launch.bootId();
+      occupant.bootId = launch.bootId();
+      occupant.launchedAtMicros = cell.nowMicros;
+      occupant.createdAtMicros = occupant.wipePending ? cell.nowMicros : occupant.createdAtMicros;
+    }
+  }
+
+  /** Every incarnation ends here, and the crashes that the replaced version caused are void. */
+  void stopForReplay() {
+    slot.suspicion = slot.suspicion.equals(CRASH_LOOP) ? "" : slot.suspicion;
+    for (Occupant occupant : slot.listOccupants()) {
+      stopIncarnation(occupant, StopCause.REPLAY);
+      occupant.crashCount = 0;
+    }
+  }
+
+  void markOverdue(long deadlineStartMicros) {
+    if (!slot.overdue
+        && group.awaitsJoiner(index)
+        && slot.deadlineStartMicros == deadlineStartMicros) {
+      slot.overdue = true;
+      recordAudit(AuditEvent.Type.OVERDUE, slot.lastIncarnation, "DEADLINE");
+    }
+  }
+
+  void startRebuild(RebuildKind kind, boolean removesFirst) {
+    StopCause cause =
+        removesFirst && kind == RebuildKind.PLANNED ? StopCause.EXPOSURE_BOUND : StopCause.REBUILD;
+    if (slot.successor != null && kind != RebuildKind.ORDERED) {
+      if (removesFirst) {
+        replaceOccupant(slot.successor, cause);
+      }
+      return;
+    }
+    if (slot.successor != null) {
+      stopIncarnation(slot.successor, cause);
+    }
+    // The directory of the last member is kept, so one that no member has used is wiped instead.
+    boolean isVacated = slot.isVacated();
+    Occupant successor =
+        new Occupant(isVacated ? slot.current.endpoint : 1 - slot.current.endpoint, cell.nowMicros);
+    successor.wipePending = true;
+    slot.successor = successor;
+    slot.rebuildKind = kind;
+    slot.rebuildCount++;
+    slot.ordered &= kind != RebuildKind.ORDERED;
+    slot.deadlineStartMicros = slot.overdue ? slot.deadlineStartMicros : cell.nowMicros;
+    slot.provenImage = group.view.isMember(index) ? slot.current.image : slot.provenImage;
+    String reason = kind == RebuildKind.REACTIVE ? slot.suspicion : "NONE";
+    if (removesFirst
+        || isVacated
+        || (!group.view.isMember(index) && group.hasQuorumExcept(index))) {
+      replaceOccupant(successor, cause);
+    }
+    recordAudit(AuditEvent.Type.REBUILD_STARTED, slot.lastIncarnation, reason);
+  }
+
+  private void addJoiner(Occupant occupant, Command.Join join) {
+    if (group.view.hasKey(
+        index, join.key())) { // Peers and clients tell the two apart by their keys.
+      stopIncarnation(occupant, StopCause.CRASHED);
+    } else if (group.applications.isEmpty()) {
+      selectFirstApplication(occupant);
+    }
+    if (occupant.isRunning(join.incarnation())) {
+      occupant.wipePending = false;
+      occupant.joinIndex = group.getNextIndex();
+      occupant.requiredIndex = occupant.joinIndex;
+      occupant.joinCheckpoint = group.checkpoint;
+      commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
+    }
+  }
+
+  /**
+   * Takes the first joiner's version, so that no replay needs one that never started. After a pin
+   * during the cell's first start, the incarnations that do not fit it start again.
+   */
+  private void selectFirstApplication(Occupant joiner) {
+    Digest version = joiner.image.manifest().getTargetApplication();
+    if (!cell.rollout.pinnedImage.hasApplication(version)) {
+      stopIncarnation(joiner, StopCause.REBUILD);
+      return;
+    }
+    group.applications.put(0L, version);
+    for (int otherIndex = 0; otherIndex < group.slots.length; otherIndex++) {
+      Occupant other = group.slots[otherIndex].current;
+      if (other.bootId != 0 && !group.canRun(other.image)) {
+        new SlotLifecycle(cell, group, otherIndex).stopIncarnation(other, StopCause.REBUILD);
+      }
+    }
+  }
+
+  private void admitJoiner() {
+    commitView(slot.current, Member.State.MEMBER, group.view.slots().get(index).key(), 0, "");
+    slot.current.joinTimeoutCount = 0;
+    slot.overdue &= slot.successor != null;
+    if (slot.isVacated()) {
+      recordAudit(AuditEvent.Type.REBUILD_FINISHED, slot.current.incarnation, "NONE");
+      slot.rebuildKind = RebuildKind.NONE;
+      group.rebuildStartedAtMicros = slot.deadlineStartMicros;
+      group.rebuildFinishedAtMicros = cell.nowMicros;
+    }
+  }
+
+  /** A predecessor is restarted only if the group lacks a quorum without it. */
+  private void stopIncarnation(Occupant occupant, StopCause cause) {
+    Occupant successor = occupant.equals(slot.current) ? slot.successor : null;
+    if (successor != null && group.hasQuorumExcept(index)) {
+      replaceOccupant(successor, cause);
+      return;
+    }
+    if (successor != null && successor.bootId != 0) {
+      stopIncarnation(successor, StopCause.REBUILD); // See SlotState.mayLaunch.
+    }
+    recordEnd(occupant, cause);
+    commitRemoval(occupant, cause);
+  }
+
+  /** Ends the current occupant for good. Its successor votes once it has synced through here. */
+  private void replaceOccupant(Occupant successor, StopCause cause) {
+    boolean isInView = group.view.hasSuccessor(index);
+    recordEnd(slot.current, cause);
+    if (!isInView) {
+      commitRemoval(slot.current, cause);
+    }
+    slot.current = successor;
+    slot.successor = null;
+    if (isInView) {
+      successor.requiredIndex = group.getNextIndex();
+      commitView(
+          successor,
+          Member.State.JOINING,
+          group.view.successors().get(index).key(),
+          0,
+          ":" + cause);
+    }
+    if (!slot.suspicion.isEmpty()) {
+      // It names the accused incarnation, which may have been restarted since.
+      cell.recordAudit(
+          AuditEvent.Type.EXCLUDED,
+          group,
+          index,
+          slot.suspectIncarnation,
+          RebuildKind.REACTIVE,
+          slot.suspicion);
+      slot.suspicion = "";
+    }
+  }
+
+  private void recordEnd(Occupant occupant, StopCause cause) {
+    long nowMicros = cell.nowMicros;
+    occupant.bootId = 0;
+    occupant.stopCause = cause;
+    occupant.progress = Progress.ACTIVE;
+    if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
+      slot.deadlineStartMicros = slot.successor == null ? nowMicros : slot.deadlineStartMicros;
+      if (cause != StopCause.CRASHED
+          || !group.canRun(slot.provenImage)
+          || nowMicros - occupant.launchedAtMicros >= CRASH_WINDOW_MICROS) {
+        slot.provenImage = occupant.image;
+      }
+    } else if (cause == StopCause.CRASHED
+        || cause == StopCause.IMAGE_REFUSED
+        || cause == StopCause.JOIN_TIMEOUT) {
+      cell.rollout.recordFailure(group, index, occupant);
+    }
+    occupant.joinTimeoutCount += cause == StopCause.JOIN_TIMEOUT ? 1 : 0;
+    if (cause == StopCause.CRASHED) {
+      occupant.crashCount =
+          nowMicros - occupant.crashedAtMicros < CRASH_WINDOW_MICROS ? occupant.crashCount + 1 : 1;
+      occupant.crashedAtMicros = nowMicros;
+      if (occupant.crashCount >= CRASH_LOOP_COUNT) {
+        recordCrashLoop(occupant);
+      }
+    }
+  }
+
+  private void recordCrashLoop(Occupant occupant) {
+    cell.rollout.recordFailure(group, index, occupant);
+    if (occupant.equals(slot.current)) {
+      slot.suspicion = CRASH_LOOP;
+      slot.suspectIncarnation = occupant.incarnation;
+    } else { // It is no evidence against the predecessor, and no vote depends on its directory.
+      occupant.wipePending = true;
+      occupant.crashCount = 0;
+    }
+  }
+
+  private void commitRemoval(Occupant occupant, StopCause cause) {
+    if (group.getMemberState(index, occupant) != Member.State.DOWN) {
+      commitView(occupant, Member.State.DOWN, VerificationKey.NONE, 0, ":" + cause);
+    }
+  }
+
+  private void commitView(
+      Occupant occupant,
+      Member.State state,
+      VerificationKey key,
+      long joinerSettings,
+      String reasonSuffix) {
+    Member member = new Member(state, occupant.incarnation, key, occupant.endpoint);
+    boolean isCurrent = occupant.equals(slot.current);
+    cell.commitView(
+        group,
+        isCurrent
+            ? group.view.replaceSlot(index, member)
+            : group.view.replaceSuccessor(index, state == Member.State.DOWN ? Member.NONE : member),
+        joinerSettings);
+    recordAudit(
+        isCurrent ? AuditEvent.Type.VIEW : AuditEvent.Type.SUCCESSOR,
+        occupant.incarnation,
+        state + reasonSuffix);
+  }
+
+  private void recordAudit(AuditEvent.Type type, long incarnation, String reason) {
+    cell.recordAudit(type, group, index, incarnation, slot.rebuildKind, reason);
+  }
+}

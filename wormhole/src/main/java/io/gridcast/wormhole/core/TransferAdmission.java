@@ -1,0 +1,43 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.CoreSettings;
+
+/** Decides, for one scan of the scheduler, whether one host has room for another joiner. */
+final class TransferAdmission {
+  /** The rate of a host that has not measured its own: about 1 Gbit/s. */
+  private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
+
+  private final int maxJoinerCount;
+
+  /** What the host transfers in a third of T_D. More at once would only delay the first to end. */
+  private final long maxBytes;
+
+  private int joinerCount;
+  private long pendingBytes;
+
+  TransferAdmission(CoreSettings settings, long measuredBytesPerSecond) {
+    long bytesPerSecond =
+        measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
+    maxJoinerCount = settings.maxTransfersPerHost();
+    maxBytes = bytesPerSecond * settings.getRebuildDeadline().toMillis() / 3000;
+  }
+
+  void addJoiner(long stateBytes) {
+    joinerCount++;
+    pendingBytes += isSmall(stateBytes) ? 0 : stateBytes;
+  }
+
+  /** A refusal also holds for later calls, so that smaller states cannot starve a large one. */
+  boolean requestRoom(long stateBytes) {
+    if (!isSmall(stateBytes) && pendingBytes > 0 && pendingBytes + stateBytes > maxBytes) {
+      pendingBytes = maxBytes;
+      return false;
+    }
+    return joinerCount < maxJoinerCount;
+  }
+
+  /** The start of the process dominates such a rebuild, so it waits for no large transfer. */
+  private boolean isSmall(long stateBytes) {
+    return stateBytes <= maxBytes / 16;
+  }
+}
