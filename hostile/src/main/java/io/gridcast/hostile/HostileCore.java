@@ -14,6 +14,7 @@ import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -107,7 +108,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   @Override
   public long poll(long nowNanos) {
     AttackOrder newOrder = orderSource.get();
-    if (!newOrder.equals(order)) {
+    if (!Objects.equals(newOrder, order)) {
       followOrder(newOrder, nowNanos);
     }
     long deadlineNanos = Long.MAX_VALUE;

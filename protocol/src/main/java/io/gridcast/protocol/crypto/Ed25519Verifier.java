@@ -5,12 +5,19 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.security.GeneralSecurityException;
 import java.security.Signature;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Checks Ed25519 signatures by the cofactorless equation of RFC 8032, and refuses {@link WeakKeys}.
  * The result does not depend on the provider. Thread-safe.
  */
 public final class Ed25519Verifier implements Verifier {
+  private static final int MAX_CACHED_KEYS = 1024;
+
+  /** Importing a key costs as much as a check. A verifier is removed while a thread uses it. */
+  private final Map<VerificationKey, Signature> idleVerifiers = new ConcurrentHashMap<>();
+
   public Ed25519Verifier() {
     CryptoProvider.install();
   }
@@ -21,10 +28,21 @@ public final class Ed25519Verifier implements Verifier {
       return false;
     }
     try {
-      Signature verifier = Signature.getInstance(Ed25519Keys.ALGORITHM);
-      verifier.initVerify(Ed25519Keys.toPublicKey(key));
+      Signature verifier = idleVerifiers.remove(key);
+      if (verifier == null) {
+        verifier = Signature.getInstance(Ed25519Keys.ALGORITHM);
+        verifier.initVerify(Ed25519Keys.toPublicKey(key));
+      }
       verifier.update(message);
-      return verifier.verify(signature);
+      if (!verifier.verify(signature)) {
+        return false; // The verifier is dropped, since a provider need not reset it after a
+                      // failure.
+      }
+      if (idleVerifiers.size() >= MAX_CACHED_KEYS) {
+        idleVerifiers.clear();
+      }
+      idleVerifiers.put(key, verifier);
+      return true;
     } catch (GeneralSecurityException e) {
       return false; // The JDK throws for an invalid point or scalar.
     }

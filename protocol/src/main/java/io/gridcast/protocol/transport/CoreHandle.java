@@ -1,28 +1,18 @@
 package io.gridcast.protocol.transport;
 
 import io.gridcast.wormhole.api.BootClock;
-import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** Schedules the polls of one core on an {@link EventLoop}. Its public methods are thread-safe. */
-public final class CoreHandle implements AutoCloseable {
-  static final Comparator<CoreHandle> DEADLINE_ORDER =
-      (first, second) ->
-          first.deadlineNanos != second.deadlineNanos
-              ? Long.compare(first.deadlineNanos, second.deadlineNanos)
-              : Long.compare(first.id, second.id);
-
+public final class CoreHandle extends DeadlineHeap.Timer implements AutoCloseable {
   private final EventLoop loop;
-  private final long id;
   private final AtomicBoolean wakeQueued = new AtomicBoolean();
   private @Nullable Pollable core;
-  private long deadlineNanos = Long.MAX_VALUE;
   private boolean pollRequested;
 
-  CoreHandle(EventLoop loop, long id) {
+  CoreHandle(EventLoop loop) {
     this.loop = loop;
-    this.id = id;
   }
 
   /** Polls {@code core} now, after each round with events for it, and at its deadlines. */
@@ -61,10 +51,6 @@ public final class CoreHandle implements AutoCloseable {
     return loop;
   }
 
-  long getDeadlineNanos() {
-    return deadlineNanos;
-  }
-
   void requestPoll() {
     if (!pollRequested) {
       pollRequested = true;
@@ -80,16 +66,7 @@ public final class CoreHandle implements AutoCloseable {
     }
   }
 
-  void setDeadline(long nextDeadlineNanos) {
-    if (nextDeadlineNanos == deadlineNanos) {
-      return;
-    }
-    if (deadlineNanos != Long.MAX_VALUE) {
-      loop.getTimers().remove(this);
-    }
-    deadlineNanos = nextDeadlineNanos;
-    if (deadlineNanos != Long.MAX_VALUE) {
-      loop.getTimers().add(this);
-    }
+  private void setDeadline(long deadlineNanos) {
+    loop.getTimers().setDeadline(this, deadlineNanos);
   }
 }

@@ -8,13 +8,10 @@ import java.nio.channels.SelectableChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.ArrayDeque;
-import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +27,15 @@ public final class EventLoop implements Executor, AutoCloseable {
   private final Selector selector;
   private final Consumer<SelectionKey> keyDispatcher = EventLoop::dispatchKey;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
-  private final Queue<CoreHandle> readyCores = new ArrayDeque<>();
-  private final NavigableSet<CoreHandle> timers = new TreeSet<>(CoreHandle.DEADLINE_ORDER);
-  private final AtomicLong handleCount = new AtomicLong();
+  private final ArrayDeque<CoreHandle> readyCores = new ArrayDeque<>();
+  private final DeadlineHeap timers = new DeadlineHeap();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private @Nullable LinkScheduler linkScheduler;
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
+
+  /** Set after a task is added, so that a round without tasks does not touch their queue. */
+  private volatile boolean hasTasks;
 
   /** Creates a loop that belongs to the calling thread, which must then call {@link #run}. */
   public EventLoop() {
@@ -92,6 +91,7 @@ public final class EventLoop implements Executor, AutoCloseable {
       return;
     }
     tasks.add(task);
+    hasTasks = true;
     if (!isLoopThread()) {
       selector.wakeup();
     }
@@ -99,7 +99,7 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   /** Returns the handle for a new core. Thread-safe. */
   public CoreHandle createHandle() {
-    return new CoreHandle(this, handleCount.incrementAndGet());
+    return new CoreHandle(this);
   }
 
   /** Registers a non-blocking channel, which is closed with the loop. Loop thread only. */
@@ -137,7 +137,7 @@ public final class EventLoop implements Executor, AutoCloseable {
     readyCores.add(handle);
   }
 
-  NavigableSet<CoreHandle> getTimers() {
+  DeadlineHeap getTimers() {
     return timers;
   }
 
@@ -150,20 +150,30 @@ public final class EventLoop implements Executor, AutoCloseable {
 
   private void runRound() {
     serveChannels();
-    for (int count = 0; count < MAX_TASKS_PER_ROUND && !tasks.isEmpty(); count++) {
-      tasks.remove().run();
+    if (hasTasks) {
+      runTasks();
     }
     long nowNanos = BootClock.getNanos();
-    while (!timers.isEmpty() && timers.first().getDeadlineNanos() <= nowNanos) {
-      CoreHandle handle = timers.first();
-      handle.setDeadline(Long.MAX_VALUE);
-      handle.requestPoll();
+    while (timers.getFirstDeadline() <= nowNanos) {
+      ((CoreHandle) timers.removeFirst()).requestPoll();
     }
     for (int count = readyCores.size(); count > 0; count--) {
       readyCores.remove().poll();
       flushLinks();
     }
     flushLinks();
+  }
+
+  private void runTasks() {
+    hasTasks = false;
+    for (int count = 0; count < MAX_TASKS_PER_ROUND; count++) {
+      Runnable task = tasks.poll();
+      if (task == null) {
+        return;
+      }
+      task.run();
+    }
+    hasTasks = true;
   }
 
   private void flushLinks() {
@@ -175,8 +185,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   private void serveChannels() {
     try {
       long nowNanos = BootClock.getNanos();
-      long deadlineNanos = timers.isEmpty() ? Long.MAX_VALUE : timers.first().getDeadlineNanos();
-      if (deadlineNanos <= nowNanos || !tasks.isEmpty() || !readyCores.isEmpty()) {
+      long deadlineNanos = timers.getFirstDeadline();
+      if (deadlineNanos <= nowNanos || hasTasks || !readyCores.isEmpty()) {
         selector.selectNow(keyDispatcher);
       } else if (deadlineNanos == Long.MAX_VALUE) {
         selector.select(keyDispatcher);

@@ -2,7 +2,6 @@ package io.gridcast.protocol.transport;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Queue;
 
 /** Queues frames and serializes them, each after its length as an int. */
 final class FrameWriter {
@@ -11,7 +10,7 @@ final class FrameWriter {
 
   private record Frame(byte[] buffer, int length, Runnable onReleased) {}
 
-  private final Queue<Frame> frames = new ArrayDeque<>(2);
+  private final ArrayDeque<Frame> frames = new ArrayDeque<>(2);
   private long queuedBytes;
   private boolean heartbeatQueued;
 

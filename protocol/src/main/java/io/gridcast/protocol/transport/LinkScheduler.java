@@ -1,14 +1,13 @@
 package io.gridcast.protocol.transport;
 
 import java.util.ArrayDeque;
-import java.util.Queue;
 
 /** What the links of one event loop share: buffers, queues of pending work, a handshake thread. */
 final class LinkScheduler {
   private final EventLoop loop;
   private final ScratchBuffers scratch = new ScratchBuffers();
-  private final Queue<TlsLink> pendingReads = new ArrayDeque<>();
-  private final Queue<TlsLink> pendingFlushes = new ArrayDeque<>();
+  private final ArrayDeque<TlsLink> pendingReads = new ArrayDeque<>();
+  private final ArrayDeque<TlsLink> pendingFlushes = new ArrayDeque<>();
   private final CoreHandle readHandle;
   private final Handshaker handshaker;
 

@@ -142,4 +142,18 @@ class IdentityTest {
       return false;
     }
   }
+
+  @Test
+  void reusedVerifierChecksEachSignatureIndependently() {
+    Ed25519Verifier reused = new Ed25519Verifier();
+    Identity signer = Identity.generate();
+    byte[] first = {1};
+    byte[] second = {2};
+    for (int round = 0; round < 2; round++) {
+      assertThat(reused.verify(signer.getKey(), first, signer.sign(first))).isTrue();
+      assertThat(reused.verify(signer.getKey(), second, signer.sign(second))).isTrue();
+      assertThat(reused.verify(Identity.generate().getKey(), first, signer.sign(first))).isFalse();
+      assertThat(reused.verify(signer.getKey(), first, signer.sign(second))).isFalse();
+    }
+  }
 }

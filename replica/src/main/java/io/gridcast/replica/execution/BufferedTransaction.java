@@ -36,7 +36,7 @@ final class BufferedTransaction implements Transaction {
   private final Roster roster;
   private final Origin origin;
   private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
-  private final List<Emission> emissions = new ArrayList<>();
+  private final ArrayList<Emission> emissions = new ArrayList<>();
   private long effectBytes;
   private long growthBytes;
   private boolean isEssential;
@@ -177,7 +177,8 @@ final class BufferedTransaction implements Transaction {
         store.put(write.getKey(), write.getValue());
       }
     }
-    for (Emission emission : emissions) {
+    for (int index = 0; index < emissions.size(); index++) {
+      Emission emission = emissions.get(index);
       streams.append(
           emission.stream,
           origin,

@@ -54,29 +54,30 @@ public final class Executor {
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
+  private final StateQuota quota;
   private final OperationRunner runner;
   private final AgreedLimits limits = new AgreedLimits();
   private final WorkMeter meter = new WorkMeter();
   private final WorkLedger ledger = new WorkLedger();
+  private final HistoryHash history = new HistoryHash();
   private final long checkpointIntervalMicros;
   private final long checkpointPhaseMicros;
 
   private long appliedIndex;
   private long appliedMicros;
   private long epochMicros;
-  private Digest historyDigest = Digest.ZERO;
   private long checkpointIndex;
   private long checkpointMicros;
   private long replayBytes;
+  private boolean isCheckpointDue;
 
   public Executor(
       StateStore store, StateMachine application, int group, long checkpointIntervalMicros) {
     this.store = store;
     this.sessions = new Sessions(store);
     this.streams = new Streams(store, meter, limits::getLimits);
-    this.runner =
-        new OperationRunner(
-            application, store, sessions, streams, meter, new StateQuota(store, limits::getLimits));
+    this.quota = new StateQuota(store, limits::getLimits);
+    this.runner = new OperationRunner(application, store, sessions, streams, meter, quota);
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's groups over the interval.
     this.checkpointPhaseMicros =
@@ -98,7 +99,7 @@ public final class Executor {
       appliedMicros = decoder.getLong();
       checkpointMicros = appliedMicros;
       epochMicros = decoder.getLong();
-      historyDigest = Digest.readFrom(decoder);
+      history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
       ledger.restoreFrom(decoder);
     }
@@ -126,13 +127,21 @@ public final class Executor {
     streams.finishEntry(listener);
     appliedIndex = entry.index();
     appliedMicros = entry.timestampMicros();
-    historyDigest = Digest.compute(new Encoder(128).put(historyDigest).put(entry).toBytes());
+    history.addEntry(entry);
+    isCheckpointDue = hasReachedCheckpointLimit();
   }
 
   /** Returns whether a checkpoint must be taken before the next entry. */
   public boolean isCheckpointDue() {
+    return isCheckpointDue;
+  }
+
+  private boolean hasReachedCheckpointLimit() {
     return appliedIndex - checkpointIndex >= Budgets.CHECKPOINT_INTERVAL_ENTRIES
-        || store.getMemtableBytes() + sessions.getUnflushedBytes() + streams.getUnflushedBytes()
+        || store.getMemtableBytes()
+                + sessions.getUnflushedBytes()
+                + streams.getUnflushedBytes()
+                + quota.getUnflushedBytes()
             >= MAX_UNSAVED_BYTES
         || replayBytes >= MAX_REPLAY_BYTES
         || getCheckpointPeriod(appliedMicros) != getCheckpointPeriod(checkpointMicros);
@@ -144,11 +153,13 @@ public final class Executor {
   public void sealCheckpoint() {
     sessions.flushChanges();
     streams.flushChanges();
+    quota.flushChanges();
     ledger.removeDebtsRepaidBy(appliedMicros);
     store.put(
         StateKeys.METADATA,
-        encodeMetadata(appliedMicros, epochMicros, historyDigest, limits, ledger));
+        encodeMetadata(appliedMicros, epochMicros, history.finishBlock(), limits, ledger));
     replayBytes = 0;
+    isCheckpointDue = false;
     checkpointIndex = appliedIndex;
     checkpointMicros = appliedMicros;
   }
@@ -183,7 +194,7 @@ public final class Executor {
   }
 
   public Digest getHistoryDigest() {
-    return historyDigest;
+    return history.computeDigest();
   }
 
   public Sessions getSessions() {

@@ -7,6 +7,8 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class StateQuota {
   /** The two lengths that a tree node stores with each row. */
   private static final int ROW_OVERHEAD_BYTES = 8;
+
+  /** Counted toward the next checkpoint for each changed usage. */
+  private static final int CHANGED_USAGE_BYTES = 128;
 
   /** The last sixteenth of the capacity is for senders that use at most a 32nd of that. */
   private static final int SMALL_POOL_DIVISOR = 16;
@@ -66,6 +71,10 @@ final class StateQuota {
   private final StateStore store;
   private final Supplier<GroupLimits> limits;
 
+  // The usages that have changed since the last checkpoint.
+  private final Map<@Nullable ClientId, Usage> changedUsages = new LinkedHashMap<>();
+  private @Nullable Usage changedTotal;
+
   StateQuota(StateStore store, Supplier<GroupLimits> limits) {
     this.store = store;
     this.limits = limits;
@@ -82,9 +91,10 @@ final class StateQuota {
    * @throws RejectedMessageException with nothing recorded, if the growth does not fit
    */
   void chargeGrowth(@Nullable ClientId sender, long deltaBytes, boolean isEssential) {
-    byte[] senderKey = StateKeys.getUsageKey(sender);
-    Usage total = readUsage(StateKeys.TOTAL_USAGE);
-    Usage own = readUsage(senderKey).limitTo(total);
+    Usage total = changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
+    Usage changed = changedUsages.get(sender);
+    Usage own =
+        (changed != null ? changed : readUsage(StateKeys.getUsageKey(sender))).limitTo(total);
     long capacityBytes = limits.get().getApplicationBytes();
     boolean exceedsQuota =
         deltaBytes > 0
@@ -110,8 +120,23 @@ final class StateQuota {
               + limits.get().stateMib());
     }
     boolean changesReserve = exceedsQuota || deltaBytes < 0;
-    store.put(senderKey, own.addBytes(deltaBytes, changesReserve).encode());
-    store.put(StateKeys.TOTAL_USAGE, total.addBytes(deltaBytes, changesReserve).encode());
+    changedUsages.put(sender, own.addBytes(deltaBytes, changesReserve));
+    changedTotal = total.addBytes(deltaBytes, changesReserve);
+  }
+
+  /** Returns about how much {@link #flushChanges} would write. It is equal on all replicas. */
+  long getUnflushedBytes() {
+    return (long) changedUsages.size() * CHANGED_USAGE_BYTES;
+  }
+
+  void flushChanges() {
+    if (changedTotal != null) {
+      store.put(StateKeys.TOTAL_USAGE, changedTotal.encode());
+      changedUsages.forEach(
+          (sender, usage) -> store.put(StateKeys.getUsageKey(sender), usage.encode()));
+      changedUsages.clear();
+      changedTotal = null;
+    }
   }
 
   private static boolean fitsQuota(

@@ -38,8 +38,10 @@ final class WorkLedger implements Encodable {
 
   void startEntry(long timestampMicros) {
     nowMicros = timestampMicros;
-    entryNanos = 0;
-    entryNanosBySender.clear();
+    if (entryNanos > 0) {
+      entryNanos = 0;
+      entryNanosBySender.clear();
+    }
   }
 
   /** Returns the limit of {@code sender}'s next operation, or 0 if it must be refused. */

@@ -15,7 +15,6 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.function.Consumer;
 
 /** A replica's Unix socket to its wormhole. Any failure of the socket ends the event loop. */
@@ -31,7 +30,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   private final Consumer<WormholeNotice> receiver;
   private final ByteBuffer input = ByteBuffer.allocateDirect(INPUT_BYTES);
   private final ByteBuffer output = ByteBuffer.allocateDirect(64 * WormholeCall.FRAME_BYTES);
-  private final Queue<WormholeCall> queuedCalls = new ArrayDeque<>();
+  private final ArrayDeque<WormholeCall> queuedCalls = new ArrayDeque<>();
 
   WormholeSocket(Path path, EventLoop loop, Consumer<WormholeNotice> receiver) throws IOException {
     this.receiver = receiver;

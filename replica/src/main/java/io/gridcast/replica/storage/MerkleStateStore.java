@@ -7,10 +7,8 @@ import io.gridcast.replica.storage.tree.TreeReader;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +33,7 @@ public final class MerkleStateStore implements StateStore {
   private final BackgroundTasks tasks;
   private final CheckpointWriter writer;
   private final StateTransfer transfer;
-  private final Deque<Memtable> frozenNewestFirst = new ArrayDeque<>();
+  private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private long skippedKeyCount;
   private Memtable memtable = new Memtable(HASH_SEED);
@@ -178,7 +176,7 @@ public final class MerkleStateStore implements StateStore {
               + " below it");
     }
     lastStartedIndex = index;
-    frozenNewestFirst.addFirst(memtable);
+    frozenNewestFirst.add(0, memtable);
     writer.writeCheckpoint(index, memtable);
     memtable = new Memtable(HASH_SEED);
   }
@@ -192,7 +190,7 @@ public final class MerkleStateStore implements StateStore {
   public @Nullable Checkpoint pollSyncedCheckpoint() {
     Checkpoint checkpoint = isRestored() ? switchToSyncedTree() : null;
     if (checkpoint != null) {
-      frozenNewestFirst.removeLast();
+      frozenNewestFirst.remove(frozenNewestFirst.size() - 1);
       emptyRanges.clear(); // The new tree lacks most of their keys.
     }
     return checkpoint;
@@ -240,8 +238,8 @@ public final class MerkleStateStore implements StateStore {
   }
 
   private byte @Nullable [] getFromOlderLayers(byte[] key) {
-    for (Memtable frozen : frozenNewestFirst) {
-      byte[] value = frozen.get(key);
+    for (int index = 0; index < frozenNewestFirst.size(); index++) {
+      byte[] value = frozenNewestFirst.get(index).get(key);
       if (value != null) {
         return filterTombstone(value);
       }

@@ -84,6 +84,7 @@ class StateQuotaTest {
     for (int mib = 0; mib < 4096; mib++) {
       quota.chargeGrowth(ClientId.ofSubstation(mib % 13), 128L * recordBytes, false);
     }
+    quota.flushChanges();
 
     assertThat(new Decoder(fixture.store.get(StateKeys.TOTAL_USAGE)).getLong())
         .isEqualTo(4096L * 128 * recordBytes);

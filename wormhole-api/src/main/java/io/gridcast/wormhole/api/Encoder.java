@@ -59,6 +59,21 @@ public final class Encoder {
     return this;
   }
 
+  public int getSize() {
+    return size;
+  }
+
+  /** Returns the digest of the bytes that have been written. */
+  public Digest computeDigest() {
+    return Digest.compute(bytes, 0, size);
+  }
+
+  /** Discards the bytes that have been written, and keeps their buffer. */
+  public Encoder clear() {
+    size = 0;
+    return this;
+  }
+
   /** Returns the encoding. The encoder must not be used afterwards. */
   public byte[] toBytes() {
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);

@@ -14,9 +14,13 @@ public final class TreeReader {
   private final NodeCache cache;
   private final NodeRef root;
 
+  /** Created once, since C1 allocates a capturing lambda through a call of the VM. */
+  private final Function<Digest, @Nullable Node> nodeLoader;
+
   public TreeReader(NodeCache cache, NodeRef root) {
     this.cache = cache;
     this.root = root;
+    this.nodeLoader = cache::loadNode;
   }
 
   public NodeRef getRoot() {
@@ -24,7 +28,7 @@ public final class TreeReader {
   }
 
   public byte @Nullable [] get(byte[] key) {
-    Node node = root.isEmpty() ? null : descendToKey(key, cache::loadNode);
+    Node node = root.isEmpty() ? null : descendToKey(key, nodeLoader);
     int index = node == null ? -1 : node.findFloor(key);
     return node != null && index >= 0 && node.compareKey(index, key) == 0
         ? node.getValue(index)
