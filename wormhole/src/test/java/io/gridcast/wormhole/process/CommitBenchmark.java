@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.BootClock;
@@ -12,7 +14,6 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
-import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -37,22 +38,21 @@ import java.util.stream.IntStream;
  * options.
  */
 final class CommitBenchmark {
-  private static final int WARMUP_SECONDS = 4;
+  private static final int WARMUP_SECONDS = Integer.getInteger("warmupSeconds", 15);
 
   private static final class Group {
-    final List<SocketChannel> sockets = new ArrayList<>();
-    final Map<Long, Integer> deliveryCounts = new HashMap<>();
-    long viewNumber;
-    long nextNumber;
-    long committedCount;
+    final List<Connection> connections = new ArrayList<>();
+    final Map<Digest, Integer> deliveryCounts = new HashMap<>();
+    
   }
 
-  private record Connection(Group group, ByteBuffer input) {}
+  private static final class Connection { final ByteBuffer input = ByteBuffer.allocate(1 << 16); final ByteBuffer output = ByteBuffer.allocate(1 << 20);
+Group group; SocketChannel socket; long viewNumber; long checkpointIndex; }
 
   private final Selector selector = Selector.open();
   private final List<Group> groups = new ArrayList<>();
   private final List<Long> latencyMicros = new ArrayList<>();
-  private final Random random = new Random(1);
+  private final List<Connection> unflushedConnections = new ArrayList<>(); private final Random random = new Random(1);
 
   private CommitBenchmark() throws IOException {}
 
@@ -116,25 +116,17 @@ final class CommitBenchmark {
   private void connectGroup(ProcessCell cell, int groupId) throws Exception {
     Group group = new Group();
     groups.add(group);
-    List<SocketChannel> sockets = group.sockets;
+    
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(groupId, 0));
-      ProcessCell.waitUntil(
-          () -> {
-            sockets.add(SocketChannel.open(UnixDomainSocketAddress.of(path)));
-            return true;
-          });
-      SocketChannel socket = sockets.get(host);
-      socket
-          .configureBlocking(false)
-          .register(
-              selector, SelectionKey.OP_READ, new Connection(group, ByteBuffer.allocate(1 << 16)));
-
-      sendCall(socket, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
+      Connection connection = new Connection(); connection.group = group; group.connections.add(connection);
+ProcessCell.waitUntil(() -> { connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path)); return true; });
+connection.socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
+sendCall(connection, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
     }
   }
 
-  /** Sends Poisson arrivals, and returns their sorted latencies. A full lane skips an arrival. */
+  /** Sends Poisson arrivals, and returns their sorted latencies.  */
   private List<Long> runLoad(int rate, int seconds) throws IOException {
     latencyMicros.clear();
     long endNanos = BootClock.getNanos() + TimeUnit.SECONDS.toNanos(seconds);
@@ -142,17 +134,11 @@ final class CommitBenchmark {
     for (long nowNanos = BootClock.getNanos();
         nowNanos < endNanos;
         nowNanos = BootClock.getNanos()) {
-      if (nowNanos >= arrivalNanos) {
-        arrivalNanos += (long) (random.nextExponential() * 1e9 / rate);
+      for (; nowNanos >= arrivalNanos; arrivalNanos += 1 + (long) (random.nextExponential() * 1e9 / rate)) {
         Group group = groups.get(random.nextInt(groups.size()));
-        if (group.nextNumber - group.committedCount < Budgets.LANE_WINDOW - 1) {
-          WormholeCall vote =
-              new WormholeCall.Vote(
-                  group.viewNumber, 0, group.nextNumber++, new Digest(nowNanos, 0, 0, 0));
-          group.sockets.forEach(socket -> sendCall(socket, vote));
-        }
+        Digest digest = new Digest(arrivalNanos, 0, 0, 0); group.deliveryCounts.put(digest, 0); group.connections.forEach(connection -> sendVote(connection, digest));
       }
-      selector.selectNow(this::readNotices);
+      flushCalls(); selector.selectNow(this::readNotices);
     }
     return latencyMicros.stream().sorted().toList();
   }
@@ -160,7 +146,7 @@ final class CommitBenchmark {
   private void readNotices(SelectionKey key) {
     Connection connection = (Connection) key.attachment();
     SocketChannel socket = (SocketChannel) key.channel();
-    ByteBuffer input = connection.input();
+    ByteBuffer input = connection.input;
     try {
       if (socket.read(input) < 0) {
         key.cancel();
@@ -173,32 +159,27 @@ final class CommitBenchmark {
         && input.remaining() >= Integer.BYTES + input.getInt(input.position())) {
       byte[] bytes = new byte[input.getInt()];
       input.get(bytes);
-      onNotice(connection.group(), socket, Decoder.decode(bytes, WormholeNotice::readFrom));
+      onNotice(connection, Decoder.decode(bytes, WormholeNotice::readFrom));
     }
     input.compact();
   }
 
-  private void onNotice(Group group, SocketChannel socket, WormholeNotice notice) {
-    if (notice instanceof LogEntry.ViewCommitted entry) {
-      group.viewNumber = Math.max(group.viewNumber, entry.view().number());
-      sendCall(socket, new WormholeCall.Synced(entry.index()));
-    } else if (notice instanceof LogEntry.BatchCommitted entry) {
-      if (group.deliveryCounts.merge(entry.number(), 1, Integer::sum) == Thresholds.QUORUM) {
-        latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000);
-        group.committedCount++;
-      }
-      if (entry.index() % Budgets.CHECKPOINT_INTERVAL_ENTRIES == 0) {
-        sendCall(
-            socket, new WormholeCall.CheckpointVote(new Checkpoint(entry.index(), Digest.ZERO)));
-      }
-    }
-  }
+  private void onNotice(Connection connection, WormholeNotice notice) {
+Map<Digest, Integer> deliveryCounts = connection.group.deliveryCounts;
+if (notice instanceof LogEntry.ViewCommitted entry) { connection.viewNumber = entry.view().number(); sendCall(connection, new WormholeCall.Synced(entry.index()));
+} else if (notice instanceof LogEntry.CheckpointCommitted entry) { connection.checkpointIndex = entry.checkpoint().index(); deliveryCounts.keySet().forEach(digest -> sendVote(connection, digest));
+} else if (notice instanceof LogEntry.BatchCommitted entry) {
+deliveryCounts.computeIfPresent(entry.digest(), (digest, count) -> count + 1);
+if (deliveryCounts.remove(entry.digest(), Thresholds.QUORUM)) { latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000); } }
+if (notice instanceof LogEntry entry && entry.index() % Budgets.CHECKPOINT_INTERVAL_ENTRIES == 0) { sendCall(connection, new WormholeCall.CheckpointVote(new Checkpoint(entry.index(), Digest.ZERO))); } }
 
-  private static void sendCall(SocketChannel socket, WormholeCall call) {
-    try {
-      socket.write(ByteBuffer.wrap(call.encodeFrame()));
-    } catch (IOException ignored) {
-      // That wormhole was killed.
-    }
-  }
+private void sendVote(Connection connection, Digest digest) { sendCall(connection, new Vote(connection.viewNumber, Vote.DIRECT_LANE, connection.checkpointIndex, digest)); }
+
+private void sendCall(Connection connection, WormholeCall call) { if (connection.output.position() == 0) { unflushedConnections.add(connection); } connection.output.put(call.encodeFrame()); }
+
+private void flushCalls() {
+for (Connection connection : unflushedConnections) { try { connection.socket.write(connection.output.flip()); connection.output.compact(); } catch (IOException e) { connection.output.clear(); // That wormhole was killed.
+} }
+unflushedConnections.removeIf(connection -> connection.output.position() == 0); }
 }
+
