@@ -316,10 +316,7 @@ final class ReplicaScript implements Network {
 
   private void commitVotes() {
     for (Digest digest : votes) {
-      core.onNotice(
-          new LogEntry.BatchCommitted(
-              ++logIndex, getMicros(), WormholeCall.Vote.DIRECT_LANE, 0, digest),
-          nowNanos);
+      core.onNotice(new LogEntry.BatchCommitted(++logIndex, getMicros(), digest), nowNanos);
     }
     votes.clear();
   }

@@ -114,8 +114,7 @@ final class Attacker {
   }
 
   WormholeCall.Vote createVote(Digest digest) {
-    return new WormholeCall.Vote(
-        view.number(), WormholeCall.Vote.DIRECT_LANE, checkpointIndex, digest);
+    return new WormholeCall.Vote(view.number(), checkpointIndex, digest);
   }
 
   /** Opens a new link to {@code slot}, and sends {@code frames} on it. */

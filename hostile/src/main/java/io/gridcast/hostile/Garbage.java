@@ -74,9 +74,8 @@ final class Garbage implements Behaviour {
     if (roundCount > ROUNDS_UNTIL_WORMHOLE) {
       attacker.injectCall(
           AttackKind.GARBAGE,
-          new WormholeCall.Vote(Long.MAX_VALUE / 2, slot, Long.MAX_VALUE / 2, Digest.ZERO));
-      attacker.injectCall(
-          AttackKind.GARBAGE, new WormholeCall.Vote(-1, Byte.MAX_VALUE, -1, Digest.ZERO));
+          new WormholeCall.Vote(Long.MAX_VALUE / 2, Long.MAX_VALUE / 2, Digest.ZERO));
+      attacker.injectCall(AttackKind.GARBAGE, new WormholeCall.Vote(-1, -1, Digest.ZERO));
     }
     return nextRoundNanos;
   }

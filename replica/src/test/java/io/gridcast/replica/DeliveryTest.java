@@ -175,9 +175,7 @@ class DeliveryTest {
     byte[] batch = request.encode();
     batchLog.append(Digest.compute(batch), batch);
     core.onNotice(
-        new LogEntry.BatchCommitted(
-            lastIndex, timestampMicros, 0, lastIndex, Digest.compute(batch)),
-        nowNanos);
+        new LogEntry.BatchCommitted(lastIndex, timestampMicros, Digest.compute(batch)), nowNanos);
   }
 
   private void runUntilIdle() {

@@ -17,7 +17,7 @@ class BrokenVariantTest {
   void randomSeedsCatchQuorumOfThree() throws IOException {
     assertSeedsCatch(
         "QUORUM",
-        "io.gridcast.wormhole.core.DirectTally",
+        "io.gridcast.wormhole.core.VoteTally",
         "voteCount >= Thresholds.QUORUM",
         "voteCount >= 3");
   }
@@ -30,7 +30,8 @@ class BrokenVariantTest {
 
   @Test
   void randomSeedsCatchTalliesThatOutliveTheirView() throws IOException {
-    assertSeedsCatch("QUORUM", "io.gridcast.wormhole.core.GroupTally", "directTally.clear();", "");
+    assertSeedsCatch(
+        "QUORUM", "io.gridcast.wormhole.core.VoteTally", "digestsByVoter.forEach(Set::clear);", "");
   }
 
   @Test

@@ -114,17 +114,17 @@ class KnownFailureScenarioTest {
   @Test
   void votesOfDifferentViewsAreNotCombined() {
     Scenario scenario = new Scenario();
-    long firstView = scenario.group.getLog().getView().number();
-    castVotes(scenario, List.of(0, 1, 2), new WormholeCall.Vote(firstView, 6, 0, PROBE));
+    WormholeCall.Vote firstVote = scenario.createVote(PROBE);
+    castVotes(scenario, List.of(0, 1, 2), firstVote);
     scenario.compromiseReplica(6);
     scenario.rebuildSlot(5);
-    long secondView = scenario.group.getLog().getView().number();
+    WormholeCall.Vote secondVote = scenario.createVote(PROBE);
 
-    castVotes(scenario, List.of(3), new WormholeCall.Vote(firstView, 6, 0, PROBE));
-    castVotes(scenario, List.of(4), new WormholeCall.Vote(secondView, 6, 0, PROBE));
+    castVotes(scenario, List.of(3), firstVote);
+    castVotes(scenario, List.of(4), secondVote);
     assertThat(scenario.countCommits(PROBE)).isZero();
 
-    castVotes(scenario, List.of(0, 1, 2), new WormholeCall.Vote(secondView, 6, 0, PROBE));
+    castVotes(scenario, List.of(0, 1, 2), secondVote);
     assertThat(scenario.countCommits(PROBE)).isOne();
   }
 
@@ -137,14 +137,17 @@ class KnownFailureScenarioTest {
     scenario.waitUntil(
         "a joiner",
         () -> scenario.group.getLog().getView().slots().get(5).state() == Member.State.JOINING);
-    long view = scenario.group.getLog().getView().number();
+    WormholeCall.Vote vote = scenario.createVote(PROBE);
 
-    castVotes(scenario, List.of(0, 1, 2, 5), new WormholeCall.Vote(view, 6, 0, PROBE));
-    castVotes(scenario, List.of(3), new WormholeCall.Vote(view, 6, 1, PROBE));
-    castVotes(scenario, List.of(4), new WormholeCall.Vote(view, 4, 0, PROBE));
+    castVotes(scenario, List.of(0, 1, 2, 5), vote);
+    castVotes(
+        scenario,
+        List.of(3),
+        new WormholeCall.Vote(vote.viewNumber(), vote.checkpointIndex() + 1, PROBE));
+    castVotes(scenario, List.of(4), scenario.createVote(Digest.ZERO));
     assertThat(scenario.countCommits(PROBE)).isZero();
 
-    castVotes(scenario, List.of(6), new WormholeCall.Vote(view, 6, 0, PROBE));
+    castVotes(scenario, List.of(6), vote);
     assertThat(scenario.countCommits(PROBE)).isOne();
   }
 
@@ -226,7 +229,7 @@ class KnownFailureScenarioTest {
   void secondHelloAndSecondVoteAreNotCounted() {
     Scenario scenario = new Scenario();
     View view = scenario.group.getLog().getView();
-    WormholeCall.Vote vote = new WormholeCall.Vote(view.number(), 6, 0, PROBE);
+    WormholeCall.Vote vote = scenario.createVote(PROBE);
 
     for (int slot : List.of(0, 1)) {
       castVotes(scenario, List.of(slot), vote);

@@ -109,14 +109,13 @@ class ResourceScenarioTest {
     List<SimulatedReplica> hostiles =
         List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
     SeededRandom random = scenario.environment.getRandom().split();
-    long view = scenario.group.getLog().getView().number();
     long initialBytes = scenario.environment.getControlChannel().getSentBytes();
     for (int call = 0; call < 1000 * callsPerMillisecond; call++) {
       Digest digest = new Digest(call, 0, 0, 0);
       WormholeCall flood =
           random.chooseElement(
               List.of(
-                  new WormholeCall.Vote(view, random.nextInt(7), random.nextInt(8), digest),
+                  scenario.createVote(digest),
                   new WormholeCall.CheckpointVote(new Checkpoint(random.nextInt(16), digest)),
                   new WormholeCall.Accusation(random.nextInt(5), 1, AccusationReason.SLOW),
                   new WormholeCall.CertificateRequest(digest)));

@@ -171,8 +171,7 @@ final class Scenario {
 
   WormholeCall.Vote createVote(Digest digest) {
     LogChecker log = group.getLog();
-    return new WormholeCall.Vote(
-        log.getView().number(), WormholeCall.Vote.DIRECT_LANE, log.getCheckpoint().index(), digest);
+    return new WormholeCall.Vote(log.getView().number(), log.getCheckpoint().index(), digest);
   }
 
   /** Returns the batch in which {@code slot} would propose {@code requests} now. */

@@ -31,10 +31,7 @@ final class CpuShares implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 1000;
   private static final double SUSPECT_SHARE = 0.125;
   private static final Set<String> THROTTLED_REASONS =
-      Set.of(
-          AccusationReason.FLOODING.name(),
-          AccusationReason.EQUIVOCATING.name(),
-          AccusationReason.BAD_DATA.name());
+      Set.of(AccusationReason.FLOODING.name(), AccusationReason.BAD_DATA.name());
 
   /** What a replica needs without any traffic, in entries per poll. */
   private static final double BASE_LOAD = 40;

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CpuSharesTest {
 
   @ParameterizedTest
-  @ValueSource(strings = {"FLOODING", "EQUIVOCATING", "BAD_DATA"})
+  @ValueSource(strings = {"FLOODING", "BAD_DATA"})
   void throttlesAMemberWithEvidenceAgainstItUntilItLeavesTheView(String evidence)
       throws IOException {
     List<String> shares = new ArrayList<>();

@@ -7,7 +7,6 @@ import io.gridcast.fuzz.Samples;
 import io.gridcast.fuzz.Step;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -68,7 +67,7 @@ public final class CoreTargets {
   /** Both hostile replicas send each kind of call. The cell's first full view has number 14. */
   private static List<byte[]> createScripts() {
     List<byte[]> calls = new ArrayList<>(Samples.encodeSamples(WormholeCall.class));
-    calls.add(new WormholeCall.Vote(2L * Thresholds.SLOT_COUNT, 0, 0, Samples.DIGEST).encode());
+    calls.add(new WormholeCall.Vote(2L * Thresholds.SLOT_COUNT, 0, Samples.DIGEST).encode());
     calls.add(new WormholeCall.Accusation(3, 1, AccusationReason.SLOW).encode());
     return calls.stream()
         .map(
@@ -89,7 +88,7 @@ public final class CoreTargets {
     for (Step step : Step.parseScript(input)) {
       int slot = step.operation() % (HOSTILE_COUNT + 1);
       if (slot == HOSTILE_COUNT) {
-        cell.voteForNextBatch(0, step.getArgument() % Thresholds.SLOT_COUNT);
+        cell.voteForNextBatch(0);
         cell.runFor(step.getArgument() / 8);
       } else {
         sendCall(cell.hosts.get(slot), step.data());
@@ -100,7 +99,7 @@ public final class CoreTargets {
     cell.waitUntil(
         5000,
         () -> {
-          cell.voteForNextBatch(0, 0);
+          cell.voteForNextBatch(0);
           return cell.countBatches(0) > batchCount;
         });
     for (int slot = HOSTILE_COUNT; slot < Thresholds.SLOT_COUNT; slot++) {
@@ -114,9 +113,7 @@ public final class CoreTargets {
     }
     for (LogEntry entry : cell.entries.get(0).values()) {
       if (entry instanceof LogEntry.BatchCommitted batch) {
-        assertThat(batch.digest())
-            .as("a committed digest")
-            .isEqualTo(new Digest(batch.digest().word0(), batch.lane(), batch.number(), 0));
+        assertThat(batch.digest()).as("a committed digest").isIn(cell.votedDigests);
       }
     }
   }

@@ -48,9 +48,7 @@ final class Voter {
   /** Stores a batch. Its vote waits for {@link #sendVotes}. */
   void addVote(Digest digest, byte[] batch) {
     ports.batchLog().append(digest, batch);
-    unsentVotes.add(
-        new WormholeCall.Vote(
-            context.getView().number(), WormholeCall.Vote.DIRECT_LANE, checkpointIndex, digest));
+    unsentVotes.add(new WormholeCall.Vote(context.getView().number(), checkpointIndex, digest));
   }
 
   /** Syncs once for all batches of this poll, and then votes for them. */

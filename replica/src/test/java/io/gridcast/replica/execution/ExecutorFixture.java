@@ -84,8 +84,7 @@ final class ExecutorFixture implements StateMachine, Executor.Listener {
   List<Reply> commitRequests(List<SignedRequest> requests) {
     long index = executor.getAppliedIndex() + 1;
     replies.clear();
-    executor.applyEntry(
-        new LogEntry.BatchCommitted(index, nowMicros, 0, index, Digest.ZERO), requests, this);
+    executor.applyEntry(new LogEntry.BatchCommitted(index, nowMicros, Digest.ZERO), requests, this);
     return List.copyOf(replies);
   }
 

@@ -405,8 +405,7 @@ class ExecutorTest {
 
   private List<Reply> commit(SignedRequest... requests) {
     long index = executor.getAppliedIndex() + 1;
-    return applyEntry(
-        new LogEntry.BatchCommitted(index, nowMicros, 0, index, Digest.ZERO), requests);
+    return applyEntry(new LogEntry.BatchCommitted(index, nowMicros, Digest.ZERO), requests);
   }
 
   private List<Reply> applyEntry(LogEntry entry, SignedRequest... requests) {

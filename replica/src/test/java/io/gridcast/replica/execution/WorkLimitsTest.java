@@ -98,7 +98,7 @@ class WorkLimitsTest {
   void stopsPredictingForASenderWhoseCallLoops() {
     ReadPredictor predictor = new ReadPredictor(useMeteredApplication(fixture, Integer.MAX_VALUE));
     SignedRequest request = fixture.createRequest(CLIENT, 1, Kind.UPDATE, 256, PAYLOAD);
-    LogEntry entry = new LogEntry.BatchCommitted(1, 1000, 0, 1, Digest.ZERO);
+    LogEntry entry = new LogEntry.BatchCommitted(1, 1000, Digest.ZERO);
 
     assertThat(predictor.predictKeys(entry, List.of(request))).hasSize(1);
   }

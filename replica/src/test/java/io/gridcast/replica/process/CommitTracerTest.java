@@ -35,7 +35,7 @@ class CommitTracerTest {
     tracer.recordVote(digest, voteMillis * MILLISECOND);
     long timestampMicros = 1_800_000_000_000_000L + commitMillis * 1000;
     tracer.recordCommit(
-        new BatchCommitted(index, timestampMicros, 7, 0, digest), noticeMillis * MILLISECOND);
+        new BatchCommitted(index, timestampMicros, digest), noticeMillis * MILLISECOND);
     tracer.finishRound(index, noticeMillis * MILLISECOND);
   }
 }

@@ -189,8 +189,7 @@ public final class AttackSchedule {
       case 2 ->
           new WormholeCall.Vote(
               Math.max(0, view.number() + random.nextUniform(-1, 1)),
-              slot,
-              random.nextInt(8),
+              group.getLog().getCheckpoint().index() + random.nextInt(2),
               digest);
       case 3 ->
           new WormholeCall.Accusation(

@@ -11,13 +11,14 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -35,7 +36,7 @@ public final class LogChecker {
   private final Map<Long, Digest> historyDigests = new HashMap<>();
   private final Map<Digest, Long> viewNumbersAtRequest = new HashMap<>();
   private final NavigableMap<Long, ViewCertificate> certificates = new TreeMap<>();
-  private final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
+  private final Set<WormholeCall.Vote> committedVotes = new HashSet<>();
   private final List<View> views = new ArrayList<>(List.of(View.INITIAL));
   private final Map<VerificationKey, Long> syncedIndexes = new HashMap<>();
 
@@ -124,14 +125,11 @@ public final class LogChecker {
           "%s does not follow the log of length=%d", entry, entries.size());
     }
     if (entry instanceof LogEntry.BatchCommitted batch) {
-      checkVotes(
-          entry,
-          new WormholeCall.Vote(getView().number(), batch.lane(), batch.number(), batch.digest()));
-      if (batch.number()
-          != (batch.lane() == WormholeCall.Vote.DIRECT_LANE
-              ? checkpoint.index()
-              : nextNumbers[batch.lane()]++)) {
-        throw Invariant.AGREEMENT.createViolation("%s is out of order in its lane", entry);
+      WormholeCall.Vote vote =
+          new WormholeCall.Vote(getView().number(), checkpoint.index(), batch.digest());
+      checkVotes(entry, vote);
+      if (!committedVotes.add(vote)) {
+        throw Invariant.AGREEMENT.createViolation("%s repeats a digest since the last void", entry);
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted committed) {
       checkVotes(entry, new WormholeCall.CheckpointVote(committed.checkpoint()));
@@ -143,7 +141,6 @@ public final class LogChecker {
       }
       checkAdmissions(committed);
       views.add(committed.view());
-      Arrays.fill(nextNumbers, 0);
     }
     entries.add(entry);
     commitListener.accept(entry);

@@ -52,7 +52,7 @@ public record CellSettings(
     return copyWith(groupCount, value, networkDelayNanos, maxDirectRequestsPerSecond);
   }
 
-  /** Returns these settings with every request in a lane. */
+  /** Returns these settings with every request in a proposal. */
   public CellSettings withoutDirectVotes() {
     return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, 0);
   }

@@ -77,7 +77,7 @@ public final class Workload {
     }
   }
 
-  /** Fills the send windows and the lanes at once. */
+  /** Fills the clients' and proposers' windows at once. */
   public void submitStorm() {
     submitBurst(
         (int) random.nextLogUniform(20, 200),

@@ -4,7 +4,7 @@ package io.gridcast.wormhole.api;
 public enum AccusationReason {
   SILENT,
   SLOW,
-  EQUIVOCATING,
+
   FLOODING,
   BAD_DATA
 }

@@ -4,13 +4,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Limits that a wormhole enforces and that a correct replica stays within. */
 public final class Budgets {
-  /** A vote counts only for the first {@code LANE_WINDOW} uncommitted numbers of a lane. */
-  public static final int LANE_WINDOW = 4;
-
-  /** Votes forwarded per voter and lane. One over budget waits. */
-  public static final int LANE_VOTES_PER_SECOND = 500;
-
-  public static final int LANE_VOTE_BURST = 64;
 
   /** A voter's uncommitted votes that are kept, repeated and counted. The oldest is displaced. */
   public static final int MAX_OPEN_VOTES = 256;

@@ -45,13 +45,9 @@ public final class Decoder {
     return values[checkRange("enumCode", getByte(), values.length - 1)];
   }
 
-  /** Reads a slot, lane or host index. */
+  /** Reads a slot or host index. */
   public int getSlot() {
     return checkRange("slot", getByte(), Thresholds.SLOT_COUNT - 1);
-  }
-
-  public int getLane() {
-    return checkRange("lane", getByte(), WormholeCall.Vote.DIRECT_LANE);
   }
 
   public int getInt() {

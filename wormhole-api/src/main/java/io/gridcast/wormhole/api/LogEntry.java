@@ -8,26 +8,16 @@ public sealed interface LogEntry extends WormholeNotice {
   /** Returns the agreed time since the Unix epoch, which never decreases. */
   long timestampMicros();
 
-  /**
-   * A quorum voted for {@code digest}. In each view, a slot's lane commits its numbers in order
-   * from 0.
-   */
-  record BatchCommitted(long index, long timestampMicros, int lane, long number, Digest digest)
-      implements LogEntry {
+  /** A quorum voted for {@code digest}. */
+  record BatchCommitted(long index, long timestampMicros, Digest digest) implements LogEntry {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder
-          .putByte(2)
-          .putLong(index)
-          .putLong(timestampMicros)
-          .putByte(lane)
-          .putLong(number)
-          .put(digest);
+      encoder.putByte(2).putLong(index).putLong(timestampMicros).put(digest);
     }
   }
 
   /**
-   * A new view. It voids all open votes for batches, and restarts the lanes.
+   * A new view. It voids all open votes for batches.
    *
    * @param epochMicros see {@link ViewCertificate}; every replica restarts when it changes, so a
    *     view precedes the epoch's first batch

@@ -21,22 +21,15 @@ public sealed interface WormholeCall extends Encodable {
   }
 
   /**
-   * States that the batch is valid and synced. A lane's vote is retransmitted until it is decided.
+   * States that the batch is valid and synced. The wormhole repeats it until it commits, or until a
+   * view or a committed checkpoint voids it. A digest commits at most once between two voids.
+   *
+   * @param checkpointIndex the index of the last committed checkpoint
    */
-  record Vote(long viewNumber, int lane, long number, Digest digest) implements WormholeCall {
-    /**
-     * Has no proposer and no order. Its votes are best effort, and counted by digest. Their {@code
-     * number} is the index of the last committed checkpoint, so the next checkpoint voids them.
-     */
-    public static final int DIRECT_LANE = Thresholds.SLOT_COUNT;
-
-    public boolean isDirect() {
-      return lane == DIRECT_LANE;
-    }
-
+  record Vote(long viewNumber, long checkpointIndex, Digest digest) implements WormholeCall {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(1).putLong(viewNumber).putByte(lane).putLong(number).put(digest);
+      encoder.putByte(1).putLong(viewNumber).putLong(checkpointIndex).put(digest);
     }
   }
 
@@ -146,12 +139,8 @@ public sealed interface WormholeCall extends Encodable {
         decoder.expectVersion("wormhole interface", VERSION);
         yield new Hello(VerificationKey.readFrom(decoder), decoder.getLong());
       }
-      case 1 ->
-          new Vote(
-              decoder.getCounter(),
-              decoder.getLane(),
-              decoder.getCounter(),
-              Digest.readFrom(decoder));
+      case 1 -> new Vote(decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
+
       case 2 -> new CheckpointVote(Checkpoint.readFrom(decoder));
       case 3 -> new Synced(decoder.getCounter());
       case 4 ->

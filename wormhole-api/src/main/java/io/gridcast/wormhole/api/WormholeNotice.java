@@ -50,11 +50,8 @@ public sealed interface WormholeNotice extends Encodable
       case 1 -> new Certificate(ViewCertificate.readFrom(decoder));
       case 2 ->
           new LogEntry.BatchCommitted(
-              decoder.getCounter(),
-              decoder.getCounter(),
-              decoder.getLane(),
-              decoder.getCounter(),
-              Digest.readFrom(decoder));
+              decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
+
       case 3 ->
           new LogEntry.ViewCommitted(
               decoder.getCounter(),

@@ -8,7 +8,6 @@ import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.Batch;
 import io.gridcast.wormhole.core.Command.CommitCheckpoint;
 import io.gridcast.wormhole.core.Command.GroupCommand;
@@ -104,7 +103,7 @@ final class CellState {
 
   private void applyToGroup(GroupState group, GroupCommand command) {
     if (command instanceof Batch batch) {
-      commitBatch(group, batch.vote());
+      commitBatch(group, batch);
     } else if (command instanceof CommitCheckpoint commit) {
       commitCheckpoint(group, commit);
     } else if (command instanceof Launch launch) {
@@ -138,17 +137,12 @@ final class CellState {
     }
   }
 
-  /** A view that was appended first voids the batch, because its view number no longer matches. */
-  private void commitBatch(GroupState group, WormholeCall.Vote vote) {
-    if (group.isOpen(vote)
-        && (vote.isDirect() || vote.number() == group.nextNumbers[vote.lane()])) {
-      if (!vote.isDirect()) {
-        group.nextNumbers[vote.lane()]++;
-      }
+  /** It has no effect after a void that was appended first, or if an earlier term committed it. */
+  private void commitBatch(GroupState group, Batch batch) {
+    if (group.history.isOpen(batch)) {
       group.lastBatchMicros = nowMicros;
       group.history.appendEntry(
-          new LogEntry.BatchCommitted(
-              group.getNextIndex(), nowMicros, vote.lane(), vote.number(), vote.digest()));
+          new LogEntry.BatchCommitted(group.getNextIndex(), nowMicros, batch.digest()));
     }
   }
 
@@ -190,7 +184,7 @@ final class CellState {
 
   void commitView(GroupState group, View view, long joinerSettings) {
     group.view = view;
-    Arrays.fill(group.nextNumbers, 0);
+
     group.history.appendEntry(
         new LogEntry.ViewCommitted(
             group.getNextIndex(), nowMicros, epochMicros, group.view, joinerSettings));

@@ -35,10 +35,10 @@ sealed interface Command extends Encodable {
   }
 
   /** From a host it is its replica's vote; in the log it is a quorum's. */
-  record Batch(int group, WormholeCall.Vote vote) implements GroupCommand {
+  record Batch(int group, long voidIndex, Digest digest) implements GroupCommand {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(0).putInt(group).put(vote);
+      encoder.putByte(0).putInt(group).putLong(voidIndex).put(digest);
     }
   }
 
@@ -278,7 +278,7 @@ sealed interface Command extends Encodable {
   private static Command readFrom(Decoder in) {
     int type = in.getByte();
     return switch (type) {
-      case 0 -> new Batch(in.getInt(), readCall(in, WormholeCall.Vote.class));
+      case 0 -> new Batch(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 1 -> new CommitCheckpoint(in.getInt(), in.getLong(), Checkpoint.readFrom(in));
       case 2 -> new Launch(in.getInt(), in.getSlot(), in.getByte(), in.getLong(), in.getLong());
       case 3 ->

@@ -87,9 +87,13 @@ final class EntryHistory implements Encodable {
     indexEntry(entry);
   }
 
-  /** Returns whether {@code digest} has committed since the last view or committed checkpoint. */
-  boolean hasBatchSinceVoid(Digest digest) {
-    return batchTable[findBucket(digest)] != 0;
+  long getVoidIndex() {
+    return voidIndex;
+  }
+
+  /** Returns whether {@code batch} has neither been voided nor committed. */
+  boolean isOpen(Command.Batch batch) {
+    return batch.voidIndex() == voidIndex && batchTable[findBucket(batch.digest())] == 0;
   }
 
   void discardThrough(long index) {

@@ -15,6 +15,7 @@ final class GroupCoordinator {
   private final CellLog log;
   private final CellState state;
   private final Map<Integer, GroupTally> tallies = new HashMap<>();
+  private final Map<Integer, VoteTally> voteTallies = new HashMap<>();
   private final RebuildScheduler scheduler;
 
   GroupCoordinator(CoreSettings settings, CellLog log, CellState state, CommandQueue queue) {
@@ -27,7 +28,11 @@ final class GroupCoordinator {
   void onReport(int host, Command command, long nowNanos) {
     if (command instanceof Command.Batch batch) {
       GroupState group = state.getGroup(batch.group());
-      getTally(group).onVote(group, host, batch.vote());
+      // A host sends only a member's votes. It may have applied a void that a candidate has not.
+      if (batch.voidIndex() > group.history.getVoidIndex()
+          || (group.history.isOpen(batch) && !group.isThrottled())) {
+        getVoteTally(group.id).addVote(host, batch, queue);
+      }
     } else if (command instanceof Command.MemberReport report) {
       GroupState group = state.getGroup(report.group());
       getTally(group).onReport(group, host, report, nowNanos);
@@ -38,12 +43,8 @@ final class GroupCoordinator {
 
   void onApplied(Command command) {
     if (command instanceof Command.Batch batch) {
-      GroupState group = state.getGroup(batch.group());
-      getTally(group).onBatchApplied(group, batch.vote());
-    }
-    // Once the log is current, every batch comes from a tally here.
-    if (command instanceof Command.GroupCommand changed
-        && !(command instanceof Command.Batch && log.isCurrent())) {
+      getVoteTally(batch.group()).onApplied(batch);
+    } else if (command instanceof Command.GroupCommand changed) {
       GroupState group = state.getGroup(changed.group());
       getTally(group).onGroupChanged(group);
       scheduler.onApplied(command);
@@ -54,6 +55,10 @@ final class GroupCoordinator {
     if (log.isCurrent()) {
       scheduler.poll(nowNanos);
     }
+  }
+
+  private VoteTally getVoteTally(int group) {
+    return voteTallies.computeIfAbsent(group, id -> new VoteTally());
   }
 
   private GroupTally getTally(GroupState group) {

@@ -11,7 +11,6 @@ import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
-import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -30,9 +29,6 @@ final class GroupState implements Encodable {
   final int id;
   final long createdAtMicros;
   final SlotState[] slots = new SlotState[Thresholds.SLOT_COUNT];
-
-  /** Each lane's first uncommitted number in the current view. */
-  final long[] nextNumbers = new long[Thresholds.SLOT_COUNT];
 
   /** The application versions of the retained entries, by the index of their activation. */
   final NavigableMap<Long, Digest> applications = new TreeMap<>();
@@ -116,17 +112,6 @@ final class GroupState implements Encodable {
         .toArray()[slots.length - Thresholds.MATCHING_COPIES];
   }
 
-  /** Returns whether {@code vote} is for the current view, and within its lane's window. */
-  boolean isOpen(WormholeCall.Vote vote) {
-    if (vote.isDirect()) {
-      return vote.viewNumber() == view.number()
-          && vote.number() == checkpoint.index()
-          && !history.hasBatchSinceVoid(vote.digest());
-    }
-    long offset = vote.number() - nextNumbers[vote.lane()];
-    return vote.viewNumber() == view.number() && offset >= 0 && offset < Budgets.LANE_WINDOW;
-  }
-
   /** Returns whether the slot has an unfinished restart or rebuild. */
   boolean awaitsJoiner(int slot) {
     return !view.isMember(slot) || slots[slot].successor != null;
@@ -160,7 +145,7 @@ final class GroupState implements Encodable {
   static GroupState readFrom(Decoder decoder) {
     GroupState group = new GroupState(decoder.getInt(), decoder.getLong());
     Arrays.setAll(group.slots, slot -> SlotState.readFrom(decoder));
-    Arrays.setAll(group.nextNumbers, lane -> decoder.getLong());
+
     for (int count = decoder.getInt(); count > 0; count--) {
       group.applications.put(decoder.getLong(), Digest.readFrom(decoder));
     }
@@ -181,7 +166,7 @@ final class GroupState implements Encodable {
   public void writeTo(Encoder encoder) {
     encoder.putInt(id).putLong(createdAtMicros);
     Arrays.stream(slots).forEach(encoder::put);
-    Arrays.stream(nextNumbers).forEach(encoder::putLong);
+
     encoder.putInt(applications.size());
     applications.forEach((index, version) -> encoder.putLong(index).put(version));
     Rollout.putText(encoder, divergence);

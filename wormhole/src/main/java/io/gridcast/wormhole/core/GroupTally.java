@@ -1,14 +1,11 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall.Accusation;
-import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.core.Command.MemberReport;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -17,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The coordinator's soft state for one group: the votes and reports of its members. */
+/** The coordinator's soft state for one group: the reports of its members. */
 final class GroupTally {
   /** Hosts repeat a report while it has accusations, so an older one no longer counts. */
   private static final long REPORT_LIFETIME_NANOS = 5 * MemberReporter.REPEAT_NANOS;
@@ -26,51 +23,18 @@ final class GroupTally {
 
   private final CommandQueue queue;
 
-  /** Indexed by lane, by number modulo the window, and by voter. */
-  private final @Nullable Vote[][][] votes = new Vote[SLOT_COUNT][Budgets.LANE_WINDOW][SLOT_COUNT];
-
-  /** Each lane's first number that has not been queued for the log. */
-  private final long[] undecidedNumbers;
-
-  private final DirectTally directTally;
   private final @Nullable MemberReport[] reports = new MemberReport[SLOT_COUNT];
   private final long[] reportedAtNanos = new long[SLOT_COUNT];
   private long viewNumber;
-  private long checkpointIndex;
+
   private long queuedCheckpointIndex;
   private long divergenceCheckAtNanos = Long.MIN_VALUE;
   private boolean isDiverged;
 
   GroupTally(GroupState group, CommandQueue queue) {
     this.queue = queue;
-    directTally = new DirectTally(queue);
+
     viewNumber = group.view.number();
-    checkpointIndex = group.checkpoint.index();
-    undecidedNumbers = group.nextNumbers.clone();
-  }
-
-  void onVote(GroupState group, int voter, Vote vote) {
-    if (!group.view.isMember(voter) || !group.isOpen(vote)) {
-      return;
-    }
-    if (vote.isDirect()) {
-      if (!group.isThrottled()) {
-        directTally.addVote(voter, new Command.Batch(group.id, vote));
-      }
-      return;
-    }
-    @Nullable Vote[] tally = votes[vote.lane()][(int) (vote.number() % Budgets.LANE_WINDOW)];
-    Vote earlierVote = tally[voter];
-    if (earlierVote == null || !group.isOpen(earlierVote)) {
-      tally[voter] = vote;
-      decideBatches(group, vote.lane());
-    }
-  }
-
-  void onBatchApplied(GroupState group, Vote vote) {
-    if (group.history.hasBatchSinceVoid(vote.digest())) {
-      directTally.onCommitted(vote.digest());
-    }
   }
 
   void onReport(GroupState group, int sender, MemberReport report, long nowNanos) {
@@ -79,25 +43,14 @@ final class GroupTally {
     decideCheckpoint(group);
   }
 
-  /**
-   * A new view voids all open tallies; a checkpoint voids the direct ones, and may end the
-   * throttling.
-   */
+  /** A new view voids a checkpoint that was queued before it. */
   void onGroupChanged(GroupState group) {
-    if (viewNumber != group.view.number() || checkpointIndex != group.checkpoint.index()) {
-      checkpointIndex = group.checkpoint.index();
-      directTally.clear();
-    }
     if (viewNumber != group.view.number()) {
       viewNumber = group.view.number();
-      Arrays.fill(undecidedNumbers, 0);
+
       queuedCheckpointIndex = 0;
     }
     decideCheckpoint(group);
-    for (int lane = 0; lane < SLOT_COUNT; lane++) {
-      undecidedNumbers[lane] = Math.max(undecidedNumbers[lane], group.nextNumbers[lane]);
-      decideBatches(group, lane);
-    }
   }
 
   /** Returns the most frequent reason if a quorum accuses the slot's running incarnation. */
@@ -155,31 +108,6 @@ final class GroupTally {
                 .formatted(group.checkpoint.index() + 1, lastIndex, votersByCheckpoint.values())
                 .replace(" ", ""))
         : Optional.empty();
-  }
-
-  private void decideBatches(GroupState group, int lane) {
-    while (!group.isThrottled()) {
-      Vote decided =
-          findQuorum(
-              votes[lane][(int) (undecidedNumbers[lane] % Budgets.LANE_WINDOW)],
-              undecidedNumbers[lane]);
-      if (decided == null || !queue.addCommand(new Command.Batch(group.id, decided))) {
-        return;
-      }
-      undecidedNumbers[lane]++;
-    }
-  }
-
-  private @Nullable Vote findQuorum(@Nullable Vote[] tally, long number) {
-    for (Vote candidate : tally) {
-      if (candidate != null
-          && candidate.viewNumber() == viewNumber
-          && candidate.number() == number
-          && Collections.frequency(Arrays.asList(tally), candidate) >= Thresholds.QUORUM) {
-        return candidate;
-      }
-    }
-    return null;
   }
 
   private void decideCheckpoint(GroupState group) {

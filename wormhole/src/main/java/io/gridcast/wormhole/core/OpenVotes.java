@@ -1,88 +1,99 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
-import io.gridcast.wormhole.api.WormholeCall.Vote;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
-/** One incarnation's undecided votes, which its host forwards within budget and retransmits. */
+/** One incarnation's newest votes, which its host repeats until they commit or are voided. */
 final class OpenVotes {
-  private static final int MAX_BACKOFF_SHIFT = 3;
+  private static final int MAX_BACKOFF_SHIFT = 6;
 
   private static final class OpenVote {
-    final Vote vote;
-    long dueAtNanos = Long.MIN_VALUE;
+    final Command.Batch vote;
+    long dueAtNanos;
     int sendCount;
 
-    OpenVote(Vote vote) {
+    OpenVote(Command.Batch vote) {
       this.vote = vote;
     }
   }
 
   private final ReportOutbox outbox;
-  private final TokenBucket[] laneBudgets = new TokenBucket[Vote.DIRECT_LANE + 1];
+  private final TokenBucket budget;
+  private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
 
-  /** At most one for each position of each lane's window. */
-  private final List<OpenVote> votes = new ArrayList<>();
+  /** These go before any repetition, so that votes which never commit delay no others. */
+  private final Set<OpenVote> unsentVotes = new LinkedHashSet<>();
 
-  final DirectVotes directVotes;
+  private long repeatAtNanos = Long.MIN_VALUE;
 
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
-    directVotes = new DirectVotes(outbox, nowNanos);
-    Arrays.setAll(
-        laneBudgets,
-        lane -> new TokenBucket(Budgets.LANE_VOTES_PER_SECOND, Budgets.LANE_VOTE_BURST, nowNanos));
+    budget = new TokenBucket(outbox.votesPerSecond, Budgets.VOTE_BURST, nowNanos);
   }
 
-  /** Keeps the first vote for each open number. Returns false for a second one. */
-  boolean addVote(Vote vote) {
-    for (OpenVote open : votes) {
-      if (open.vote.viewNumber() == vote.viewNumber()
-          && open.vote.lane() == vote.lane()
-          && open.vote.number() == vote.number()) {
-        return false;
-      }
+  /** Takes an open vote. A second one for a digest replaces the first. */
+  void addVote(Command.Batch vote) {
+    removeVote(vote.digest());
+    if (votes.size() == Budgets.MAX_OPEN_VOTES) {
+      removeVote(votes.keySet().iterator().next());
     }
-    votes.add(new OpenVote(vote));
-    return true;
+    OpenVote open = new OpenVote(vote);
+    votes.put(vote.digest(), open);
+    unsentVotes.add(open);
+  }
+
+  void removeVote(Digest digest) {
+    unsentVotes.remove(votes.remove(digest));
   }
 
   void resendAll() {
-    directVotes.resendAll();
-    for (OpenVote open : votes) {
-      open.dueAtNanos = Long.MIN_VALUE;
+    for (OpenVote open : votes.values()) {
       open.sendCount = 0;
+      unsentVotes.add(open);
     }
   }
 
   /** Returns when to call again. */
   long sendDueVotes(GroupState group, long nowNanos) {
-    votes.removeIf(open -> !group.isOpen(open.vote));
-    long deadlineNanos = directVotes.sendDueVotes(group, nowNanos);
-    for (OpenVote open : votes) {
-      if (nowNanos >= open.dueAtNanos) {
-        open.dueAtNanos = nowNanos + sendVote(group, open, nowNanos);
+    while (!unsentVotes.isEmpty()) {
+      if (!trySendVote(group, unsentVotes.iterator().next(), nowNanos)) {
+        return nowNanos + outbox.retransmitNanos / 8;
       }
-      deadlineNanos = Math.min(deadlineNanos, open.dueAtNanos);
     }
-    return deadlineNanos;
+    if (nowNanos >= repeatAtNanos && !votes.isEmpty()) {
+      repeatAtNanos = nowNanos + outbox.retransmitNanos;
+      for (OpenVote open : List.copyOf(votes.values())) {
+        // Repetitions leave enough of the budget to vote for every open batch after a void.
+        if (nowNanos >= open.dueAtNanos
+            && budget.getWaitNanos(Budgets.MAX_OPEN_VOTES, nowNanos) == 0) {
+          trySendVote(group, open, nowNanos);
+        }
+        repeatAtNanos = Math.min(repeatAtNanos, open.dueAtNanos);
+      }
+      repeatAtNanos = Math.max(repeatAtNanos, nowNanos + outbox.retransmitNanos / 8);
+    }
+    return votes.isEmpty() ? Long.MAX_VALUE : repeatAtNanos;
   }
 
-  /** Returns the time until the next attempt. */
-  private long sendVote(GroupState group, OpenVote open, long nowNanos) {
-    TokenBucket budget = laneBudgets[open.vote.lane()];
-    long waitNanos = budget.getWaitNanos(1, nowNanos);
-    if (waitNanos > 0) {
-      return waitNanos;
+  /** Sends the vote, or removes it if it is no longer open. Returns false if it has to wait. */
+  private boolean trySendVote(GroupState group, OpenVote open, long nowNanos) {
+    if (!group.history.isOpen(open.vote)) {
+      removeVote(open.vote.digest());
+      return true;
     }
-    if (!outbox.trySend(new Command.Batch(group.id, open.vote))) {
-      return outbox.retransmitNanos / 4;
+    if (budget.getWaitNanos(1, nowNanos) > 0 || !outbox.trySend(open.vote)) {
+      return false;
     }
     budget.take(1, nowNanos);
-    open.sendCount = Math.min(open.sendCount + 1, MAX_BACKOFF_SHIFT + 1);
-    return outbox.retransmitNanos << (open.sendCount - 1);
+    unsentVotes.remove(open);
+    open.dueAtNanos =
+        nowNanos + (outbox.retransmitNanos << Math.min(open.sendCount++, MAX_BACKOFF_SHIFT));
+    return true;
   }
 }

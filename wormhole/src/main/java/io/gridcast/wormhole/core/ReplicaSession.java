@@ -172,18 +172,16 @@ final class ReplicaSession {
   }
 
   private boolean onVote(GroupState group, Vote vote) {
-    if (admitted && group.isOpen(vote)) {
-      if (!vote.isDirect()) {
-        return votes.addVote(vote);
-      }
-      votes.directVotes.addVote(vote);
-      return true;
-    }
-    long openNumber = vote.isDirect() ? group.checkpoint.index() : group.nextNumbers[vote.lane()];
     long viewNumber = group.view.number();
-    return vote.viewNumber() < viewNumber
-        || (vote.isDirect() && group.history.hasBatchSinceVoid(vote.digest()))
-        || (vote.viewNumber() == viewNumber && vote.number() < openNumber);
+    long checkpointIndex = group.checkpoint.index();
+    if (vote.viewNumber() != viewNumber || vote.checkpointIndex() != checkpointIndex) {
+      return vote.viewNumber() <= viewNumber && vote.checkpointIndex() <= checkpointIndex;
+    }
+    Command.Batch batch = new Command.Batch(group.id, group.history.getVoidIndex(), vote.digest());
+    if (admitted && group.history.isOpen(batch)) {
+      votes.addVote(batch);
+    }
+    return admitted;
   }
 
   /** A successor's request waits until the clients have had time to connect to it. */
@@ -219,7 +217,7 @@ final class ReplicaSession {
     while (writable && nextIndex <= group.history.getLastIndex()) {
       LogEntry entry = group.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
-        votes.directVotes.removeVote(batch.digest());
+        votes.removeVote(batch.digest());
       } else if (entry instanceof LogEntry.ApplicationActivated) { // A replay may have replaced it.
         entry =
             new LogEntry.ApplicationActivated(

@@ -7,7 +7,6 @@ import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -60,7 +59,7 @@ class CellLogTest {
   void waitsForFourthSyncWithoutElectionWhenDisksAreSlow() {
     long term = cell.getCoordinator().getLogStatus().term();
     List.of(0, 1, 2, 3).forEach(offset -> cell.getFollower(offset).syncNanos = 300_000_000);
-    cell.voteForNextBatch(0, 0);
+    cell.voteForNextBatch(0);
     assertThat(cell.waitUntil(310, () -> cell.countBatches(0) == 1)).isGreaterThan(300);
     assertThat(cell.getCoordinator().getLogStatus().term()).isEqualTo(term);
   }
@@ -91,7 +90,7 @@ class CellLogTest {
     wide.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     long term = wide.getCoordinator().getLogStatus().term();
     for (int round = 1; round <= 100; round++) {
-      wide.voteForNextBatch(0, 0);
+      wide.voteForNextBatch(0);
       wide.runFor(41);
       long lastIndex = wide.getGroup(0).lastIndex();
       assertThat(wide.countBatches(0)).isEqualTo(round);
@@ -112,24 +111,32 @@ class CellLogTest {
                 : (2 + (sender / 2 + receiver / 2) % 3) * 2_500_000;
     wide.hosts.forEach(host -> host.syncNanos = 1_000_000);
     wide.startAllHosts();
-    List<Long> outageMillis = new ArrayList<>();
+
     for (int round = 0; round < 100; round++) {
       wide.linkFilter = (sender, receiver) -> true;
       wide.runTraffic(0, 300 + wide.random.nextInt(100));
       wide.runFor(round % 2 == 0 ? 0 : wide.random.nextInt(100));
       int site = wide.getCoordinator().index / 2;
       wide.linkFilter = (sender, receiver) -> (sender / 2 == site) == (receiver / 2 == site);
-      wide.voteForNextBatch(0, 2);
-      outageMillis.add(
+      wide.voteForNextBatch(0);
+      ScriptedReplica survivor = wide.getReplica(0, (2 * site + 2) % 7);
+      long checkpointIndex =
+          wide.hosts.stream()
+              .mapToLong(host -> host.replicas.get(0).checkpointIndex)
+              .min()
+              .orElseThrow();
+      long outageMillis =
           wide.waitUntil(
               499,
               () ->
                   wide.hosts.stream()
-                          .filter(host -> host.replicas.get(0).nextNumbers[2] > outageMillis.size())
+                          .filter(host -> host.replicas.get(0).openDigest == null)
                           .count()
-                      >= Thresholds.QUORUM));
+                      >= Thresholds.QUORUM);
+      // A vote that a checkpoint voids is cast again, which takes two more round trips.
+      assertThat(outageMillis)
+          .isLessThanOrEqualTo(survivor.checkpointIndex == checkpointIndex ? 150 : 190);
     }
-    assertThat(outageMillis).allMatch(millis -> millis <= 150);
   }
 
   @Test
@@ -310,7 +317,7 @@ class CellLogTest {
 
   private void assertCommitsWithin(long timeoutMillis) {
     long batchCount = cell.countBatches(0);
-    cell.voteForNextBatch(0, 0);
+    cell.voteForNextBatch(0);
     cell.waitUntil(timeoutMillis, () -> cell.countBatches(0) > batchCount);
   }
 }

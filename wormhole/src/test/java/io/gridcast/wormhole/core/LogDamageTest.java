@@ -24,7 +24,7 @@ class LogDamageTest {
     cell.runTraffic(0, 500);
     long committedIndex = cell.getGroup(0).lastIndex();
     cell.hosts.forEach(host -> host.syncNanos = 2_000_000);
-    cell.voteForNextBatch(0, 0);
+    cell.voteForNextBatch(0);
     cell.runFor(1);
     for (SimulatedHost host : cell.hosts) {
       host.storage.tearActiveBlock();
@@ -41,7 +41,7 @@ class LogDamageTest {
   void storesRecordsAgainThatFailedSyncLeftInPageCache() {
     SimulatedCell cell = startCellWithLargeSegments();
     cell.hosts.forEach(host -> host.syncNanos = 2_000_000);
-    cell.voteForNextBatch(0, 0);
+    cell.voteForNextBatch(0);
     cell.runFor(1);
     cell.hosts.forEach(host -> host.storage.failActiveSync());
     cell.restartOnly(0, 7);

@@ -199,7 +199,7 @@ class RolloutTest {
     cell.waitUntil(
         5000,
         () -> {
-          cell.voteForNextBatch(0, 0);
+          cell.voteForNextBatch(0);
           return cell.getGroup(0).checkpointIndex() > lastIndex;
         });
   }

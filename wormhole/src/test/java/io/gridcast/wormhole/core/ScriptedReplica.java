@@ -11,7 +11,6 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -20,10 +19,13 @@ final class ScriptedReplica {
   static final int CHECKPOINT_INTERVAL = 64;
 
   final ReplicaLaunch launch;
-  final long[] nextNumbers = new long[WormholeCall.Vote.DIRECT_LANE + 1];
+
   final List<ViewCertificate> certificates = new ArrayList<>();
   View view = View.INITIAL;
   long lastIndex;
+  long checkpointIndex;
+  Digest openDigest;
+
   boolean silent;
   boolean reportsSyncs = true;
   boolean reading = true;
@@ -43,6 +45,12 @@ final class ScriptedReplica {
     }
   }
 
+  /** Votes, and votes again if a checkpoint voids that. */
+  void sendVote(Digest digest) {
+    openDigest = digest;
+    sendCall(new WormholeCall.Vote(view.number(), checkpointIndex, digest));
+  }
+
   void onNotice(WormholeNotice notice) {
     if (notice instanceof WormholeNotice.Welcome welcome) {
       joinIndex = welcome.viewIndex();
@@ -51,9 +59,13 @@ final class ScriptedReplica {
       assertThat(entry.index()).isEqualTo(++lastIndex);
       if (entry instanceof LogEntry.ViewCommitted committed) {
         view = committed.view();
-        Arrays.fill(nextNumbers, 0);
+      } else if (entry instanceof LogEntry.CheckpointCommitted committed) {
+        checkpointIndex = committed.checkpoint().index();
+        if (openDigest != null) {
+          sendVote(openDigest);
+        }
       } else if (entry instanceof LogEntry.BatchCommitted batch) {
-        nextNumbers[batch.lane()] = batch.number() + 1;
+        openDigest = batch.digest().equals(openDigest) ? null : openDigest;
       }
       if (lastIndex >= joinIndex && entry instanceof LogEntry.ViewCommitted && reportsSyncs) {
         sendCall(new WormholeCall.Synced(lastIndex));

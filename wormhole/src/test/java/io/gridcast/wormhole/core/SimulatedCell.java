@@ -10,11 +10,11 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -39,6 +40,7 @@ final class SimulatedCell {
   final Random random;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final Map<Integer, NavigableMap<Long, LogEntry>> entries = new TreeMap<>();
+  final Set<Digest> votedDigests = new HashSet<>();
   CellId cellId = new CellId(1);
   long nowNanos;
   boolean allowsHaltedHosts;
@@ -156,25 +158,21 @@ final class SimulatedCell {
         .count();
   }
 
-  /** Makes every replica of the group vote for the next number of {@code lane}. */
-  void voteForNextBatch(int group, int lane) {
+  /** Makes every replica of the group vote for a new digest. */
+  void voteForNextBatch(int group) {
+    Digest digest = new Digest(votedDigests.size(), 7, 7, 7);
+    votedDigests.add(digest);
     for (SimulatedHost host : getRunningHosts()) {
       ScriptedReplica replica = host.replicas.get(group);
       if (replica != null && replica.view.isMember(host.index)) {
-        long number = replica.nextNumbers[lane];
-        replica.sendCall(
-            new WormholeCall.Vote(
-                replica.view.number(),
-                lane,
-                number,
-                new Digest(replica.view.number(), lane, number, 0)));
+        replica.sendVote(digest);
       }
     }
   }
 
   void runTraffic(int group, long millis) {
     for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 5) {
-      voteForNextBatch(group, random.nextInt(2));
+      voteForNextBatch(group);
       runFor(5);
     }
   }

@@ -32,29 +32,9 @@ class VotingTest {
   }
 
   @Test
-  void rejectsSecondVoteForSameBatchNumber() {
-    sendVotes(0, DIGEST_A, 0);
-    sendVotes(0, DIGEST_B, 0, 1, 2, 3, 3);
-    assertThat(cell.countBatches(0)).isZero();
-    assertThat(cell.hosts.get(0).core.getStatus().groups().get(0).local().droppedCallCount())
-        .isEqualTo(1);
-  }
-
-  @Test
-  void commitsLaneInOrderAndIgnoresVotesBeyondWindow() {
-    sendVotes(Budgets.LANE_WINDOW, DIGEST_A, 0, 1, 2, 3);
-    for (int number = Budgets.LANE_WINDOW - 1; number > 0; number--) {
-      sendVotes(number, DIGEST_B, 0, 1, 2, 3);
-    }
-    assertThat(cell.countBatches(0)).isZero();
-    sendVotes(0, DIGEST_A, 0, 1, 2, 3);
-    assertThat(getCommittedDigests()).containsExactly(DIGEST_A, DIGEST_B, DIGEST_B, DIGEST_B);
-  }
-
-  @Test
   void viewVoidsOpenVotes() {
     sendVotes(0, DIGEST_A, 0, 1, 2);
-    Vote oldVote = new Vote(cell.getGroup(0).view().number(), 0, 0, DIGEST_A);
+    Vote oldVote = new Vote(cell.getGroup(0).view().number(), 0, DIGEST_A);
     cell.hosts.get(6).core.onReplicaExited(0, 1);
     cell.runFor(1000);
     cell.getReplica(0, 3).sendCall(oldVote);
@@ -67,54 +47,54 @@ class VotingTest {
     ScriptedReplica old = cell.getReplica(0, 6);
     cell.hosts.get(6).core.onReplicaExited(0, 1);
     cell.runFor(1000);
-    old.sendCall(new Vote(cell.getGroup(0).view().number(), 0, 0, DIGEST_A));
+    old.sendCall(new Vote(cell.getGroup(0).view().number(), 0, DIGEST_A));
     sendVotes(0, DIGEST_A, 0, 1, 2);
     assertThat(cell.countBatches(0)).isZero();
   }
 
   @Test
-  void commitsDirectVotesByDigestOnce() {
-    sendDirectVotes(0, DIGEST_A, 0, 1, 2, 2);
-    sendDirectVotes(0, DIGEST_B, 0, 1, 2, 3);
+  void commitsVotesByDigestOnce() {
+    sendVotes(0, DIGEST_A, 0, 1, 2, 2);
+    sendVotes(0, DIGEST_B, 0, 1, 2, 3);
     assertThat(getCommittedDigests()).containsExactly(DIGEST_B);
-    sendDirectVotes(0, DIGEST_B, 0, 1, 2, 3, 4, 5, 6);
-    sendDirectVotes(0, DIGEST_A, 6);
+    sendVotes(0, DIGEST_B, 0, 1, 2, 3, 4, 5, 6);
+    sendVotes(0, DIGEST_A, 6);
     assertThat(getCommittedDigests()).containsExactly(DIGEST_B, DIGEST_A);
   }
 
   @Test
-  void checkpointVoidsDirectVotes() {
-    sendDirectVotes(0, DIGEST_A, 0, 1, 2);
+  void checkpointVoidsVotes() {
+    sendVotes(0, DIGEST_A, 0, 1, 2);
     for (int slot = 0; slot < 4; slot++) {
       cell.getReplica(0, slot)
           .sendCall(new WormholeCall.CheckpointVote(new Checkpoint(1, DIGEST_B)));
     }
     cell.runFor(100);
-    sendDirectVotes(0, DIGEST_A, 3, 4, 5, 6);
-    sendDirectVotes(1, DIGEST_A, 4, 5, 6);
+    sendVotes(0, DIGEST_A, 3, 4, 5, 6);
+    sendVotes(1, DIGEST_A, 4, 5, 6);
     assertThat(cell.countBatches(0)).isZero();
-    sendDirectVotes(1, DIGEST_A, 0);
+    sendVotes(1, DIGEST_A, 0);
     assertThat(getCommittedDigests()).containsExactly(DIGEST_A);
   }
 
   @Test
-  void directVotesOfOneVoterDisplaceOnlyItsOwn() {
-    sendDirectVotes(0, DIGEST_A, 0, 1, 6);
+  void votesOfOneVoterDisplaceOnlyItsOwn() {
+    sendVotes(0, DIGEST_A, 0, 1, 6);
     for (int count = 0; count < Budgets.MAX_OPEN_VOTES; count++) {
-      sendDirectVotes(0, new Digest(count, 9, 9, 9), 6);
+      sendVotes(0, new Digest(count, 9, 9, 9), 6);
     }
-    sendDirectVotes(0, DIGEST_A, 2);
+    sendVotes(0, DIGEST_A, 2);
     assertThat(cell.countBatches(0)).isZero();
-    sendDirectVotes(0, DIGEST_A, 3);
+    sendVotes(0, DIGEST_A, 3);
     assertThat(getCommittedDigests()).containsExactly(DIGEST_A);
   }
 
   @Test
-  void limitsDirectVotesToVoteBudgetAndKeepsNewest() {
+  void limitsVotesToVoteBudgetAndKeepsNewest() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     for (int count = 1; count <= 8000; count++) {
       for (int slot = 0; slot < 4; slot++) {
-        cell.getReplica(0, slot).sendCall(createDirectVote(0, new Digest(count, 9, 9, 9)));
+        cell.getReplica(0, slot).sendCall(createVote(0, new Digest(count, 9, 9, 9)));
       }
       cell.runFor(count % 8 == 0 ? 1 : 0);
     }
@@ -127,13 +107,13 @@ class VotingTest {
   @Test
   void lateVotesNeitherCommitAgainNorDisplaceOpenVotes() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
-    sendDirectVotes(0, DIGEST_A, 0, 1, 2);
+    sendVotes(0, DIGEST_A, 0, 1, 2);
     for (int pass = 0; pass < 2; pass++) {
       for (int count = 0; count < 300; count++) {
-        sendDirectVotes(0, new Digest(count, 9, 9, 9), 0, 1, 2, 3);
+        sendVotes(0, new Digest(count, 9, 9, 9), 0, 1, 2, 3);
       }
     }
-    sendDirectVotes(0, DIGEST_A, 3);
+    sendVotes(0, DIGEST_A, 3);
     assertThat(getCommittedDigests()).hasSize(301).doesNotHaveDuplicates().endsWith(DIGEST_A);
   }
 
@@ -141,7 +121,7 @@ class VotingTest {
   void retransmitsLostVotes() {
     cell.lossFraction = 1;
     for (int slot = 0; slot < 4; slot++) {
-      cell.getReplica(0, slot).sendCall(createDirectVote(0, DIGEST_A));
+      cell.getReplica(0, slot).sendCall(createVote(0, DIGEST_A));
     }
     cell.runFor(2);
     cell.lossFraction = 0;
@@ -149,11 +129,10 @@ class VotingTest {
   }
 
   @Test
-  void sendsOnlyUncommittedDirectVotesToNewCoordinator() {
+  void sendsOnlyUncommittedVotesToNewCoordinator() {
     GroupStatus group = cell.getGroup(0);
     for (Digest digest : List.of(DIGEST_A, DIGEST_B)) {
-      Vote vote =
-          new Vote(group.view().number(), Vote.DIRECT_LANE, group.checkpointIndex(), digest);
+      Vote vote = new Vote(group.view().number(), group.checkpointIndex(), digest);
       cell.getRunningHosts().forEach(host -> host.replicas.get(0).sendCall(vote));
       cell.runFor(100);
       cell.getCoordinator().crash();
@@ -166,7 +145,7 @@ class VotingTest {
   @ValueSource(ints = {10, 10_000})
   void sendsOpenVotesOfAnyAgeToNewCoordinator(int ageMillis) {
     int coordinator = cell.getCoordinator().index;
-    Vote vote = createDirectVote(0, DIGEST_A);
+    Vote vote = createVote(0, DIGEST_A);
     for (int offset = 1; offset <= 3; offset++) {
       cell.getReplica(0, (coordinator + offset) % 7).sendCall(vote);
     }
@@ -174,19 +153,9 @@ class VotingTest {
     cell.getCoordinator().crash();
     cell.runFor(200);
 
-    sendDirectVotes(0, DIGEST_A, (coordinator + 4) % 7);
+    sendVotes(0, DIGEST_A, (coordinator + 4) % 7);
 
     assertThat(cell.countBatches(0)).isEqualTo(1);
-  }
-
-  @Test
-  void limitsLaneToVoteBudget() {
-    for (int millis = 0; millis < 2000; millis++) {
-      cell.voteForNextBatch(0, 0);
-      cell.runFor(1);
-    }
-    assertThat(cell.countBatches(0))
-        .isBetween(900L, 2L * Budgets.LANE_VOTES_PER_SECOND + Budgets.LANE_VOTE_BURST);
   }
 
   @Test
@@ -197,7 +166,7 @@ class VotingTest {
     SimulatedHost coordinator = narrow.getCoordinator();
     long sentBytes = coordinator.sentBytes;
     for (int step = 0; step < 7000; step++) {
-      narrow.voteForNextBatch(step % 10, step % 7);
+      narrow.voteForNextBatch(step % 10);
       narrow.runFor(step % 7 == 0 ? 1 : 0);
     }
     assertThat(coordinator.sentBytes - sentBytes).isBetween(100_000L, 400_000L);
@@ -301,10 +270,10 @@ class VotingTest {
   private void runUntilThrottled() {
     cell.hosts.forEach(host -> host.replicas.get(0).checkpointing = false);
     while (!cell.getGroup(0).throttled()) {
-      for (int lane = 0; lane < 7; lane++) {
-        cell.voteForNextBatch(0, lane);
+      for (int count = 0; count < 200; count++) {
+        cell.voteForNextBatch(0);
       }
-      cell.runFor(2);
+      cell.runFor(60);
     }
   }
 
@@ -322,23 +291,15 @@ class VotingTest {
     return cell.getGroup(0).lastIndex() - lastIndex;
   }
 
-  private void sendVotes(long number, Digest digest, int... slots) {
+  private void sendVotes(long checkpointIndex, Digest digest, int... slots) {
     for (int slot : slots) {
-      cell.getReplica(0, slot)
-          .sendCall(new Vote(cell.getGroup(0).view().number(), 0, number, digest));
+      cell.getReplica(0, slot).sendCall(createVote(checkpointIndex, digest));
     }
     cell.runFor(100);
   }
 
-  private void sendDirectVotes(long checkpointIndex, Digest digest, int... slots) {
-    for (int slot : slots) {
-      cell.getReplica(0, slot).sendCall(createDirectVote(checkpointIndex, digest));
-    }
-    cell.runFor(100);
-  }
-
-  private Vote createDirectVote(long checkpointIndex, Digest digest) {
-    return new Vote(cell.getGroup(0).view().number(), Vote.DIRECT_LANE, checkpointIndex, digest);
+  private Vote createVote(long checkpointIndex, Digest digest) {
+    return new Vote(cell.getGroup(0).view().number(), checkpointIndex, digest);
   }
 
   private List<Digest> getCommittedDigests() {

@@ -1,7 +1,5 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.config.ReplicaEndpoint;
-import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.BootClock;
@@ -13,7 +11,9 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.api.WormholeCall.Vote;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -21,11 +21,13 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -42,17 +44,24 @@ final class CommitBenchmark {
 
   private static final class Group {
     final List<Connection> connections = new ArrayList<>();
+    final Queue<Digest> waitingDigests = new ArrayDeque<>();
     final Map<Digest, Integer> deliveryCounts = new HashMap<>();
-    
   }
 
-  private static final class Connection { final ByteBuffer input = ByteBuffer.allocate(1 << 16); final ByteBuffer output = ByteBuffer.allocate(1 << 20);
-Group group; SocketChannel socket; long viewNumber; long checkpointIndex; }
+  private static final class Connection {
+    final ByteBuffer input = ByteBuffer.allocate(1 << 16);
+    final ByteBuffer output = ByteBuffer.allocate(1 << 20);
+    Group group;
+    SocketChannel socket;
+    long viewNumber;
+    long checkpointIndex;
+  }
 
   private final Selector selector = Selector.open();
   private final List<Group> groups = new ArrayList<>();
   private final List<Long> latencyMicros = new ArrayList<>();
-  private final List<Connection> unflushedConnections = new ArrayList<>(); private final Random random = new Random(1);
+  private final List<Connection> unflushedConnections = new ArrayList<>();
+  private final Random random = new Random(1);
 
   private CommitBenchmark() throws IOException {}
 
@@ -116,29 +125,44 @@ Group group; SocketChannel socket; long viewNumber; long checkpointIndex; }
   private void connectGroup(ProcessCell cell, int groupId) throws Exception {
     Group group = new Group();
     groups.add(group);
-    
+
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path path = cell.configs.get(host).getReplicaSocket(new ReplicaEndpoint(groupId, 0));
-      Connection connection = new Connection(); connection.group = group; group.connections.add(connection);
-ProcessCell.waitUntil(() -> { connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path)); return true; });
-connection.socket.configureBlocking(false).register(selector, SelectionKey.OP_READ, connection);
-sendCall(connection, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
+      Connection connection = new Connection();
+      connection.group = group;
+      group.connections.add(connection);
+      ProcessCell.waitUntil(
+          () -> {
+            connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
+            return true;
+          });
+      connection
+          .socket
+          .configureBlocking(false)
+          .register(selector, SelectionKey.OP_READ, connection);
+      sendCall(
+          connection, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
     }
   }
 
-  /** Sends Poisson arrivals, and returns their sorted latencies.  */
+  /** Sends Poisson arrivals, and returns their sorted latencies. */
   private List<Long> runLoad(int rate, int seconds) throws IOException {
     latencyMicros.clear();
+    groups.forEach(group -> group.waitingDigests.clear());
     long endNanos = BootClock.getNanos() + TimeUnit.SECONDS.toNanos(seconds);
     long arrivalNanos = rate == 0 ? endNanos : BootClock.getNanos();
     for (long nowNanos = BootClock.getNanos();
         nowNanos < endNanos;
         nowNanos = BootClock.getNanos()) {
-      for (; nowNanos >= arrivalNanos; arrivalNanos += 1 + (long) (random.nextExponential() * 1e9 / rate)) {
+      for (;
+          nowNanos >= arrivalNanos;
+          arrivalNanos += 1 + (long) (random.nextExponential() * 1e9 / rate)) {
         Group group = groups.get(random.nextInt(groups.size()));
-        Digest digest = new Digest(arrivalNanos, 0, 0, 0); group.deliveryCounts.put(digest, 0); group.connections.forEach(connection -> sendVote(connection, digest));
+        group.waitingDigests.add(new Digest(arrivalNanos, 0, 0, 0));
+        openBatch(group);
       }
-      flushCalls(); selector.selectNow(this::readNotices);
+      flushCalls();
+      selector.selectNow(this::readNotices);
     }
     return latencyMicros.stream().sorted().toList();
   }
@@ -165,21 +189,57 @@ sendCall(connection, new WormholeCall.Hello(new VerificationKey(new Digest(host,
   }
 
   private void onNotice(Connection connection, WormholeNotice notice) {
-Map<Digest, Integer> deliveryCounts = connection.group.deliveryCounts;
-if (notice instanceof LogEntry.ViewCommitted entry) { connection.viewNumber = entry.view().number(); sendCall(connection, new WormholeCall.Synced(entry.index()));
-} else if (notice instanceof LogEntry.CheckpointCommitted entry) { connection.checkpointIndex = entry.checkpoint().index(); deliveryCounts.keySet().forEach(digest -> sendVote(connection, digest));
-} else if (notice instanceof LogEntry.BatchCommitted entry) {
-deliveryCounts.computeIfPresent(entry.digest(), (digest, count) -> count + 1);
-if (deliveryCounts.remove(entry.digest(), Thresholds.QUORUM)) { latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000); } }
-if (notice instanceof LogEntry entry && entry.index() % Budgets.CHECKPOINT_INTERVAL_ENTRIES == 0) { sendCall(connection, new WormholeCall.CheckpointVote(new Checkpoint(entry.index(), Digest.ZERO))); } }
+    Map<Digest, Integer> deliveryCounts = connection.group.deliveryCounts;
+    if (notice instanceof LogEntry.ViewCommitted entry) {
+      connection.viewNumber = entry.view().number();
+      sendCall(connection, new WormholeCall.Synced(entry.index()));
+    } else if (notice instanceof LogEntry.CheckpointCommitted entry) {
+      connection.checkpointIndex = entry.checkpoint().index();
+      deliveryCounts.keySet().forEach(digest -> sendVote(connection, digest));
+    } else if (notice instanceof LogEntry.BatchCommitted entry) {
+      deliveryCounts.computeIfPresent(entry.digest(), (digest, count) -> count + 1);
+      if (deliveryCounts.remove(entry.digest(), Thresholds.QUORUM)) {
+        latencyMicros.add((BootClock.getNanos() - entry.digest().word0()) / 1000);
+        openBatch(connection.group);
+      }
+    }
+    if (notice instanceof LogEntry entry
+        && entry.index() % Budgets.CHECKPOINT_INTERVAL_ENTRIES == 0) {
+      sendCall(
+          connection, new WormholeCall.CheckpointVote(new Checkpoint(entry.index(), Digest.ZERO)));
+    }
+  }
 
-private void sendVote(Connection connection, Digest digest) { sendCall(connection, new Vote(connection.viewNumber, Vote.DIRECT_LANE, connection.checkpointIndex, digest)); }
+  /** Like a replica, it keeps its open batches within the tally's room. */
+  private void openBatch(Group group) {
+    if (!group.waitingDigests.isEmpty()
+        && group.deliveryCounts.size() < Budgets.MAX_OPEN_VOTES / 4) {
+      Digest digest = group.waitingDigests.remove();
+      group.deliveryCounts.put(digest, 0);
+      group.connections.forEach(connection -> sendVote(connection, digest));
+    }
+  }
 
-private void sendCall(Connection connection, WormholeCall call) { if (connection.output.position() == 0) { unflushedConnections.add(connection); } connection.output.put(call.encodeFrame()); }
+  private void sendVote(Connection connection, Digest digest) {
+    sendCall(connection, new Vote(connection.viewNumber, connection.checkpointIndex, digest));
+  }
 
-private void flushCalls() {
-for (Connection connection : unflushedConnections) { try { connection.socket.write(connection.output.flip()); connection.output.compact(); } catch (IOException e) { connection.output.clear(); // That wormhole was killed.
-} }
-unflushedConnections.removeIf(connection -> connection.output.position() == 0); }
+  private void sendCall(Connection connection, WormholeCall call) {
+    if (connection.output.position() == 0) {
+      unflushedConnections.add(connection);
+    }
+    connection.output.put(call.encodeFrame());
+  }
+
+  private void flushCalls() {
+    for (Connection connection : unflushedConnections) {
+      try {
+        connection.socket.write(connection.output.flip());
+        connection.output.compact();
+      } catch (IOException e) {
+        connection.output.clear(); // That wormhole was killed.
+      }
+    }
+    unflushedConnections.removeIf(connection -> connection.output.position() == 0);
+  }
 }
-

@@ -109,13 +109,12 @@ final class TrainingWormhole {
       sendNotice(socket, new WormholeNotice.Certificate(certificate.signWith(identity)));
     } else if (call instanceof WormholeCall.Vote vote) {
       if (vote.viewNumber() == view.number()
-          && vote.number() == checkpoint.index()
+          && vote.checkpointIndex() == checkpoint.index()
           && addVote(slot, vote)) {
         votersByVote.remove(vote);
 
         commitEntry(
-            new LogEntry.BatchCommitted(
-                log.size() + 1L, getTimestampMicros(), vote.lane(), vote.number(), vote.digest()));
+            new LogEntry.BatchCommitted(log.size() + 1L, getTimestampMicros(), vote.digest()));
       }
     } else if (call instanceof WormholeCall.CheckpointVote vote
         && addVote(slot, vote)

@@ -13,15 +13,16 @@ import java.util.Set;
  * Counts one group's open votes by digest. It keeps each voter's newest votes, so a hostile voter
  * displaces only its own.
  */
-final class DirectTally {
-  private final CommandQueue queue;
+final class VoteTally {
+
   private final List<Set<Digest>> digestsByVoter = new ArrayList<>();
 
   /** The digests that are queued for the log or appended to it, and not yet applied. */
   private final Set<Digest> decidedDigests = new HashSet<>();
 
-  DirectTally(CommandQueue queue) {
-    this.queue = queue;
+  private long voidIndex;
+
+  VoteTally() {
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       digestsByVoter.add(new LinkedHashSet<>());
     }
@@ -30,9 +31,14 @@ final class DirectTally {
   /**
    * Takes an open vote. A repeated one checks the quorum again, as the queue may have been full.
    */
-  void addVote(int voter, Command.Batch batch) {
-    Digest digest = batch.vote().digest();
-    if (decidedDigests.contains(digest)) {
+  void addVote(int voter, Command.Batch batch, CommandQueue queue) {
+    if (batch.voidIndex() > voidIndex) {
+      voidIndex = batch.voidIndex();
+      decidedDigests.clear();
+      digestsByVoter.forEach(Set::clear);
+    }
+    Digest digest = batch.digest();
+    if (batch.voidIndex() < voidIndex || decidedDigests.contains(digest)) {
       return;
     }
     Set<Digest> digests = digestsByVoter.get(voter);
@@ -49,15 +55,12 @@ final class DirectTally {
     }
   }
 
-  void onCommitted(Digest digest) {
-    decidedDigests.remove(digest);
-    for (Set<Digest> digests : digestsByVoter) {
-      digests.remove(digest);
+  void onApplied(Command.Batch batch) {
+    if (batch.voidIndex() == voidIndex) {
+      decidedDigests.remove(batch.digest());
+      for (Set<Digest> digests : digestsByVoter) {
+        digests.remove(batch.digest());
+      }
     }
-  }
-
-  void clear() {
-    decidedDigests.clear();
-    digestsByVoter.forEach(Set::clear);
   }
 }
