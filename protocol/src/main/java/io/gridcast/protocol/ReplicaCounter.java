@@ -31,5 +31,7 @@ public enum ReplicaCounter {
   REJECTED_STATE,
   ACCUSATIONS,
   /** Votes for a request as a batch of its own. */
-  DIRECT_VOTES
+  DIRECT_VOTES,
+  /** Heap bytes that the ordering thread has allocated. */
+  ALLOCATED_BYTES
 }

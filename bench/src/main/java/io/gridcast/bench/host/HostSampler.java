@@ -43,6 +43,8 @@ final class HostSampler {
   private final Map<Integer, Long> measuredGroupBytes = new TreeMap<>();
   private @Nullable WormholeStatus previousStatus;
   private long previousStatusSecond;
+  private long allocatedBytes;
+  private long appliedMessageCount;
 
   HostSampler(HostContext context, Predicate<IncarnationId> isAttacked) {
     this.context = context;
@@ -69,7 +71,7 @@ final class HostSampler {
                 meter.getReplicaCpuMillis() - replicaCpuMillis,
                 meter.getWormholeCpuMillis() - wormholeCpuMillis,
                 controlBytes,
-                status == null ? 0 : updateCounters(status),
+                status == null ? 0 : updateCounters(status, isMeasured(second)),
                 status == null ? 0 : status.lateness().maxMicros(),
                 status == null ? 0 : status.lateness().maxSyncMicros(),
                 status == null
@@ -108,12 +110,13 @@ final class HostSampler {
     Objects.requireNonNull(lastStatus.get())
         .ifPresent(
             status -> {
-              updateCounters(status);
+              updateCounters(status, false);
               // A member that joined a moment ago has not reported yet.
               recordDigests(status, group -> group.local().appliedIndex() > 0);
             });
     counters.values().forEach(context.journal()::append);
     context.journal().append(new HostRecord.GroupControlBytes(measuredGroupBytes));
+    context.journal().append(new HostRecord.Allocation(allocatedBytes, appliedMessageCount));
   }
 
   private boolean isCaughtUp(WormholeStatus status, Map<Integer, Long> committedIndexes) {
@@ -132,13 +135,17 @@ final class HostSampler {
   private long countControlBytes(WormholeStatus status, long second) {
     WormholeStatus baseline =
         previousStatus != null && previousStatus.pid() == status.pid() ? previousStatus : null;
-    if (second > 0 && second <= Math.ceil(context.workload().durationSeconds())) {
+    if (isMeasured(second)) {
       addGroupBytes(status, 1);
       if (baseline != null) {
         addGroupBytes(baseline, -1);
       }
     }
     return status.channel().sentBytes() - (baseline == null ? 0 : baseline.channel().sentBytes());
+  }
+
+  private boolean isMeasured(long second) {
+    return second > 0 && second <= Math.ceil(context.workload().durationSeconds());
   }
 
   private void addGroupBytes(WormholeStatus status, int sign) {
@@ -148,7 +155,7 @@ final class HostSampler {
   }
 
   /** Keeps each replica's latest counters, and returns the bytes sent since the previous ones. */
-  private long updateCounters(WormholeStatus status) {
+  private long updateCounters(WormholeStatus status, boolean isMeasured) {
     Map<Integer, Long> backpressureCounts = new HashMap<>();
     status
         .replicas()
@@ -172,11 +179,20 @@ final class HostSampler {
       sentBytes += getNetworkBytes(current);
       if (previous != null && previous.replica().equals(current.replica())) {
         sentBytes -= getNetworkBytes(previous);
+        if (isMeasured && isCorrectMember(group)) {
+          countAllocation(current, 1);
+          countAllocation(previous, -1);
+        }
       } else if (previous != null) {
         context.journal().append(previous);
       }
     }
     return sentBytes;
+  }
+
+  private void countAllocation(Counters sample, int sign) {
+    allocatedBytes += sign * sample.getValue(ReplicaCounter.ALLOCATED_BYTES);
+    appliedMessageCount += sign * sample.getValue(ReplicaCounter.APPLIED_MESSAGES);
   }
 
   private static long getNetworkBytes(Counters counters) {

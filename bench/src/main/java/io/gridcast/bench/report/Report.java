@@ -35,6 +35,7 @@ public record Report(
     double cpuMsPerMessage,
     double wormholeCpuMsPerMessage,
     double replicaPssMib,
+    double allocatedBytesPerMessage,
     double controlBytesPerS,
     double payloadBytesPerS,
     ControlChannel controlChannel,

@@ -186,6 +186,7 @@ public final class ReportBuilder {
             / completedCount,
         resources.sumUsage(Usage::wormholeCpuMillis) / completedCount,
         resources.computeMedianPssMib(),
+        resources.computeAllocatedBytesPerMessage(),
         resources.sumUsage(Usage::controlBytes) / seconds,
         (resources.sumUsage(Usage::payloadBytes) + clientBytes) / seconds,
         resources.describeControlChannel(),

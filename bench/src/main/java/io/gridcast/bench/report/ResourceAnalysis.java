@@ -45,6 +45,12 @@ final class ResourceAnalysis {
     return samples.isEmpty() ? 0 : samples.get(samples.size() / 2) / KIB_PER_MIB;
   }
 
+  double computeAllocatedBytesPerMessage() {
+    List<HostRecord.Allocation> hosts = results.listRecords(HostRecord.Allocation.class);
+    return (double) hosts.stream().mapToLong(HostRecord.Allocation::byteCount).sum()
+        / Math.max(1, hosts.stream().mapToLong(HostRecord.Allocation::messageCount).sum());
+  }
+
   Report.ControlChannel describeControlChannel() {
     Map<Integer, Long> groupBytes = new HashMap<>();
     for (HostRecord.GroupControlBytes host :

@@ -76,15 +76,7 @@ public final class TextReport {
             + " hostile or failed, "
             + report.exclusions().correct()
             + " correct");
-    figures.put(
-        "cost",
-        String.format(
-            Locale.ROOT,
-            "%.3f ms CPU per message, %.0f MiB per replica, %.0f kB/s control, %.0f kB/s payload",
-            report.cpuMsPerMessage(),
-            report.replicaPssMib(),
-            report.controlBytesPerS() / 1000,
-            report.payloadBytesPerS() / 1000));
+    figures.put("cost", describeCost(report));
     Report.ControlChannel channel = report.controlChannel();
     figures.put(
         "longest stalls",
@@ -149,5 +141,17 @@ public final class TextReport {
         batches.proposed(),
         batches.hedged(),
         batches.fetched());
+  }
+
+  private static String describeCost(Report report) {
+    return String.format(
+        Locale.ROOT,
+        "%.3f ms CPU per message, %.0f MiB per replica, %.0f kB/s control, %.0f kB/s payload,"
+            + " %.0f bytes allocated per message",
+        report.cpuMsPerMessage(),
+        report.replicaPssMib(),
+        report.controlBytesPerS() / 1000,
+        report.payloadBytesPerS() / 1000,
+        report.allocatedBytesPerMessage());
   }
 }

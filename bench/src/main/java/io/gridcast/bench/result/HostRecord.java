@@ -12,6 +12,7 @@ import java.util.Map;
   @JsonSubTypes.Type(HostRecord.Start.class),
   @JsonSubTypes.Type(HostRecord.Usage.class),
   @JsonSubTypes.Type(HostRecord.GroupControlBytes.class),
+  @JsonSubTypes.Type(HostRecord.Allocation.class),
   @JsonSubTypes.Type(HostRecord.Resources.class),
   @JsonSubTypes.Type(HostRecord.Applied.class),
   @JsonSubTypes.Type(HostRecord.Counters.class),
@@ -48,6 +49,9 @@ public sealed interface HostRecord {
 
   /** By group, the control bytes that the host sent for it in the measured time. */
   record GroupControlBytes(Map<Integer, Long> bytes) implements HostRecord {}
+
+  /** What correct members allocated on their ordering threads and applied, in the measured time. */
+  record Allocation(long byteCount, long messageCount) implements HostRecord {}
 
   /** Totals over the host's processes, and the proportional set size of a few replicas. */
   record Resources(

@@ -66,6 +66,7 @@ class ReportBuilderTest {
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       hosts.add(new ArrayList<>());
       hosts.get(host).add(new HostRecord.Usage(0, 5000, 5000, 5000, 5000, 0, 0, 0));
+      hosts.get(host).add(new HostRecord.Allocation(1000L * host, 2));
       hosts.get(host).add(new HostRecord.Usage(1, 3, 1, 100, 200, 0, 0, 0));
       hosts
           .get(host)
@@ -78,6 +79,7 @@ class ReportBuilderTest {
   @Test
   void passesCorrectRunAndWritesEveryRequiredKey() throws IOException {
     Report report = buildReport("");
+    assertThat(report.allocatedBytesPerMessage()).isEqualTo(1500);
     assertThat(report.cpuMsPerMessage()).isEqualTo(7 * 4 / 14.0);
     assertThat(report.controlBytesPerS()).isEqualTo(70);
     assertThat(report.payloadBytesPerS()).isEqualTo(150);

@@ -1,6 +1,5 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
@@ -9,7 +8,6 @@ import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
-import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
@@ -21,7 +19,6 @@ import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -52,8 +49,6 @@ public final class ReplicaProcess {
   private @Nullable ReplicaHandler handler;
   private @Nullable CallMonitor callMonitor;
   private long nextReportNanos = Long.MAX_VALUE;
-  private long reportedSentBytes;
-  private DataFileWatcher.State reportedFileState = DataFileWatcher.State.INTACT;
 
   public ReplicaProcess(ReplicaLaunch launch) throws IOException {
     this.launch = launch;
@@ -128,10 +123,11 @@ public final class ReplicaProcess {
             version -> monitor.wrapApplication(version, applications.getApplication(version)));
     handler = core;
     network.listen(addresses.get(addressIndex), core);
+    ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
     orderingHandle.start(
         nowNanos -> {
           long deadlineNanos = core.poll(nowNanos);
-          runPeriodicTasks(network, wormhole, nowNanos);
+          runPeriodicTasks(counters, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
@@ -172,22 +168,12 @@ public final class ReplicaProcess {
     orderingHandle.wake();
   }
 
-  private void runPeriodicTasks(TlsNetwork network, WormholePort wormhole, long nowNanos) {
+  private void runPeriodicTasks(ProcessCounters counters, long nowNanos) {
     if (nowNanos < nextReportNanos) {
       return;
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     heapGovernor.collectIfDue(nowNanos);
-    if (fileWatcher.getState() != reportedFileState) {
-      reportedFileState = fileWatcher.getState();
-      wormhole.send(
-          new WormholeCall.CounterReport(
-              ReplicaCounter.DATA_FILE_STATE.ordinal(), reportedFileState.ordinal()));
-    }
-    if (network.getSentBytes() != reportedSentBytes) {
-      reportedSentBytes = network.getSentBytes();
-      wormhole.send(
-          new WormholeCall.CounterReport(ReplicaCounter.SENT_BYTES.ordinal(), reportedSentBytes));
-    }
+    counters.reportChanges(nowNanos);
   }
 }
