@@ -274,10 +274,6 @@ public final class ReplicaCore implements ReplicaHandler {
 
   /** Routes the peers' frames. */
   private final class PeerRouter implements Peers.Listener {
-    @Override
-    public void onPeerConnected(int slot) {
-      ordering.sendOpenBatches(slot);
-    }
 
     @Override
     public void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos) {

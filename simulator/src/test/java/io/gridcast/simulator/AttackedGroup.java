@@ -30,22 +30,19 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
-/**
- * A simulated group whose two preferred proposers can be ordered to attack, with honest clients'
- * latencies.
- */
+/** A simulated group whose members can be ordered to attack, with honest clients' latencies. */
 final class AttackedGroup {
   static final List<Integer> HOSTILE_SLOTS = List.of(0, 1);
 
-  private static final long SEED = 1;
   private static final long STEP_NANOS = 100_000;
   private static final int MESSAGES_PER_SECOND = 83;
-  private static final int CLIENT_COUNT = 6;
+  static final int CLIENT_COUNT = 6;
 
   final Scenario scenario;
   private final Map<SimulatedReplica, HostileReplica> hostileReplicas = new LinkedHashMap<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
-  private final SplittableRandom random = new SplittableRandom(SEED);
+  private final SplittableRandom random;
+  private final long seed;
 
   AttackedGroup(boolean hasDirectVotes) {
     this(hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
@@ -56,7 +53,13 @@ final class AttackedGroup {
   }
 
   AttackedGroup(CellSettings settings, int clientCount) {
-    scenario = new Scenario(settings);
+    this(settings, clientCount, 1);
+  }
+
+  AttackedGroup(CellSettings settings, int clientCount, long seed) {
+    this.seed = seed;
+    random = new SplittableRandom(seed);
+    scenario = new Scenario(settings, seed);
     scenario.group.setWrapperFactory(this::createHostileWrapper);
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
@@ -89,7 +92,7 @@ final class AttackedGroup {
                   isPartitioned,
                   slots,
                   MESSAGES_PER_SECOND,
-                  SEED));
+                  seed));
       replica.getProcess().requestPoll();
     }
   }
@@ -118,7 +121,7 @@ final class AttackedGroup {
                     process,
                     signer.getKey(),
                     slot -> scenario.group.getAddress(scenario.group.getAddressIndex(slot))),
-            SEED,
+            seed,
             List.of(tactic));
     process.setPoller(client::poll);
     process.requestPoll();
@@ -173,7 +176,15 @@ final class AttackedGroup {
   }
 
   /** Ascending simulated latencies. */
-  record BurstLatencies(long[] updateNanos, long[] commandNanos) {}
+  record BurstLatencies(long[] updateNanos, long[] commandNanos) {
+    long getUpdatePercentile(int percentile) {
+      return updateNanos[(updateNanos.length - 1) * percentile / 100];
+    }
+
+    long getMaxCommandNanos() {
+      return commandNanos[commandNanos.length - 1];
+    }
+  }
 
   /** Sends at Poisson times without awaiting results. One message in 20 is an urgent command. */
   BurstLatencies measureBurst(int messagesPerSecond, long durationNanos) {

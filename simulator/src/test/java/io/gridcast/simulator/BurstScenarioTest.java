@@ -10,7 +10,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** A burst that ends the direct votes, on disks whose syncs take 12 ms. Times are simulated. */
+/** A burst on disks whose syncs take 12 ms. Times are simulated. */
 class BurstScenarioTest {
   private static final int MESSAGES_PER_SECOND = 700;
 

@@ -2,14 +2,21 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,8 +29,8 @@ class DirectVoteScenarioTest {
     scenario.runTraffic(80, 3 * Nanos.SECOND);
 
     scenario.assertTimely();
-    assertThat(sumCounter(ReplicaCounter.DIRECT_VOTES)).isGreaterThan(7 * 200);
-    assertThat(sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
+    assertThat(scenario.sumCounter(ReplicaCounter.DIRECT_VOTES)).isGreaterThan(7 * 200);
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
   }
 
   @Test
@@ -34,7 +41,7 @@ class DirectVoteScenarioTest {
 
     assertThat(client.getReplies()).hasSize(3);
     assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
-    assertThat(sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
   }
 
   @Test
@@ -68,7 +75,72 @@ class DirectVoteScenarioTest {
     scenario.runTraffic(50, 2 * Nanos.SECOND);
 
     scenario.assertTimely();
-    assertThat(sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
+  }
+
+  @Test
+  void requestThatOvertakesItsPredecessorOnTheLinksNeedsNoProposal() {
+    RawClient client = scenario.createRawClient();
+    SignedRequest first = scenario.signUpdate(client, 1, 0);
+    client.sendRequest(Faults.ALL_HOSTS, scenario.signUpdate(client, 2, 0));
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+    client.sendRequest(Faults.ALL_HOSTS, first);
+    scenario.cell.runFor(10 * Nanos.MILLISECOND);
+
+    assertThat(client.getReplies()).hasSize(2 * Thresholds.SLOT_COUNT);
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isZero();
+  }
+
+  @Test
+  void requestsThatNeverCommitLeaveTallyRoomForOtherClientsAndCommands() {
+    SimulatedReplica voter = scenario.getReplica(0);
+    scenario.faults.partitionLinks(List.of(3, 4, 5, 6));
+    long initialVoteCount = voter.getCounter(ReplicaCounter.DIRECT_VOTES);
+    List<Long> voteCounts = new ArrayList<>();
+    for (int index = 0; index < 60; index++) {
+      RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100 + index));
+      for (int session = 1; session <= 6; session++) {
+        client.sendRequest(List.of(0), client.signRequest(session, 1));
+      }
+      scenario.cell.runFor(10 * Nanos.MILLISECOND);
+      voteCounts.add(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount);
+    }
+    scenario
+        .workload
+        .getClients()
+        .get(2)
+        .submitMessage(
+            Operation.Kind.UPDATE,
+            TestMessage.Action.PUT,
+            0,
+            new byte[0],
+            SendOptions.DEFAULT.withUrgent(true));
+    scenario.cell.runFor(10 * Nanos.MILLISECOND);
+
+    assertThat(voteCounts).startsWith(4L, 8L).endsWith(196L);
+    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount).isEqualTo(197);
+  }
+
+  @Test
+  void requestsThatNeverCommitDoNotGrowTheBatchLogOfAnIdleGroup() {
+    SimulatedReplica voter = scenario.getReplica(0);
+    long initialVoteCount = voter.getCounter(ReplicaCounter.DIRECT_VOTES);
+    Operation message = new Operation(Operation.Kind.MULTICAST, new byte[65_536]);
+    for (int index = 0; index < 150; index++) {
+      RawClient client = scenario.createHostileClient(ClientId.ofSubstation(700 + 7 * index));
+      SignedRequest valid = client.signRequest(1, 1, message, message, message, message);
+      client.sendRequest(
+          List.of(0),
+          new SignedRequest(
+              valid.request(), valid.body(), valid.digest(), new byte[Signer.SIGNATURE_BYTES]));
+      scenario.cell.runFor(20 * Nanos.MILLISECOND);
+    }
+
+    assertThat(voter.getCounter(ReplicaCounter.DIRECT_VOTES) - initialVoteCount)
+        .as("32 MiB in batches of 256 KiB")
+        .isBetween(120L, 132L);
+    scenario.sendMessages(10);
+    scenario.assertTimely();
   }
 
   private void slowAllDisks() {
@@ -76,11 +148,5 @@ class DirectVoteScenarioTest {
       scenario.faults.slowDisk(host, 3 * Nanos.MILLISECOND);
     }
     scenario.runTraffic(50, Nanos.SECOND);
-  }
-
-  private long sumCounter(ReplicaCounter counter) {
-    return scenario.group.getReplicas().stream()
-        .mapToLong(replica -> replica.getCounter(counter))
-        .sum();
   }
 }

@@ -2,15 +2,25 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileClient;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ordering.EncodedBatch;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +37,104 @@ class OrderingAttackTest {
     long[] latencies = group.measureLatencies(3 * Nanos.SECOND);
 
     assertThat(latencies[latencies.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  @Test
+  void votersRefuseARevokedKey() {
+    Scenario scenario = new Scenario();
+    RawClient client = scenario.createRawClient();
+    RawClient administrator = scenario.createHostileClient(new ClientId(Role.ADMINISTRATOR, 0));
+    administrator.sendRequest(
+        Faults.ALL_HOSTS,
+        administrator.signRequest(1, 1, new RosterEntry(client.getId(), 100, false).toOperation()));
+    scenario.waitUntil(
+        "the revocation", () -> administrator.getReplies().size() == Thresholds.SLOT_COUNT);
+    SignedRequest request = scenario.signUpdate(client, 1, 0);
+
+    Digest digest = scenario.injectProposal(6, Faults.ALL_HOSTS, request);
+    client.sendRequest(Faults.ALL_HOSTS, request);
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+
+    assertThat(scenario.countCommits(digest) + scenario.countCommits(request.digest())).isZero();
+    assertThat(client.getReplies())
+        .extracting(ReplicaFrame.Reply::status)
+        .containsOnly(ReplicaFrame.Status.REVOKED);
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+  }
+
+  @Test
+  void proposalInAnotherMembersNameGetsNoVote() {
+    Scenario scenario = new Scenario();
+    SignedRequest request = scenario.signUpdate(scenario.createRawClient(), 1, 0);
+
+    Digest digest =
+        scenario.injectProposal(6, Faults.ALL_HOSTS, scenario.createProposal(0, request));
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+
+    assertThat(scenario.countCommits(digest)).isZero();
+    assertThat(scenario.getReplica(1).getCounter(ReplicaCounter.REJECTED_MALFORMED)).isOne();
+  }
+
+  @Test
+  void batchesThatNeverCommitBlockOnlyTheirProposerUntilItIsRebuilt() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
+    RawClient client = scenario.createRawClient(6);
+    SignedRequest request = scenario.signUpdate(client, 1, 0);
+    // Each member gets other batches, with an index that no void reaches.
+    for (int count = 0; count < 6 * 6; count++) {
+      scenario.injectProposal(
+          6,
+          List.of(count % 6),
+          EncodedBatch.createProposal(6, 1_000_000 + count, List.of(request)));
+    }
+    List<Digest> digests = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      digests.add(
+          scenario.injectProposal(
+              6,
+              Faults.ALL_HOSTS,
+              EncodedBatch.createProposal(6, 2_000_000 + count, List.of(request))));
+    }
+    scenario.runTraffic(80, 2 * Nanos.SECOND);
+
+    scenario.assertTimely();
+    assertThat(digests).allMatch(digest -> scenario.countCommits(digest) == 0);
+    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.REJECTED_DUPLICATE))
+        .as("batches beyond the buffer")
+        .isGreaterThan(8);
+    scenario.rebuildSlot(6);
+    client.sendRequest(List.of(6), request);
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+    assertThat(client.getReplies()).hasSize(1);
+  }
+
+  @Test
+  void proposalFromBeforeAVoidGetsNoVote() {
+    Scenario scenario = new Scenario();
+    EncodedBatch batch =
+        scenario.createProposal(6, scenario.signUpdate(scenario.createRawClient(), 1, 0));
+    scenario.runTraffic(80, 2 * Nanos.SECOND);
+
+    scenario.injectProposal(6, Faults.ALL_HOSTS, batch);
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+
+    assertThat(scenario.countCommits(batch.digest())).isZero();
+  }
+
+  @Test
+  void proposerWithManyAccomplicesGetsOnlyItsRateOfBatches() {
+    AttackedGroup group = new AttackedGroup(true);
+    group.startAttack(List.of(0), Attack.createDefault(AttackKind.EQUIVOCATE));
+    for (int index = 0; index < 12; index++) {
+      group.startHostileClient(index, HostileClient.Tactic.SPLIT);
+    }
+    long initialFetchCount = group.scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES);
+
+    group.measureLatencies(2 * Nanos.SECOND);
+
+    // Three members fetch each: 250 a second, and the burst.
+    assertThat((group.scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES) - initialFetchCount) / 3)
+        .isBetween(100L, 2 * 250L + 180);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.simulator.check.HistoryChecker;
@@ -34,7 +35,7 @@ import java.util.function.BooleanSupplier;
 /** A scripted run. Every invariant of a random run is checked while it runs. */
 final class Scenario {
   static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
-  private static final long SEED = 1;
+
   private static final long TIMEOUT_NANOS = 120 * Nanos.SECOND;
 
   final Environment environment;
@@ -42,12 +43,14 @@ final class Scenario {
   final Faults faults;
   final SimulatedGroup group;
   final Workload workload;
+  private final long seed;
 
   /** Boots a cell, and waits until all slots are members and all clients have a lease. */
-  Scenario(CellSettings settings) {
+  Scenario(CellSettings settings, long seed) {
+    this.seed = seed;
     Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
     environment =
-        new Environment(settings, new SeededRandom(SEED), traceLevel, System.out::println);
+        new Environment(settings, new SeededRandom(seed), traceLevel, System.out::println);
     cell = new Cell(environment);
     faults = new Faults(cell);
     group = cell.getGroup(0);
@@ -56,6 +59,10 @@ final class Scenario {
     waitUntil(
         "leases",
         () -> workload.getClients().stream().allMatch(client -> client.getStatus().leased()));
+  }
+
+  Scenario(CellSettings settings) {
+    this(settings, 1);
   }
 
   Scenario() {
@@ -75,7 +82,7 @@ final class Scenario {
   void waitUntil(String description, BooleanSupplier condition) {
     if (!cell.runUntil(condition, TIMEOUT_NANOS)) {
       throw Invariant.CONVERGENCE.createViolation(
-          "seed=%d timed out waiting for %s%s", SEED, description, cell.describeState());
+          "seed=%d timed out waiting for %s%s", seed, description, cell.describeState());
     }
   }
 
@@ -123,6 +130,10 @@ final class Scenario {
                 .isPresent());
   }
 
+  long sumCounter(ReplicaCounter counter) {
+    return group.getReplicas().stream().mapToLong(replica -> replica.getCounter(counter)).sum();
+  }
+
   long getCoverage(String name) {
     return environment.getCoverage().getOrDefault(name, 0L);
   }
@@ -153,6 +164,12 @@ final class Scenario {
   RawClient createRawClient(int firstProposer) {
     return RawClient.createWithNewKey(
         environment, group, ClientId.ofSubstation(7 * Thresholds.SLOT_COUNT + firstProposer));
+  }
+
+  /** Creates a client whose messages the checkers do not know. */
+  RawClient createHostileClient(ClientId id) {
+    group.getHistory().addHostileClient(id);
+    return RawClient.createWithNewKey(environment, group, id);
   }
 
   /** Signs an update of the client from {@link #createRawClient}, in session 1. */

@@ -6,18 +6,18 @@ import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.runtime.Nanos;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Attack mixes with round trips of 10 to 20 ms, in simulated time with seed 1. */
+/** Attack mixes with round trips of 10 to 20 ms, in simulated time. */
 class WideAreaAttackTest {
   private static final CellSettings SETTINGS = CellSettings.DEFAULT.withRoundTripMillis(20);
 
   @ParameterizedTest
-  @CsvSource({"SLOW,CENSOR", "EQUIVOCATE,LIE"})
-  void keepsTheMedianAndMeetsTheDeadline(AttackKind first, AttackKind second) {
-    AttackedGroup group = new AttackedGroup(SETTINGS);
+  @CsvSource({"SLOW,CENSOR,1", "SLOW,CENSOR,6", "EQUIVOCATE,LIE,1", "EQUIVOCATE,LIE,7"})
+  void keepsTheMedianAndMeetsTheDeadline(AttackKind first, AttackKind second, long seed) {
+    AttackedGroup group = new AttackedGroup(SETTINGS, AttackedGroup.CLIENT_COUNT, seed);
     long[] normalNanos = group.measureLatencies(2 * Nanos.SECOND);
     group.startAttack(
         AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
@@ -30,9 +30,10 @@ class WideAreaAttackTest {
     assertThat(attackedNanos[attackedNanos.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
   }
 
-  @Test
-  void meetsTheDeadlineInABurstWithSlowMembers() {
-    AttackedGroup group = new AttackedGroup(SETTINGS, 14);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 6, 7})
+  void meetsTheDeadlineInABurstWithSlowMembers(long seed) {
+    AttackedGroup group = new AttackedGroup(SETTINGS, 14, seed);
     group.startAttack(
         AttackedGroup.HOSTILE_SLOTS,
         Attack.createDefault(AttackKind.SLOW),

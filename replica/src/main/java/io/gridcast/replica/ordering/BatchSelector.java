@@ -96,7 +96,7 @@ final class BatchSelector {
   /** Members vote for a proposer's batches in order, so they normally commit in order too. */
   private boolean isInOrder(PendingRequest pending) {
     return pending.predecessor == null
-        ? sessions.getSequenceStatus(pending.signed.request()) == Sessions.SequenceStatus.NEXT
+        ? pending.isNext(sessions)
         : pending.predecessor.state == State.PROPOSED;
   }
 }

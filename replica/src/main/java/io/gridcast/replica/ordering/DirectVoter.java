@@ -77,7 +77,7 @@ final class DirectVoter {
   private boolean isInOrder(PendingRequest pending) {
     PendingRequest predecessor = pending.predecessor;
     return predecessor == null
-        ? sessions.getSequenceStatus(pending.signed.request()) == Sessions.SequenceStatus.NEXT
+        ? pending.isNext(sessions)
         : predecessor.vote == Vote.OPEN || predecessor.vote == Vote.COMMITTED;
   }
 }

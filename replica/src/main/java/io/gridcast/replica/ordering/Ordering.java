@@ -3,7 +3,6 @@ package io.gridcast.replica.ordering;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
@@ -93,20 +92,13 @@ public final class Ordering {
     if (commits.offerBatch(signed.digest(), signed.body())) {
       directVoter.setVote(pending, Vote.COMMITTED);
     }
-    for (PendingRequest queued : pending.queue.requests) {
-      advanceRequest(queued, nowNanos);
-    }
+    advanceRequests(pending.queue.requests, nowNanos);
     return true;
   }
 
   public void addProposal(int slot, byte[] batch, long nowNanos) {
     Digest digest = Digest.compute(batch);
     proposalVoter.addProposal(slot, batch, digest, commits.offerBatch(digest, batch), nowNanos);
-  }
-
-  /** Sends this member's open proposals to a peer whose link has just opened. */
-  public void sendOpenBatches(int slot) {
-    proposer.sendOpenBatches(slot);
   }
 
   /** Takes an entry as it commits, and returns its batch if that is at hand. */
@@ -148,13 +140,7 @@ public final class Ordering {
     if (pending != null) {
       removeRequest(pending);
     }
-    for (PendingRequest successor : pool.getRequests(signed.request().getClient())) {
-      if (successor.state == State.EARLY && followsScheduled(successor, signed.request())) {
-        scheduleRequest(successor, nowNanos);
-      } else {
-        advanceRequest(successor, nowNanos);
-      }
-    }
+    advanceRequests(pool.getRequests(signed.request().getClient()), nowNanos);
     return pending == null ? -1 : nowNanos - pending.arrivalNanos;
   }
 
@@ -173,7 +159,7 @@ public final class Ordering {
     }
     if (schedule.countAnswered(answeredCount, timestampMicros)) {
       // Members saw these requests on both sides of the switch, so neither path may have a quorum.
-      pool.listRequests().forEach(pending -> advanceRequest(pending, nowNanos));
+      advanceRequests(pool.listRequests(), nowNanos);
       pool.listRequests().forEach(this::restartTimer);
     }
     answeredCount = 0;
@@ -189,7 +175,7 @@ public final class Ordering {
         (pending = pool.findFirstTimer()) != null
             && context.isDue(pending.timerNanos, nowNanos); ) {
       if (pending.state == State.DELAYED) {
-        advanceRequest(pending, nowNanos);
+        advanceRequests(pending.queue.requests, nowNanos);
       } else {
         takeTurn(pending, backlogStartNanos, nowNanos);
       }
@@ -231,17 +217,29 @@ public final class Ordering {
         schedule.getLocalNanos(schedule.directTime), schedule.getLocalNanos(schedule.proposalTime));
   }
 
-  /** Admits a delayed request once its client's debt is paid, and casts a vote that has waited. */
-  private void advanceRequest(PendingRequest pending, long nowNanos) {
-    if (pending.state != State.DELAYED) {
-      offerDirectVote(pending);
-      return;
+  /** Takes the step that each request has waited for, where that is possible now. */
+  private void advanceRequests(List<PendingRequest> requests, long nowNanos) {
+    for (int index = 0; index < requests.size(); index++) {
+      PendingRequest pending = requests.get(index);
+      if (pending.state == State.DELAYED) {
+        admitRequest(pending, nowNanos);
+      } else if (pending.state == State.EARLY
+          && (pending.predecessor == null
+              ? pending.isNext(sessions)
+              : pending.predecessor.state != State.EARLY)) {
+        scheduleRequest(pending, nowNanos);
+      } else {
+        offerDirectVote(pending);
+      }
     }
+  }
+
+  private void admitRequest(PendingRequest pending, long nowNanos) {
     long readyNanos = budgets.getReadyNanos(pending.queue.client);
     if (readyNanos <= nowNanos) {
       budgets.chargeClient(pending.signed, nowNanos);
       scheduleRequest(pending, nowNanos);
-    } else if (pending.timerNanos != readyNanos) {
+    } else if (pending.timerNanos <= nowNanos || pending.timerNanos == Long.MAX_VALUE) {
       pool.setState(pending, State.DELAYED, readyNanos);
     }
   }
@@ -301,12 +299,6 @@ public final class Ordering {
     } else if (batch.proposer() == context.getSlot() && pending.state == State.PROPOSED) {
       scheduleRequest(pending, nowNanos);
     }
-  }
-
-  private static boolean followsScheduled(PendingRequest pending, Request answered) {
-    return pending.predecessor == null
-        ? pending.hasPosition(answered, answered.sequence() + 1)
-        : pending.predecessor.state != State.EARLY;
   }
 
   private void handleVoid(long nowNanos) {

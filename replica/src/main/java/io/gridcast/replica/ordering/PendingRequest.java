@@ -3,6 +3,7 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.execution.Sessions;
 import org.jspecify.annotations.Nullable;
 
 /** A request from its client's own link, until it is answered. */
@@ -84,6 +85,10 @@ final class PendingRequest {
   boolean conflictsWith(SignedRequest other) {
     return hasPosition(other.request(), other.request().sequence())
         || signed.digest().equals(other.digest());
+  }
+
+  boolean isNext(Sessions sessions) {
+    return sessions.getSequenceStatus(signed.request()) == Sessions.SequenceStatus.NEXT;
   }
 
   int getByteCount() {

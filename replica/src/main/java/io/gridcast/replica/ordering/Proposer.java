@@ -79,10 +79,6 @@ final class Proposer {
     openBytes = 0;
   }
 
-  void sendOpenBatches(int slot) {
-    openBatches.values().forEach(batch -> peers.send(slot, batch.frame));
-  }
-
   void proposeBatches(long nowNanos) {
     // The byte limit leaves a voter's buffer room for batches whose commits it has not read.
     while (selector.hasRequests()

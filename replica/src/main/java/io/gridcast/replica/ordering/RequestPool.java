@@ -8,14 +8,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the pending requests, by client, by digest and by the expiry of their timers. */
 final class RequestPool {
   private final Map<ClientId, ClientQueue> queues = new HashMap<>();
   private final Map<Digest, PendingRequest> requests = new LinkedHashMap<>();
-  private final TreeSet<PendingRequest> timers = new TreeSet<>(RequestPool::compareTimers);
+  private final PriorityQueue<PendingRequest> timers =
+      new PriorityQueue<>(RequestPool::compareTimers);
   private long nextNumber;
   private long totalBytes;
 
@@ -37,7 +38,8 @@ final class RequestPool {
     ClientQueue queue = queues.computeIfAbsent(request.getClient(), ClientQueue::new);
     PendingRequest added =
         new PendingRequest(signed, queue, nextNumber++, isSoleRecipient, nowNanos);
-    for (PendingRequest other : queue.requests) {
+    for (int index = 0; index < queue.requests.size(); index++) {
+      PendingRequest other = queue.requests.get(index);
       if (other.hasPosition(request, request.sequence() - 1)) {
         added.predecessor = other;
       } else if (added.hasPosition(other.signed.request(), other.signed.request().sequence() - 1)) {
@@ -55,7 +57,8 @@ final class RequestPool {
     removed.queue.requests.remove(removed);
     requests.remove(removed.signed.digest());
     countRequest(removed, -1);
-    for (PendingRequest other : removed.queue.requests) {
+    for (int index = 0; index < removed.queue.requests.size(); index++) {
+      PendingRequest other = removed.queue.requests.get(index);
       if (other.predecessor == removed) {
         other.predecessor = null;
       }
@@ -68,9 +71,10 @@ final class RequestPool {
 
   /** Returns {@code signed} if it is pending, or another body with its sequence number. */
   @Nullable PendingRequest findConflicting(SignedRequest signed) {
-    for (PendingRequest pending : getRequests(signed.request().getClient())) {
-      if (pending.conflictsWith(signed)) {
-        return pending;
+    List<PendingRequest> queued = getRequests(signed.request().getClient());
+    for (int index = 0; index < queued.size(); index++) {
+      if (queued.get(index).conflictsWith(signed)) {
+        return queued.get(index);
       }
     }
     return null;
@@ -100,7 +104,7 @@ final class RequestPool {
 
   /** Returns the request whose timer expires first. */
   @Nullable PendingRequest findFirstTimer() {
-    return timers.isEmpty() ? null : timers.first();
+    return timers.peek();
   }
 
   /** An empty queue stays until this call, so that an active client's is not allocated anew. */

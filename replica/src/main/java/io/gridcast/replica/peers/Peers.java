@@ -33,7 +33,6 @@ public final class Peers implements LinkListener {
 
   /** Receives the peers' frames, other than those of the link itself. */
   public interface Listener {
-    void onPeerConnected(int slot);
 
     void onProposal(int slot, PeerFrame.Proposal proposal, long nowNanos);
 
@@ -305,9 +304,6 @@ public final class Peers implements LinkListener {
     peer.isOpen = true;
     link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
     detector.sendPing(peer, nowNanos);
-    if (!peer.isSuccessor) {
-      listener.onPeerConnected(peer.slot);
-    }
   }
 
   private static void send(Peer peer, byte[] frame) {
