@@ -9,6 +9,7 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
@@ -19,6 +20,8 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The fast path, and each way in which it hands a request to the proposers. */
 class DirectVoteScenarioTest {
@@ -44,13 +47,15 @@ class DirectVoteScenarioTest {
     assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isOne();
   }
 
-  @Test
-  void proposalRepeatsARequestThatHostileVotersCommitBeforeItsPredecessor() {
+  @ParameterizedTest
+  @CsvSource({"0,0", "65536,1"})
+  void requestThatCommitsBeforeItsPredecessorIsHeldOrProposed(
+      int paddingBytes, long expectedProposalCount) {
     List<SimulatedReplica> hostiles =
         List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
     RawClient client = scenario.createRawClient();
     SignedRequest first = scenario.signUpdate(client, 1, 0);
-    SignedRequest second = scenario.signUpdate(client, 2, 0);
+    SignedRequest second = scenario.signUpdate(client, 2, paddingBytes);
     Digest digest = second.digest();
 
     for (SimulatedReplica hostile : hostiles) {
@@ -59,7 +64,12 @@ class DirectVoteScenarioTest {
 
     client.sendRequest(List.of(0, 1), first);
     client.sendRequest(List.of(0, 1), second);
-    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+    scenario.cell.runFor(8 * Nanos.MILLISECOND);
+    client.sendRequest(List.of(2, 3), first);
+    scenario.cell.runFor(12 * Nanos.MILLISECOND);
+
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES))
+        .isEqualTo(expectedProposalCount);
 
     assertThat(scenario.countCommits(digest)).isOne();
     assertThat(client.getReplies().stream().map(ReplicaFrame.Reply::requestDigest).distinct())
@@ -141,6 +151,30 @@ class DirectVoteScenarioTest {
         .isBetween(120L, 132L);
     scenario.sendMessages(10);
     scenario.assertTimely();
+  }
+
+  @Test
+  void requestThatIsPendingAtASwitchWaitsForNoTimeoutOrHedge() {
+    Scenario switching = new Scenario(CellSettings.DEFAULT.withMaxDirectRequestsPerSecond(10));
+    RawClient client = switching.createRawClient();
+    RawClient other = switching.createRawClient(1);
+    client.sendRequest(Faults.ALL_HOSTS, switching.signUpdate(client, 1, 0));
+    other.sendRequest(Faults.ALL_HOSTS, switching.signUpdate(other, 1, 0));
+    switching.cell.runFor(300 * Nanos.MILLISECOND);
+
+    // It has too few direct votes when two more requests make the group busy.
+    client.sendRequest(List.of(0, 1, 2), switching.signUpdate(client, 2, 0));
+    other.sendRequest(Faults.ALL_HOSTS, switching.signUpdate(other, 2, 0));
+    other.sendRequest(Faults.ALL_HOSTS, switching.signUpdate(other, 3, 0));
+    switching.cell.runFor(10 * Nanos.MILLISECOND);
+    assertThat(client.getReplies()).hasSize(2 * Thresholds.SLOT_COUNT);
+
+    // Its first 3 proposers lack it when the next request ends the busy period.
+    switching.cell.runFor(300 * Nanos.MILLISECOND);
+    client.sendRequest(List.of(3, 4, 5, 6), switching.signUpdate(client, 3, 0));
+    other.sendRequest(Faults.ALL_HOSTS, switching.signUpdate(other, 4, 0));
+    switching.cell.runFor(10 * Nanos.MILLISECOND);
+    assertThat(client.getReplies()).hasSize(3 * Thresholds.SLOT_COUNT);
   }
 
   private void slowAllDisks() {

@@ -65,11 +65,13 @@ class ProposalScenarioTest {
   @Test
   void memberThatGetsProposalsAfterTheirCommitsNeitherHedgesNorThrottles() {
     SimulatedReplica distant = scenario.getReplica(1);
+    client.sendRequest(List.of(0, 1), scenario.signUpdate(client, 1, 0));
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
     Fault block =
         Faults.blockTraffic(
             scenario.environment.getLinks().getConditions(), List.of(0, 2, 3, 4, 5, 6), List.of(1));
     long proposalCount = distant.getCounter(ReplicaCounter.PROPOSED_BATCHES);
-    for (int sequence = 1; sequence <= 14; sequence++) {
+    for (int sequence = 2; sequence <= 14; sequence++) {
       client.sendRequest(List.of(0, 1), scenario.signUpdate(client, sequence, 0));
       scenario.cell.runFor(10 * Nanos.MILLISECOND);
     }

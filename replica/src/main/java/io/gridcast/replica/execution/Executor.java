@@ -57,6 +57,7 @@ public final class Executor {
   private final StateQuota quota;
   private final OperationRunner runner;
   private final AgreedLimits limits = new AgreedLimits();
+  private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
   private final WorkLedger ledger = new WorkLedger();
   private final HistoryHash history = new HistoryHash();
@@ -115,7 +116,7 @@ public final class Executor {
       ledger.startEntry(entry.timestampMicros());
       for (SignedRequest request : requests) {
         replayBytes += request.getEncodedSize();
-        applyRequest(request, batch, listener);
+        applyInOrder(request, batch, listener);
       }
     } else if (entry instanceof LogEntry.ViewCommitted change) {
       epochMicros = change.epochMicros();
@@ -151,6 +152,7 @@ public final class Executor {
    * Completes the state for a checkpoint. Its root then covers the whole history, so a fork shows.
    */
   public void sealCheckpoint() {
+    heldRequests.clear();
     sessions.flushChanges();
     streams.flushChanges();
     quota.flushChanges();
@@ -209,12 +211,27 @@ public final class Executor {
     return (timestampMicros + checkpointPhaseMicros) / checkpointIntervalMicros;
   }
 
+  /** Applies {@code committed} and its held successors, or holds it if it is early. */
+  private void applyInOrder(
+      SignedRequest committed, LogEntry.BatchCommitted entry, Listener listener) {
+    for (SignedRequest signed = committed;
+        signed != null;
+        signed = heldRequests.takeSuccessor(signed.request())) {
+      Sessions.SequenceStatus status = sessions.getSequenceStatus(signed.request());
+      if (status == Sessions.SequenceStatus.EARLY) {
+        heldRequests.offerRequest(signed);
+      }
+      if (status != Sessions.SequenceStatus.NEXT) {
+        return;
+      }
+      applyRequest(signed, entry, listener);
+    }
+  }
+
   private void applyRequest(
       SignedRequest signed, LogEntry.BatchCommitted entry, Listener listener) {
     Request request = signed.request();
-    if (sessions.getSequenceStatus(request) != Sessions.SequenceStatus.NEXT) {
-      return;
-    }
+
     List<Outcome> outcomes = new ArrayList<>(request.operations().size());
     ReplicaFrame.Status status;
     boolean isSessionless = RosterUpdate.isSessionless(request);
@@ -226,7 +243,6 @@ public final class Executor {
     if (isSessionless) {
       status = ReplicaFrame.Status.APPLIED;
       RosterUpdate.decodeEntries(request).forEach(sessions::applyRosterEntry);
-
     } else if (Expiry.hasPassed(
         request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
       status = ReplicaFrame.Status.EXPIRED;

@@ -306,6 +306,10 @@ public final class Ordering {
     proposalVoter.handleVoid();
     proposer.handleVoid(nowNanos);
     for (PendingRequest pending : pool.listRequests()) {
+      if (pending.vote == Vote.OPEN || pending.isCarried) {
+        pending.startNanos = nowNanos; // The void has cost it a round, and is no reason to hedge.
+        pending.isCarried = false;
+      }
       if (pending.vote == Vote.OPEN) {
         voter.addVote(pending.signed.digest(), pending.signed.body());
       }

@@ -161,7 +161,7 @@ final class ProposalVoter {
   private boolean offerProposal(Proposal proposal, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
-        || !context.isDue(getVoteNanos(batch, nowNanos), nowNanos)) {
+        || !context.isDue(getVoteNanos(proposal, nowNanos), nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -183,8 +183,9 @@ final class ProposalVoter {
     return true;
   }
 
-  /** Returns when the proposer of {@code batch} is within the allowances that the batch needs. */
-  private long getVoteNanos(Batch batch, long nowNanos) {
+  /** Returns when the proposer is within the allowances that {@code proposal} needs. */
+  private long getVoteNanos(Proposal proposal, long nowNanos) {
+    Batch batch = proposal.encoded.batch();
     Source source = sources[batch.proposer()];
     long readyNanos = source.batches.getReadyNanos();
     for (SignedRequest signed : batch.requests()) {
@@ -193,12 +194,14 @@ final class ProposalVoter {
               readyNanos,
               budgets.getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
     }
-    long needlessNanos =
-        source.needlessBatches.getReadyNanos() - OrderingLimits.VOTER_TOLERANCE_NANOS;
+    long needlessNanos = source.needlessBatches.getReadyNanos();
     if (needlessNanos > nowNanos) {
       needlessNanos = Math.min(needlessNanos, validator.getNeededNanos(batch));
     }
-    return Math.max(readyNanos - OrderingLimits.VOTER_TOLERANCE_NANOS, needlessNanos);
+    // A proposer in debt gets one batch at a time, and not a whole window.
+    boolean isOldest = proposal.equals(source.proposals.get(0));
+    return Math.max(
+        readyNanos - (isOldest ? OrderingLimits.VOTER_TOLERANCE_NANOS : 0), needlessNanos);
   }
 
   private void removeProposal(Proposal proposal) {

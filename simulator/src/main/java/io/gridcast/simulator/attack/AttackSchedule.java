@@ -129,7 +129,7 @@ public final class AttackSchedule {
     List<SimulatedReplica> hostiles = findHostileReplicas();
     int choice = random.nextInt(8);
     if (choice < 3 || hostiles.isEmpty()) {
-      // Clients rank the first slot highest, so it is the most useful one.
+      // The first slot proposes first for the clients of index 0, so it is the most useful one.
       int slot = random.nextBoolean(0.2) ? targetSlots.get(0) : random.chooseElement(targetSlots);
       random.shuffleElements(group.getReplicas(slot)).stream()
           .findFirst()

@@ -54,7 +54,11 @@ public record CellSettings(
 
   /** Returns these settings with every request in a proposal. */
   public CellSettings withoutDirectVotes() {
-    return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, 0);
+    return withMaxDirectRequestsPerSecond(0);
+  }
+
+  public CellSettings withMaxDirectRequestsPerSecond(int value) {
+    return copyWith(groupCount, rebuildIntervalMillis, networkDelayNanos, value);
   }
 
   /** Returns these settings with round trips of {@code maxRoundTripMillis / 2} up to that value. */
