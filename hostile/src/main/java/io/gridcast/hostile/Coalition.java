@@ -30,10 +30,7 @@ record Coalition(int slotMask, long seed) {
     return Integer.numberOfTrailingZeros(slotMask) == slot;
   }
 
-  /**
-   * Returns whether {@code slot} is among the first quorum of {@code order}. Those members propose
-   * first, and the others may wait for their direct votes.
-   */
+  /** Returns whether {@code slot} is among the first quorum of the proposers of {@code request}. */
   static boolean isInFirstQuorum(int slot, Request request, View view) {
     int earlierCount = 0;
     for (int rank = 0; ProposerOrder.getSlot(request, rank) != slot; rank++) {

@@ -81,6 +81,14 @@ class ExecutorTest {
   }
 
   @Test
+  void holdsAnEarlyRequestUntilItsPredecessorAppliesOrACheckpointIsTaken() {
+    assertThat(commit(createUpdate(1, 3), createUpdate(1, 2), createUpdate(2, 2))).isEmpty();
+    assertThat(commit(createUpdate(1, 1))).extracting(Reply::logIndex).containsExactly(2L, 2L, 2L);
+    executor.sealCheckpoint();
+    assertThat(commit(createUpdate(2, 1))).hasSize(1);
+  }
+
+  @Test
   void keepsTheFirstReplyAcrossARestore() {
     SignedRequest request = createUpdate(1, 1);
     Reply reply = commit(request).get(0);
