@@ -1,35 +1,82 @@
 package io.gridcast.client;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The digest of each slot's latest copy of one reply or event. Bodies are not kept. */
-final class Ballot {
-  private final @Nullable Digest[] votes = new Digest[Thresholds.SLOT_COUNT];
+/**
+ * The fingerprint of each slot's latest copy of one reply or event. It has a result once 3 slots
+ * agree, and a whole copy with that fingerprint has arrived from any slot.
+ */
+final class Ballot<T> {
+  private record Copy<T>(Fingerprint fingerprint, @Nullable T value) {}
 
-  /** Replaces the vote of {@code slot}, and returns whether 3 slots now agree with it. */
-  boolean addVote(int slot, Digest digest) {
-    votes[slot] = digest;
-    return Integer.bitCount(getMatchingMask(digest)) >= Thresholds.MATCHING_COPIES;
+  private final List<@Nullable Copy<T>> copies =
+      new ArrayList<>(Collections.nCopies(Thresholds.SLOT_COUNT, null));
+  private @Nullable Fingerprint agreed;
+  private @Nullable T result;
+
+  /** Replaces the vote of {@code slot}. {@code value} is null unless the copy was whole. */
+  void addVote(int slot, Fingerprint fingerprint, @Nullable T value) {
+    copies.set(slot, new Copy<>(fingerprint, value));
+    if (Integer.bitCount(getMatchingMask(fingerprint)) >= Thresholds.MATCHING_COPIES) {
+      agreed = fingerprint;
+    }
+    for (int index = 0; index < copies.size() && agreed != null && result == null; index++) {
+      Copy<T> copy = copies.get(index);
+      result = copy != null && copy.fingerprint.equals(agreed) ? copy.value : null;
+    }
+  }
+
+  /** Keeps only the fingerprint of each copy but that of {@code keptSlot}. */
+  void discardValuesExcept(int keptSlot) {
+    for (int slot = 0; slot < copies.size(); slot++) {
+      Copy<T> copy = copies.get(slot);
+      if (slot != keptSlot && copy != null && copy.value != null) {
+        copies.set(slot, new Copy<>(copy.fingerprint, null));
+      }
+    }
   }
 
   void discardVote(int slot) {
-    votes[slot] = null;
+    copies.set(slot, null);
   }
 
-  int getMatchingMask(Digest digest) {
-    int mask = 0;
-    for (int slot = 0; slot < votes.length; slot++) {
-      mask |= digest.equals(votes[slot]) ? 1 << slot : 0;
-    }
-    return mask;
+  @Nullable T getResult() {
+    return result;
+  }
+
+  /** Returns whether 3 slots have agreed, and the whole copy is missing. */
+  boolean lacksWholeCopy() {
+    return agreed != null && result == null;
+  }
+
+  int getAgreedLength() {
+    return Objects.requireNonNull(agreed).length();
+  }
+
+  /** Returns the slots that claim to have the agreed copy. */
+  int getHolderMask() {
+    return getMatchingMask(Objects.requireNonNull(agreed));
   }
 
   int getVoterMask() {
     int mask = 0;
-    for (int slot = 0; slot < votes.length; slot++) {
-      mask |= votes[slot] != null ? 1 << slot : 0;
+    for (int slot = 0; slot < copies.size(); slot++) {
+      mask |= copies.get(slot) != null ? 1 << slot : 0;
+    }
+    return mask;
+  }
+
+  private int getMatchingMask(Fingerprint fingerprint) {
+    int mask = 0;
+    for (int slot = 0; slot < copies.size(); slot++) {
+      Copy<T> copy = copies.get(slot);
+      mask |= copy != null && copy.fingerprint.equals(fingerprint) ? 1 << slot : 0;
     }
     return mask;
   }

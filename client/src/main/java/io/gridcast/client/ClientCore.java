@@ -57,19 +57,15 @@ public final class ClientCore {
     completions = new Completions(budget);
     lease = new Lease(access.descriptor(), verifier, random);
 
-    links = new ReplicaLinks(credential, network, lease, random, new LinkEvents());
-    renewer = new LeaseRenewer(lease, links, random);
+    LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
+    links = new ReplicaLinks(credential, network, lease, estimate, random, new LinkEvents());
+    renewer = new LeaseRenewer(lease, links, estimate, random);
     pipeline =
         new RequestPipeline(
-            credential,
-            signer,
-            lease,
-            links,
-            new RequestPacer(settings.hedgeDelayNanos()),
-            completions,
-            random,
-            nowNanos);
-    subscriptions = new Subscriptions(access, links, lease, completions, this::addInternalMessage);
+            credential, signer, lease, links, estimate, completions, random, nowNanos);
+
+    subscriptions =
+        new Subscriptions(access, links, estimate, lease, completions, this::addInternalMessage);
     statusSupplier = () -> getStatus(polledAtNanos);
     polledAtNanos = nowNanos;
   }
@@ -216,6 +212,10 @@ public final class ClientCore {
     public void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos) {
       if (frame instanceof ReplicaFrame.Reply reply) {
         pipeline.onReply(slot, reply, frameBytes, nowNanos);
+      } else if (frame instanceof ReplicaFrame.ReplyDigest reply) {
+        pipeline.onReplyDigest(slot, reply, nowNanos);
+      } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
+        renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
       } else {
         subscriptions.onFrame(slot, frame, frameBytes);
       }

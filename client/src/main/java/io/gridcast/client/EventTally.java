@@ -1,21 +1,22 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the members have said about one stream. It keeps a body only once 3 members agree on it, and
- * digests only within the subscription window.
+ * What the members have said about one stream. It keeps copies only within the subscription window,
+ * and one body for each event: the primary's, until 3 members agree on one.
  */
 final class EventTally {
-  private final Map<Long, Ballot> ballots = new HashMap<>();
+  private final Map<Long, Ballot<Event>> ballots = new HashMap<>();
   private final TreeMap<Long, Event> matched = new TreeMap<>();
   private final long[] gapEnds = new long[Thresholds.SLOT_COUNT];
 
@@ -34,20 +35,36 @@ final class EventTally {
     return nextSequence;
   }
 
-  void addCopy(int slot, Event event, byte[] frame) {
-    long sequence = event.sequence();
+  /** {@code event} is null if the slot sent only the fingerprint. */
+  void addCopy(
+      int slot,
+      long sequence,
+      Supplier<Fingerprint> fingerprint,
+      @Nullable Event event,
+      int primarySlot) {
     streamEnds[slot] = Math.max(streamEnds[slot], sequence + 1);
     if (sequence < nextSequence
         || sequence >= nextSequence + Limits.SUBSCRIPTION_WINDOW
         || matched.containsKey(sequence)) {
       return;
     }
-    if (ballots
-        .computeIfAbsent(sequence, unused -> new Ballot())
-        .addVote(slot, Digest.compute(frame))) {
+    Ballot<Event> ballot = ballots.computeIfAbsent(sequence, unused -> new Ballot<>());
+    ballot.addVote(slot, fingerprint.get(), event);
+    Event result = ballot.getResult();
+    if (result != null) {
       ballots.remove(sequence);
-      matched.put(sequence, event);
+      matched.put(sequence, result);
+    } else if (event != null) {
+      ballot.discardValuesExcept(primarySlot);
     }
+  }
+
+  /**
+   * Returns the ballot of the next event, if 3 members agree on it and its whole copy is missing.
+   */
+  @Nullable Ballot<Event> findIncompleteBallot() {
+    Ballot<Event> ballot = ballots.isEmpty() ? null : ballots.get(nextSequence);
+    return ballot != null && ballot.lacksWholeCopy() ? ballot : null;
   }
 
   void addGap(int slot, long firstMissing, long endSequence) {
@@ -77,9 +94,9 @@ final class EventTally {
     return Integer.bitCount(deniedMask) >= Thresholds.MATCHING_COPIES;
   }
 
-  /** Returns whether a correct member has gone past the next event. */
-  boolean isBehind() {
-    return Slots.getThirdHighest(streamEnds) > nextSequence;
+  /** Returns a position that a correct member has reached. */
+  long getReachedSequence() {
+    return Slots.getThirdHighest(streamEnds);
   }
 
   /** Removes and returns the next event, if 3 members agree on it. */

@@ -4,62 +4,80 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A signed request, from its first transmission until it and all before it are answered. */
 final class InFlightRequest {
-  private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /**
-   * Links are reliable, so a resend is rarely the cure. It must not multiply an overload's bytes.
-   */
-  private static final long RESEND_NANOS_PER_BYTE = 20_000;
+  /** A {@link ClientFrame.CompactSubmit} omits at least this much of a signed request. */
+  private static final int OMITTED_BYTES = 128;
 
   final Request request;
-  final Digest digest;
-  final byte[] frame;
+  final long id;
   final List<PendingMessage> messages;
   final long sentAtNanos;
 
   /** A log position that was committed before the first transmission. */
   final long priorIndex;
 
-  final Ballot ballot = new Ballot();
+  final Ballot<ReplicaFrame.Reply> ballot = new Ballot<>();
   ReplicaFrame.@Nullable Reply acceptedReply;
-  private long resendDelayNanos;
-  private long resendAtNanos;
+
+  /** The slots whose reply a resend cannot change. */
+  int finalReplyMask;
+
+  // The state of RequestSender.
+  int primarySlot;
+  int copyCount;
+  int recipientMask;
+  long transferNanos;
+  long resendDelayNanos;
+  long retryAtNanos;
+  @Nullable CopyFetcher fetcher;
+
+  private final SignedRequest signed;
+  private final int frameBytes;
 
   InFlightRequest(
-      SignedRequest signed,
-      List<PendingMessage> messages,
-      long priorIndex,
-      long resendDelayNanos,
-      long nowNanos) {
+      SignedRequest signed, List<PendingMessage> messages, long priorIndex, long nowNanos) {
+
     this.request = signed.request();
-    this.digest = signed.digest();
-    this.frame =
-        new Encoder(1 + signed.getEncodedSize()).put(new ClientFrame.Submit(signed)).toBytes();
+    this.id = signed.getId();
+    this.signed = signed;
+    this.frameBytes = signed.getEncodedSize() - OMITTED_BYTES;
     this.messages = messages;
 
     this.priorIndex = priorIndex;
     this.sentAtNanos = nowNanos;
-    this.resendDelayNanos = resendDelayNanos;
-    this.resendAtNanos = nowNanos + resendDelayNanos + frame.length * RESEND_NANOS_PER_BYTE;
   }
 
-  long getResendAtNanos() {
-    return acceptedReply == null ? resendAtNanos : Long.MAX_VALUE;
+  /** Returns about the length of {@link #encodeFrame}. */
+  int getFrameBytes() {
+    return frameBytes;
   }
 
-  void scheduleResend(long nowNanos) {
-    resendDelayNanos = Math.min(2 * resendDelayNanos, MAX_RESEND_DELAY_NANOS);
-    resendAtNanos = nowNanos + resendDelayNanos + frame.length * RESEND_NANOS_PER_BYTE;
+  /** Returns the bytes of its copies and of its replies' packets. Copies to all count as one. */
+  long getLinkBytes() {
+    long count =
+        copyCount == Thresholds.SLOT_COUNT ? 1 : Math.max(1, Integer.bitCount(recipientMask));
+    return count * frameBytes
+        + (count + Thresholds.SLOT_COUNT) * LinkEstimate.PACKET_OVERHEAD_BYTES;
+  }
+
+  /** Returns whether it went to the primary alone, and then to others. */
+  boolean isHedged() {
+    return copyCount == 1 && Integer.bitCount(recipientMask) > 1;
+  }
+
+  byte[] encodeFrame() {
+    boolean needsProposal = copyCount < Thresholds.QUORUM;
+    return new Encoder(frameBytes)
+        .put(ClientFrame.CompactSubmit.compress(signed, needsProposal))
+        .toBytes();
   }
 
   /** Completes the messages from a reply that is APPLIED or EXPIRED. */

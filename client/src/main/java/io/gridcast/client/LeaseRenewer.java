@@ -2,8 +2,8 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -20,31 +20,49 @@ final class LeaseRenewer {
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** A replica keeps a nonce until it answers, so only the nonce's age is a reason to ask again. */
+  private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Lease lease;
   private final ReplicaLinks links;
+  private final LinkEstimate estimate;
   private final RandomGenerator random;
+  private final long[] repeatAtNanos = new long[Thresholds.SLOT_COUNT];
+  private final long[] announcedViewNumbers = new long[Thresholds.SLOT_COUNT];
   private long observedExpiryNanos = Long.MIN_VALUE;
   private long renewAtNanos = Long.MIN_VALUE;
   private long retryAtNanos = Long.MIN_VALUE;
   private long retryDelayNanos = MIN_RETRY_NANOS;
-  private boolean isRenewing;
+  private int attemptCount;
   private int nextSlot;
+  private long fetchViewAtNanos = Long.MAX_VALUE;
+  private int viewSourceSlot;
 
-  LeaseRenewer(Lease lease, ReplicaLinks links, RandomGenerator random) {
+  LeaseRenewer(Lease lease, ReplicaLinks links, LinkEstimate estimate, RandomGenerator random) {
     this.lease = lease;
     this.links = links;
+    this.estimate = estimate;
     this.random = random;
+    Arrays.fill(repeatAtNanos, Long.MIN_VALUE);
     this.nextSlot = random.nextInt(Thresholds.SLOT_COUNT);
   }
 
   /** Asks a replica that has just connected, if the client's view may be out of date. */
   void onLinkOpen(int slot, boolean isKeyInView, long nowNanos) {
     if (lacksQuorum() || !isKeyInView) {
-      Digest nonce = lease.getRecentNonce(MAX_RETRY_NANOS, nowNanos);
-      links.send(1 << slot, new ClientFrame.LeaseRequest(nonce, true).encode(), true, nowNanos);
+      requestFromSlot(slot, nowNanos);
       if (retryAtNanos <= nowNanos && Integer.bitCount(links.getOpenMask()) == 1) {
         retryAtNanos = nowNanos + retryDelayNanos;
       }
+    }
+  }
+
+  /** Notes a view whose certificate the primary should send. */
+  void onViewNotice(int slot, long viewNumber, long nowNanos) {
+    if (viewNumber > lease.getView().number()) {
+      announcedViewNumbers[slot] = viewNumber;
+      fetchViewAtNanos =
+          Math.min(fetchViewAtNanos, nowNanos + estimate.getFirstPacketTimeoutNanos());
     }
   }
 
@@ -52,7 +70,8 @@ final class LeaseRenewer {
   long poll(long nowNanos) {
     if (lease.getExpiryNanos() != observedExpiryNanos) {
       observedExpiryNanos = lease.getExpiryNanos();
-      isRenewing = false;
+      attemptCount = 0;
+      Arrays.fill(repeatAtNanos, Long.MIN_VALUE);
       renewAtNanos =
           observedExpiryNanos
               - Budgets.LEASE_NANOS
@@ -63,13 +82,38 @@ final class LeaseRenewer {
       return Long.MAX_VALUE;
     }
     if (nowNanos >= getDueNanos()) {
-      if (lacksQuorum() || isRenewing) {
+      if (lacksQuorum() || attemptCount >= 2) {
         requestFromAll(nowNanos);
       } else {
-        requestFromThree(nowNanos);
+        requestFromNext(attemptCount == 0 ? 1 : Thresholds.MAX_HOSTILE, nowNanos);
       }
     }
-    return getDueNanos();
+    if (nowNanos >= fetchViewAtNanos) {
+      fetchAnnouncedView(nowNanos);
+    }
+    return Math.min(fetchViewAtNanos, getDueNanos());
+  }
+
+  /** Asks the next slot that has announced a newer view for a lease, which carries the view. */
+  private void fetchAnnouncedView(long nowNanos) {
+    fetchViewAtNanos = Long.MAX_VALUE;
+    for (int count = 0; count < Thresholds.SLOT_COUNT; count++) {
+      viewSourceSlot = (viewSourceSlot + 1) % Thresholds.SLOT_COUNT;
+      if (announcedViewNumbers[viewSourceSlot] > lease.getView().number()) {
+        announcedViewNumbers[viewSourceSlot] = 0;
+        requestFromSlot(viewSourceSlot, nowNanos);
+        fetchViewAtNanos = nowNanos + estimate.getFirstPacketTimeoutNanos();
+        return;
+      }
+    }
+  }
+
+  private void requestFromSlot(int slot, long nowNanos) {
+    byte[] frame =
+        new ClientFrame.LeaseRequest(lease.getRecentNonce(MAX_RETRY_NANOS, nowNanos), true)
+            .encode();
+    links.send(1 << slot, frame, true, nowNanos);
+    repeatAtNanos[slot] = nowNanos + REPEAT_DELAY_NANOS;
   }
 
   private boolean lacksQuorum() {
@@ -81,15 +125,25 @@ final class LeaseRenewer {
   }
 
   private void requestFromAll(long nowNanos) {
-    sendRequest(links.getOpenMask(), true, nowNanos);
+    int slotMask = 0;
+    for (int slot = 0; slot < repeatAtNanos.length; slot++) {
+      if (Slots.contains(links.getOpenMask(), slot) && nowNanos >= repeatAtNanos[slot]) {
+        slotMask |= 1 << slot;
+        repeatAtNanos[slot] = nowNanos + REPEAT_DELAY_NANOS;
+      }
+    }
+    if (slotMask != 0) {
+      sendRequest(slotMask, true, nowNanos);
+    }
     retryAtNanos = nowNanos + retryDelayNanos;
     renewAtNanos = retryAtNanos;
     retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_NANOS);
   }
 
-  private void requestFromThree(long nowNanos) {
+  /** A grant is signed, so one member's suffices. The first two attempts reach a correct one. */
+  private void requestFromNext(int memberCount, long nowNanos) {
     int slotMask = 0;
-    while (Integer.bitCount(slotMask) < Thresholds.MATCHING_COPIES) {
+    while (Integer.bitCount(slotMask) < memberCount) {
       slotMask |= links.getActiveMask() & (1 << nextSlot);
       nextSlot = (nextSlot + 1) % Thresholds.SLOT_COUNT;
     }
@@ -99,7 +153,7 @@ final class LeaseRenewer {
   }
 
   private void sendRequest(int slotMask, boolean urgent, long nowNanos) {
-    isRenewing = true;
+    attemptCount++;
     byte[] frame = new ClientFrame.LeaseRequest(lease.createNonce(nowNanos), urgent).encode();
     links.send(slotMask, frame, true, nowNanos);
   }

@@ -6,6 +6,7 @@ import io.gridcast.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class MessageQueue {
   private static final int MAX_OPERATION_BYTES = Limits.MAX_REQUEST_BYTES - Request.OVERHEAD_BYTES;
 
+  /** Within 1/16 of the default expiry, so that a later message can still share the request. */
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Completions completions;
   private final ArrayDeque<PendingMessage> messages = new ArrayDeque<>();
   private long byteCount;
   private int urgentCount;
   private int queryCount;
+  private int deferrableCount;
 
   MessageQueue(Completions completions) {
     this.completions = completions;
@@ -32,12 +37,26 @@ final class MessageQueue {
    * Returns whether a message is urgent, or no further message can join the next request, so that
    * waiting gains nothing.
    */
-  boolean shouldFlush() {
+  boolean shouldFlush(long maxBytes) {
     return urgentCount > 0
         || messages.size() >= Limits.MAX_OPERATIONS_PER_REQUEST
         || queryCount >= Limits.MAX_QUERIES_PER_REQUEST
-        || byteCount >= MAX_OPERATION_BYTES
+        || byteCount >= Math.min(maxBytes, MAX_OPERATION_BYTES)
         || !hasCommonExpiry();
+  }
+
+  /** Returns when messages that are all deferrable stop waiting for another to share a request. */
+  long getFlushNanos() {
+    if (deferrableCount < messages.size()) {
+      return Long.MIN_VALUE;
+    }
+    return messages.isEmpty()
+        ? Long.MAX_VALUE
+        : messages.getFirst().submittedAtNanos + MAX_DEFERRAL_NANOS;
+  }
+
+  boolean isNextUrgent() {
+    return messages.getFirst().options.urgent();
   }
 
   void addLast(PendingMessage message) {
@@ -55,8 +74,9 @@ final class MessageQueue {
 
   /**
    * Removes the longest prefix that fits one request with one expiry, and fails expired messages.
+   * Only a single message may exceed {@code maxBytes}.
    */
-  List<PendingMessage> takeRequest(long nowNanos) {
+  List<PendingMessage> takeRequest(long maxBytes, long nowNanos) {
     List<PendingMessage> taken = new ArrayList<>();
     int takenBytes = 0;
     int takenQueryCount = 0;
@@ -71,7 +91,7 @@ final class MessageQueue {
         takenQueryCount += isQuery(message) ? 1 : 0;
         latestExpiryNanos = Math.min(latestExpiryNanos, message.expiryNanos);
         earliestExpiryNanos = Math.max(earliestExpiryNanos, message.getEarliestExpiryNanos());
-        if (takenBytes > MAX_OPERATION_BYTES
+        if ((takenBytes > Math.min(maxBytes, MAX_OPERATION_BYTES) && !taken.isEmpty())
             || takenQueryCount > Limits.MAX_QUERIES_PER_REQUEST
             || earliestExpiryNanos > latestExpiryNanos) {
           break;
@@ -140,6 +160,7 @@ final class MessageQueue {
     byteCount += (long) sign * getEncodedSize(message);
     urgentCount += message.options.urgent() ? sign : 0;
     queryCount += isQuery(message) ? sign : 0;
+    deferrableCount += message.isDeferrable ? sign : 0;
   }
 
   private static boolean isQuery(PendingMessage message) {

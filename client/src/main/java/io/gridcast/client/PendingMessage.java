@@ -14,6 +14,9 @@ final class PendingMessage {
   final long timeoutNanos;
   boolean isCompleted;
 
+  /** Whether it waits to share the request of a later message. Set before it is queued. */
+  boolean isDeferrable;
+
   PendingMessage(
       Operation operation, SendOptions options, long submittedAtNanos, ResultListener listener) {
     this.operation = operation;

@@ -1,8 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,13 @@ final class ReplicaLink {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long answerDueNanos = Long.MAX_VALUE;
   private long maxSilenceNanos = MIN_SILENCE_NANOS;
+  private int digestThreshold;
+  private boolean isTimeoutExtended;
+
+  /** What a member sent while the lease had lapsed. It counts once the lease is renewed. */
+  private final ArrayDeque<byte[]> heldFrames = new ArrayDeque<>(0);
+
+  private int heldBytes;
 
   ReplicaLink(int endpoint, RandomGenerator random) {
     this.endpoint = endpoint;
@@ -64,6 +73,38 @@ final class ReplicaLink {
     return link != null && link.getQueuedBytes() > 0;
   }
 
+  boolean hasPartialFrame() {
+    return link != null && link.hasPartialFrame();
+  }
+
+  void setDigestThreshold(int minBytes) {
+    if (link != null && remoteKey != null && digestThreshold != minBytes) {
+      digestThreshold = minBytes;
+      link.send(new ClientFrame.DigestThreshold(minBytes).encode());
+    }
+  }
+
+  /** Keeps {@code frame} if there is room. Otherwise it is requested again. */
+  void holdFrame(byte[] frame) {
+    if (heldBytes + frame.length <= Limits.MAX_FRAME_BYTES
+        && heldFrames.size() < Limits.SUBSCRIPTION_WINDOW) {
+      heldBytes += frame.length;
+      heldFrames.add(frame);
+    }
+  }
+
+  byte @Nullable [] takeHeldFrame() {
+    byte[] frame = heldFrames.poll();
+    heldBytes -= frame == null ? 0 : frame.length;
+    return frame;
+  }
+
+  /** Waits longer for the answer that is due, unless it already has. */
+  void extendAnswerTimeout(long durationNanos) {
+    answerDueNanos += isTimeoutExtended ? 0 : durationNanos;
+    isTimeoutExtended = true;
+  }
+
   void onDial(Link dialed) {
     link = dialed;
     dialAtNanos = Long.MAX_VALUE;
@@ -72,15 +113,17 @@ final class ReplicaLink {
   void onOpen(VerificationKey key, long nowNanos) {
     remoteKey = key;
     openedAtNanos = nowNanos;
+    digestThreshold = ClientFrame.DigestThreshold.NONE;
   }
 
   void onFrame() {
+    isTimeoutExtended = false;
     answerDueNanos = Long.MAX_VALUE;
     maxSilenceNanos = MIN_SILENCE_NANOS;
   }
 
   /** Returns false if the replica has stopped reading, so that the link must be closed. */
-  boolean send(byte[] frame, boolean expectsAnswer, long nowNanos) {
+  boolean send(byte[] frame, boolean expectsAnswer, long deliveredAtNanos) {
     if (link == null || remoteKey == null) {
       return true;
     }
@@ -89,7 +132,7 @@ final class ReplicaLink {
     }
     link.send(frame);
     if (expectsAnswer) {
-      answerDueNanos = Math.min(answerDueNanos, nowNanos + maxSilenceNanos);
+      answerDueNanos = Math.min(answerDueNanos, deliveredAtNanos + maxSilenceNanos);
     }
     return true;
   }
@@ -109,6 +152,9 @@ final class ReplicaLink {
     }
     link = null;
     remoteKey = null;
+    heldFrames.clear();
+    heldBytes = 0;
+    isTimeoutExtended = false;
     answerDueNanos = Long.MAX_VALUE;
     dialAtNanos =
         nowNanos + Math.max(minDelayNanos, backoffNanos / 2 + random.nextLong(backoffNanos / 2));

@@ -21,7 +21,8 @@ import java.util.random.RandomGenerator;
 /**
  * The links to a group's 7 slots. A slot is <em>active</em> while its link is open, the link's key
  * is that of a member of the view, and the lease is valid. Only active slots get requests and
- * subscriptions, and only their copies count.
+ * subscriptions, and only their copies count. The <em>primary</em> is the slot with which whatever
+ * crosses the link only once is exchanged.
  */
 final class ReplicaLinks implements LinkListener {
   /** Bounds the handshakes and signature checks that a misbehaving slot can cause. */
@@ -29,6 +30,9 @@ final class ReplicaLinks implements LinkListener {
 
   /** How long a key may stay connected while no view names it. */
   private static final long UNKNOWN_KEY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** About 3 handshakes. */
+  private static final int REDIAL_SPACING_BYTES = 6000;
 
   /** Receives what passes the checks of membership and lease. */
   interface Listener {
@@ -48,6 +52,7 @@ final class ReplicaLinks implements LinkListener {
 
   private final Network network;
   private final Lease lease;
+  private final LinkEstimate estimate;
   private final Listener listener;
   private final byte[] helloFrame;
   private final ReplicaLink[] links = new ReplicaLink[Thresholds.SLOT_COUNT];
@@ -57,15 +62,22 @@ final class ReplicaLinks implements LinkListener {
   private int memberMask;
   private int knownKeyMask;
   private int activeMask;
+  private int primarySlot;
+
+  /** When the largest recent transmission has left the link that all slots share. */
+  private long deliveredAtNanos = Long.MIN_VALUE;
 
   ReplicaLinks(
       Credential credential,
       Network network,
       Lease lease,
+      LinkEstimate estimate,
       RandomGenerator random,
       Listener listener) {
     this.network = network;
     this.lease = lease;
+    this.estimate = estimate;
+    this.primarySlot = Math.floorMod(credential.group(), Thresholds.SLOT_COUNT);
     this.listener = listener;
     this.helloFrame = new ClientFrame.Hello(credential).encode();
     Arrays.setAll(links, slot -> new ReplicaLink(0, random));
@@ -94,13 +106,43 @@ final class ReplicaLinks implements LinkListener {
     return mask;
   }
 
+  int getPrimarySlot() {
+    return primarySlot;
+  }
+
+  /** Makes the first slot in {@code slotMask} from the primary on the primary, or returns -1. */
+  int choosePrimary(int slotMask) {
+    if (slotMask == 0) {
+      return -1;
+    }
+    while (!Slots.contains(slotMask, primarySlot)) {
+      primarySlot = (primarySlot + 1) % links.length;
+    }
+    int threshold = estimate.getDigestThreshold();
+    for (int slot = 0; slot < links.length; slot++) {
+      if (Slots.contains(activeMask, slot)) {
+        links[slot].setDigestThreshold(
+            slot == primarySlot ? ClientFrame.DigestThreshold.NONE : threshold);
+      }
+    }
+    return primarySlot;
+  }
+
+  boolean hasPartialFrame(int slot) {
+    return links[slot].hasPartialFrame();
+  }
+
   /** Sends {@code frame} to each open link in {@code slotMask}. */
   void send(int slotMask, byte[] frame, boolean expectsAnswer, long nowNanos) {
+    deliveredAtNanos =
+        Math.max(
+            deliveredAtNanos,
+            nowNanos + estimate.getTransferNanos((long) Integer.bitCount(slotMask) * frame.length));
     for (int slot = 0; slot < links.length; slot++) {
       // A joiner owes no answer. A dropped frame closes the link, so reconnecting resends it.
       boolean isJoiner = Slots.contains(knownKeyMask & ~memberMask, slot);
       if (Slots.contains(slotMask, slot)
-          && !links[slot].send(frame, expectsAnswer && !isJoiner, nowNanos)) {
+          && !links[slot].send(frame, expectsAnswer && !isJoiner, deliveredAtNanos)) {
         dropLink(slot, 0, nowNanos);
       }
     }
@@ -110,6 +152,9 @@ final class ReplicaLinks implements LinkListener {
   void poll(long nowNanos) {
     updateActiveMask(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
+      if (nowNanos >= links[slot].getAnswerDueNanos()) {
+        links[slot].extendAnswerTimeout(getExtraTimeoutNanos(slot));
+      }
       if (nowNanos >= getDropAtNanos(slot)) {
         dropLink(slot, 0, nowNanos);
       }
@@ -198,6 +243,8 @@ final class ReplicaLinks implements LinkListener {
     updateActiveMask(nowNanos);
     if (Slots.contains(activeMask, slot)) {
       listener.onMemberFrame(slot, frame, frameBytes, nowNanos);
+    } else if (Slots.contains(memberMask, slot)) {
+      links[slot].holdFrame(frameBytes);
     }
   }
 
@@ -244,6 +291,14 @@ final class ReplicaLinks implements LinkListener {
       }
     }
     throw new IllegalStateException("the network reported an event of a closed link");
+  }
+
+  /** On a thin link, an answer may be behind a large frame, and handshakes should not coincide. */
+  private long getExtraTimeoutNanos(int slot) {
+    if (Arrays.stream(links).anyMatch(ReplicaLink::hasPartialFrame)) {
+      return estimate.getTransferNanos(Limits.MAX_REQUEST_BYTES);
+    }
+    return estimate.hasSample() ? estimate.getTransferNanos((long) slot * REDIAL_SPACING_BYTES) : 0;
   }
 
   private long getDropAtNanos(int slot) {
@@ -306,7 +361,22 @@ final class ReplicaLinks implements LinkListener {
     int oldMask = activeMask;
     activeMask = lease.isValid(nowNanos) ? memberMask : 0;
     if ((activeMask & ~oldMask) != 0) {
+      choosePrimary(activeMask);
+      for (int slot = 0; slot < links.length; slot++) {
+        releaseHeldFrames(slot, nowNanos);
+      }
       listener.onSlotsActivated(activeMask & ~oldMask, nowNanos);
+    }
+  }
+
+  private void releaseHeldFrames(int slot, long nowNanos) {
+    for (byte[] frame = links[slot].takeHeldFrame();
+        frame != null;
+        frame = links[slot].takeHeldFrame()) {
+      if (Slots.contains(activeMask, slot)) {
+        listener.onMemberFrame(
+            slot, Decoder.decode(frame, ReplicaFrame::readFrom), frame, nowNanos);
+      }
     }
   }
 }

@@ -7,14 +7,6 @@ import java.util.concurrent.TimeUnit;
  * request, and the messages that wait share the next one. See journal/peak-load.md.
  */
 final class RequestPacer {
-  /** The baseline is the lowest latency of this period and the one before. */
-  private static final long BASELINE_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(5);
-
-  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
   /**
    * The interval grows this much faster than the queueing delay, up to one request a round trip.
    */
@@ -31,14 +23,9 @@ final class RequestPacer {
    */
   private final long slackNanos;
 
-  /** Smoothed with the gain of TCP's round-trip estimator, and 0 before the first sample. */
-  private long meanNanos;
+  private final LinkEstimate estimate;
 
-  private long periodEndNanos = Long.MIN_VALUE;
-  private long periodMinNanos = MAX_SAMPLE_NANOS;
-  private long baselineNanos = MAX_SAMPLE_NANOS;
   private long intervalNanos;
-  private long lastLatencyNanos;
 
   /** The recent requests that the pace has not yet paid for, as of {@code sentAtNanos}. */
   private double debtRequests;
@@ -46,22 +33,16 @@ final class RequestPacer {
   private long sentAtNanos = Long.MIN_VALUE;
   private boolean wasCoalesced;
 
-  RequestPacer(long hedgeDelayNanos) {
-    long roundTripNanos = hedgeDelayNanos - TimeUnit.MILLISECONDS.toNanos(2);
+  RequestPacer(LinkEstimate estimate) {
+    this.estimate = estimate;
+    long roundTripNanos = estimate.getHedgeDelayNanos() - TimeUnit.MILLISECONDS.toNanos(2);
     slackNanos = 2 * roundTripNanos;
   }
 
-  void addSample(long latencyNanos, long nowNanos) {
-    if (nowNanos >= periodEndNanos) {
-      periodEndNanos = nowNanos + BASELINE_PERIOD_NANOS;
-      baselineNanos = periodMinNanos;
-      periodMinNanos = MAX_SAMPLE_NANOS;
-    }
-    periodMinNanos = Math.min(periodMinNanos, latencyNanos);
-    baselineNanos = Math.min(baselineNanos, latencyNanos);
-    lastLatencyNanos = latencyNanos;
-    // An outage says nothing about load.
-    meanNanos += (Math.min(latencyNanos, MAX_SAMPLE_NANOS) - meanNanos) / (meanNanos == 0 ? 1 : 8);
+  /** Follows the estimate's new sample. */
+  void recordReply() {
+    long meanNanos = estimate.getMeanLatencyNanos();
+    long baselineNanos = estimate.getMinLatencyNanos();
     long queueingNanos = Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(GAIN * queueingNanos, meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
@@ -86,13 +67,5 @@ final class RequestPacer {
             : ((double) nowNanos - (double) sentAtNanos) / (double) intervalNanos;
     debtRequests = Math.min(BURST_REQUESTS, Math.max(0, debtRequests - paidRequests) + 1);
     sentAtNanos = nowNanos;
-  }
-
-  /**
-   * Links are reliable, so a resend is rarely the cure, and in an overload it adds to the cause.
-   */
-  long getResendDelayNanos() {
-    long expectedNanos = Math.max(meanNanos, lastLatencyNanos);
-    return Math.min(MAX_RESEND_DELAY_NANOS, Math.max(MIN_RESEND_DELAY_NANOS, 3 * expectedNanos));
   }
 }

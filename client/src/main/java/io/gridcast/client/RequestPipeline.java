@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
@@ -34,6 +34,8 @@ final class RequestPipeline {
   private final MessageQueue queue;
   private final Session session;
   private final RequestPacer pacer;
+  private final LinkEstimate estimate;
+  private final RequestSender sender;
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
   private boolean isPacing;
@@ -43,7 +45,7 @@ final class RequestPipeline {
       Signer signer,
       Lease lease,
       ReplicaLinks links,
-      RequestPacer pacer,
+      LinkEstimate estimate,
       Completions completions,
       RandomGenerator random,
       long nowNanos) {
@@ -52,7 +54,9 @@ final class RequestPipeline {
     this.lease = lease;
     this.links = links;
 
-    this.pacer = pacer;
+    this.estimate = estimate;
+    this.pacer = new RequestPacer(estimate);
+    this.sender = new RequestSender(links, estimate);
     this.completions = completions;
 
     this.queue = new MessageQueue(completions);
@@ -73,33 +77,28 @@ final class RequestPipeline {
   }
 
   void onReply(int slot, ReplicaFrame.Reply reply, byte[] frame, long nowNanos) {
-    InFlightRequest request = session.findUnanswered(reply.requestDigest());
-    if (request == null) {
-
-      return;
+    InFlightRequest request = session.findUnanswered(reply.requestId());
+    if (request != null) {
+      request.finalReplyMask |= isRefusal(reply) ? 0 : 1 << slot;
+      request.ballot.addVote(slot, Fingerprint.compute(frame), reply);
+      acceptResult(request, nowNanos);
     }
-    Digest replyDigest = Digest.compute(frame);
-    if (!request.ballot.addVote(slot, replyDigest)) {
-      return;
-    }
-    request.acceptedReply = reply;
+  }
 
-    if (reply.status() == ReplicaFrame.Status.APPLIED
-        || reply.status() == ReplicaFrame.Status.EXPIRED) {
-      lease.observeReply(reply, request.sentAtNanos, nowNanos);
-      request.completeMessages(reply, completions);
-      pacer.addSample(nowNanos - request.sentAtNanos, nowNanos);
-
-    } else {
-      scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
+  void onReplyDigest(int slot, ReplicaFrame.ReplyDigest reply, long nowNanos) {
+    InFlightRequest request = session.findUnanswered(reply.requestId());
+    if (request != null) {
+      request.finalReplyMask |= 1 << slot;
+      request.ballot.addVote(slot, reply.fingerprint(), null);
+      acceptResult(request, nowNanos);
     }
-    session.retireAnswered();
   }
 
   void resendRequests(int slotMask, long nowNanos) {
+    sender.resetSlots(slotMask);
     for (InFlightRequest request : session.getRequests()) {
       if (request.acceptedReply == null) {
-        links.send(slotMask, request.frame, true, nowNanos);
+        sender.resumeRequest(request, slotMask & ~request.finalReplyMask, nowNanos);
       }
     }
   }
@@ -116,6 +115,7 @@ final class RequestPipeline {
   void discardVotes(int slot) {
     for (InFlightRequest request : session.getRequests()) {
       request.ballot.discardVote(slot);
+      request.finalReplyMask &= ~(1 << slot);
     }
   }
 
@@ -130,11 +130,9 @@ final class RequestPipeline {
     session.abandonIfExpired(lease.getCertifiedMicros());
     long deadlineNanos = Math.min(scanAtNanos, sendRequests(nowNanos));
     for (InFlightRequest request : session.getRequests()) {
-      if (nowNanos >= request.getResendAtNanos()) {
-        links.send(links.getDrainedMask(), request.frame, true, nowNanos);
-        request.scheduleResend(nowNanos);
+      if (request.acceptedReply == null) {
+        deadlineNanos = Math.min(deadlineNanos, sender.pollRequest(request, nowNanos));
       }
-      deadlineNanos = Math.min(deadlineNanos, request.getResendAtNanos());
     }
     return deadlineNanos;
   }
@@ -148,6 +146,28 @@ final class RequestPipeline {
     session.closeSession(
         new OutcomeUnknownException("outcome unknown: the client was closed before the reply"));
     queue.failAll(new ClientClosedException());
+  }
+
+  private void acceptResult(InFlightRequest request, long nowNanos) {
+    ReplicaFrame.Reply reply = request.ballot.getResult();
+    if (reply == null) {
+      return;
+    }
+    request.acceptedReply = reply;
+    if (isRefusal(reply)) {
+      scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
+    } else {
+      lease.observeReply(reply, request.sentAtNanos, nowNanos);
+      request.completeMessages(reply, completions);
+      sender.recordReply(request, nowNanos);
+      pacer.recordReply();
+    }
+    session.retireAnswered();
+  }
+
+  private static boolean isRefusal(ReplicaFrame.Reply reply) {
+    return reply.status() != ReplicaFrame.Status.APPLIED
+        && reply.status() != ReplicaFrame.Status.EXPIRED;
   }
 
   private void failOverdue(Supplier<ClientStatus> status, long nowNanos) {
@@ -168,16 +188,20 @@ final class RequestPipeline {
     // outcome.
     while (!queue.isEmpty()
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
-        && session.getRequests().size() < Limits.SESSION_WINDOW) {
+        && session.getRequests().size() < Limits.SESSION_WINDOW
+        && (queue.isNextUrgent() || session.hasRoom(estimate.getWindowBytes()))) {
+      if (queue.getFlushNanos() > nowNanos) {
+        return queue.getFlushNanos();
+      }
       long readyNanos = pacer.getReadyNanos(!session.getRequests().isEmpty());
-      if (readyNanos > nowNanos && !queue.shouldFlush()) {
+      if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;
       }
       if (!requestRate.tryTake(1, nowNanos)) {
         return nowNanos + requestRate.getWaitNanos(1, nowNanos);
       }
-      List<PendingMessage> messages = queue.takeRequest(nowNanos);
+      List<PendingMessage> messages = queue.takeRequest(estimate.getWindowBytes() / 2, nowNanos);
       if (!messages.isEmpty()) {
         sendRequest(messages, nowNanos);
       }
@@ -192,13 +216,11 @@ final class RequestPipeline {
             session.createRequest(messages, lease.getClock(), nowNanos),
             lease.getHistoryId(),
             signer);
-    long resendDelayNanos = pacer.getResendDelayNanos();
 
     InFlightRequest request =
-        new InFlightRequest(
-            signed, messages, lease.getCommittedIndex(), resendDelayNanos, nowNanos);
+        new InFlightRequest(signed, messages, lease.getCommittedIndex(), nowNanos);
     session.addRequest(request);
     pacer.recordRequest(messages.size(), nowNanos);
-    links.send(links.getActiveMask(), request.frame, true, nowNanos);
+    sender.sendRequest(request, session.getInFlightBytes(), nowNanos);
   }
 }

@@ -5,7 +5,6 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,6 +48,24 @@ final class Session {
     return requests;
   }
 
+  /**
+   * Returns whether the unanswered requests leave room on the link. During a hedge there is none,
+   * since its reply will show which member should be the primary.
+   */
+  boolean hasRoom(long windowBytes) {
+    return requests.isEmpty()
+        || (!requests.getFirst().isHedged() && getInFlightBytes() < windowBytes);
+  }
+
+  /** Returns what the unanswered requests occupy of the link. */
+  long getInFlightBytes() {
+    long byteCount = 0;
+    for (InFlightRequest request : requests) {
+      byteCount += request.acceptedReply == null ? request.getLinkBytes() : 0;
+    }
+    return byteCount;
+  }
+
   boolean isRevoked() {
     return isRevoked;
   }
@@ -84,9 +101,9 @@ final class Session {
     requests.addLast(request);
   }
 
-  @Nullable InFlightRequest findUnanswered(Digest digest) {
+  @Nullable InFlightRequest findUnanswered(long requestId) {
     for (InFlightRequest request : requests) {
-      if (request.acceptedReply == null && request.digest.equals(digest)) {
+      if (request.acceptedReply == null && request.id == requestId) {
         return request;
       }
     }

@@ -1,7 +1,5 @@
 package io.gridcast.client;
 
-import io.gridcast.wormhole.api.Thresholds;
-import java.util.Arrays;
 
 /** Bit masks of slots, and values that are kept per slot. */
 final class Slots {
@@ -13,8 +11,14 @@ final class Slots {
 
   /** Returns the highest value that 3 slots reach, and therefore at least one correct slot. */
   static long getThirdHighest(long[] values) {
-    long[] sorted = values.clone();
-    Arrays.sort(sorted);
-    return sorted[sorted.length - Thresholds.MATCHING_COPIES];
+    long first = Long.MIN_VALUE;
+    long second = Long.MIN_VALUE;
+    long third = Long.MIN_VALUE;
+    for (long value : values) {
+      third = Math.max(third, Math.min(second, value));
+      second = Math.max(second, Math.min(first, value));
+      first = Math.max(first, value);
+    }
+    return third;
   }
 }

@@ -5,7 +5,9 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +18,15 @@ final class StreamFollower {
   private static final long MIN_RESTART_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RESTART_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** By how much one member's copies may trail the others' on a shared link. */
+  private static final int MAX_SKEW_BYTES = 16 * 1024;
+
   private final StreamId stream;
   private final EventListener listener;
   private final ReplicaLinks links;
   private final CellClock clock;
+  private final LinkEstimate estimate;
+  private final CopyFetcher fetcher;
 
   private EventTally tally;
 
@@ -33,15 +40,23 @@ final class StreamFollower {
   private boolean isPaused;
   private boolean hasNews = true;
   private long statedSequence;
+  private long reachedSequence;
   private long restartDelayNanos = MIN_RESTART_NANOS;
   private long stalledRestartNanos = Long.MAX_VALUE;
   private long idleRestartNanos = Long.MIN_VALUE;
 
-  StreamFollower(StreamCursor cursor, EventListener listener, ReplicaLinks links, CellClock clock) {
+  StreamFollower(
+      StreamCursor cursor,
+      EventListener listener,
+      ReplicaLinks links,
+      LinkEstimate estimate,
+      CellClock clock) {
     this.stream = cursor.stream();
     this.listener = listener;
     this.links = links;
     this.clock = clock;
+    this.estimate = estimate;
+    this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
     this.maxPreviousMicros = cursor.maxPreviousMicros();
@@ -101,7 +116,9 @@ final class StreamFollower {
       return Long.MAX_VALUE;
     }
     if (nowNanos >= Math.min(stalledRestartNanos, idleRestartNanos)) {
-      restart(links.getActiveMask(), nowNanos);
+      // The primary may be in the middle of a whole copy, and the fetcher replaces it if it stalls.
+      int skippedMask = tally.findIncompleteBallot() != null ? 1 << links.getPrimarySlot() : 0;
+      restart(links.getActiveMask() & ~skippedMask, nowNanos);
       statedSequence = tally.getNextSequence();
       idleRestartNanos = nowNanos + MAX_RESTART_NANOS;
       if (stalledRestartNanos != Long.MAX_VALUE) {
@@ -116,7 +133,14 @@ final class StreamFollower {
           false,
           nowNanos);
     }
-    return Math.min(stalledRestartNanos, idleRestartNanos);
+    Ballot<Event> ballot = tally.findIncompleteBallot();
+    int sourceSlot = ballot == null ? -1 : fetcher.pollSource(ballot, nowNanos);
+    if (sourceSlot >= 0) {
+      restart(1 << sourceSlot, nowNanos);
+    } else if (ballot == null) {
+      fetcher.stopWaiting();
+    }
+    return Math.min(fetcher.getDeadlineNanos(), Math.min(stalledRestartNanos, idleRestartNanos));
   }
 
   private void deliverEvents(long nowNanos) {
@@ -128,6 +152,7 @@ final class StreamFollower {
       }
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
+      fetcher.stopWaiting();
       if (event == null) {
         if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
@@ -150,11 +175,19 @@ final class StreamFollower {
       }
     }
     hasNews = false;
+    // A backlog's digests may precede the primary's first whole copy on a thin link.
+    long oldSequence = reachedSequence;
+    reachedSequence = tally.getReachedSequence();
+    long newCount =
+        Math.min(Limits.SUBSCRIPTION_WINDOW, Math.max(0, reachedSequence - oldSequence));
+    fetcher.extendDeadline(
+        estimate.getTransferNanos(newCount * Thresholds.SLOT_COUNT * Digest.BYTES));
     // Two correct members can send an event while the other two send a gap, so neither reaches 3.
-    if (!tally.isBehind()) {
+    if (reachedSequence <= tally.getNextSequence() || tally.findIncompleteBallot() != null) {
       stalledRestartNanos = Long.MAX_VALUE;
     } else if (stalledRestartNanos == Long.MAX_VALUE) {
-      stalledRestartNanos = nowNanos + restartDelayNanos;
+      long skewNanos = estimate.hasSample() ? estimate.getTransferNanos(MAX_SKEW_BYTES) : 0;
+      stalledRestartNanos = nowNanos + restartDelayNanos + skewNanos;
     }
   }
 

@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
@@ -50,7 +52,7 @@ final class Subscriptions {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      follower = new StreamFollower(cursor, listener, links, lease.getClock());
+      follower = new StreamFollower(cursor, listener, links, estimate, lease.getClock());
       isResuming = start.isCursor();
       if (isResuming) {
         follower.verifyPosition();
@@ -94,6 +96,7 @@ final class Subscriptions {
 
   private final GroupAccess access;
   private final ReplicaLinks links;
+  private final LinkEstimate estimate;
   private final Lease lease;
   private final Completions completions;
   private final Consumer<PendingMessage> submitter;
@@ -103,11 +106,13 @@ final class Subscriptions {
   Subscriptions(
       GroupAccess access,
       ReplicaLinks links,
+      LinkEstimate estimate,
       Lease lease,
       Completions completions,
       Consumer<PendingMessage> submitter) {
     this.access = access;
     this.links = links;
+    this.estimate = estimate;
     this.lease = lease;
     this.completions = completions;
     this.submitter = submitter;
@@ -159,7 +164,22 @@ final class Subscriptions {
 
   void onFrame(int slot, ReplicaFrame frame, byte[] frameBytes) {
     if (frame instanceof ReplicaFrame.Delivery delivery) {
-      editTally(delivery.stream(), tally -> tally.addCopy(slot, delivery.event(), frameBytes));
+      Event event = delivery.event();
+      editTally(
+          delivery.stream(),
+          tally ->
+              tally.addCopy(
+                  slot,
+                  event.sequence(),
+                  () -> Fingerprint.compute(frameBytes),
+                  event,
+                  links.getPrimarySlot()));
+    } else if (frame instanceof ReplicaFrame.DeliveryDigest digest) {
+      editTally(
+          digest.stream(),
+          tally ->
+              tally.addCopy(
+                  slot, digest.sequence(), digest::fingerprint, null, links.getPrimarySlot()));
     } else if (frame instanceof ReplicaFrame.Gap gap) {
       editTally(gap.stream(), tally -> tally.addGap(slot, gap.firstMissing(), gap.nextSequence()));
     } else if (frame instanceof ReplicaFrame.SubscriptionDenied denied) {

@@ -8,6 +8,7 @@ import io.gridcast.protocol.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class BatchingTest {
@@ -82,6 +83,41 @@ class BatchingTest {
   }
 
   @Test
+  void coalescesStormOnlyOnceItRaisesLatency() {
+    SplittableRandom random = new SplittableRandom(1);
+    fixture.group.commitNanos = () -> 5 * MILLI;
+    assertThat(submitPoisson(300, 30, random)).allMatch(call -> call.latencyNanos < 6 * MILLI);
+
+    fixture.group.commitNanos = () -> 50 * MILLI;
+
+    int usualCount = fixture.group.replies.size();
+    assertThat(submitPoisson(900, 30, random)).allMatch(call -> call.latencyNanos < 140 * MILLI);
+    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(450);
+
+    assertThat(fixture.submitSpaced(20, SECOND / 3))
+        .allMatch(call -> call.latencyNanos < 51 * MILLI);
+  }
+
+  @Test
+  void acknowledgementSharesNextRequestOrFollowsWithinHalfASecond() {
+    for (long delayMillis : new long[] {400, 600}) {
+      PendingMessage message =
+          new PendingMessage(
+              Operations.createAcknowledge(1),
+              SendOptions.DEFAULT,
+              fixture.scheduler.nowNanos,
+              fixture.new Call());
+      message.isDeferrable = true;
+      fixture.core.addInternalMessage(message);
+      fixture.runFor(delayMillis * MILLI);
+      assertThat(fixture.submitSpaced(1, SECOND).get(0).latencyNanos).isLessThan(3 * MILLI);
+    }
+
+    assertThat(fixture.group.appliedOperations).hasSize(4);
+    assertThat(fixture.group.replies).hasSize(3);
+  }
+
+  @Test
   void staysWithinReplicasFrameBudget() {
     List<CoreFixture.Call> calls = fixture.submitSpaced(10_000, MILLI / 10);
     fixture.runFor(20 * MILLI);
@@ -110,5 +146,14 @@ class BatchingTest {
 
     assertThat(calls).allMatch(call -> call.result != null);
     assertThat(fixture.group.appliedOperations).hasSize(660);
+  }
+
+  private List<CoreFixture.Call> submitPoisson(int count, int perSecond, SplittableRandom random) {
+    List<CoreFixture.Call> calls = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      calls.addAll(fixture.submitSpaced(1, (long) (random.nextExponential() * SECOND / perSecond)));
+    }
+    fixture.runFor(SECOND);
+    return calls;
   }
 }

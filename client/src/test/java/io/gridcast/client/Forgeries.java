@@ -6,7 +6,6 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Digest;
 import java.util.List;
 
 /** Output filters for hostile replicas. Two replicas with the same filter collude. */
@@ -17,7 +16,7 @@ final class Forgeries {
 
   static ReplicaFrame falsifyFrame(ReplicaFrame frame) {
     if (frame instanceof ReplicaFrame.Reply reply) {
-      return createReply(reply.requestDigest());
+      return createReply(reply.requestId());
     }
     if (frame instanceof ReplicaFrame.Delivery delivery) {
       return createDelivery(delivery.stream(), delivery.event().sequence());
@@ -25,9 +24,9 @@ final class Forgeries {
     return frame;
   }
 
-  static ReplicaFrame createReply(Digest requestDigest) {
+  static ReplicaFrame createReply(long requestId) {
     return new ReplicaFrame.Reply(
-        requestDigest, 1, 1, ReplicaFrame.Status.APPLIED, List.of(new Outcome(true, FORGED_VALUE)));
+        requestId, 1, 1, ReplicaFrame.Status.APPLIED, List.of(new Outcome(true, FORGED_VALUE)));
   }
 
   static ReplicaFrame createDelivery(StreamId stream, long sequence) {
@@ -44,11 +43,11 @@ final class Forgeries {
             FORGED_VALUE));
   }
 
-  /** Returns the digest of the last request that {@code replica} received. */
-  static Digest getLastRequestDigest(ScriptedReplica replica) {
+  /** Returns the id of the last request that {@code replica} received. */
+  static long getLastRequestId(ScriptedReplica replica) {
     return replica.receivedFrames.stream()
         .filter(ClientFrame.Submit.class::isInstance)
-        .map(frame -> ((ClientFrame.Submit) frame).request().digest())
+        .map(frame -> ((ClientFrame.Submit) frame).request().getId())
         .reduce((first, second) -> second)
         .orElseThrow();
   }

@@ -66,7 +66,7 @@ class HistoryChangeTest {
         oldReplicas[0].countFrames(ClientFrame.Submit.class) > 0
             ? oldReplicas[0]
             : group.replicas[3];
-    ReplicaFrame forgery = Forgeries.createReply(Forgeries.getLastRequestDigest(recipient));
+    ReplicaFrame forgery = Forgeries.createReply(Forgeries.getLastRequestId(recipient));
     for (int attempt = 0; attempt < 50; attempt++) {
       Arrays.stream(oldReplicas).forEach(replica -> replica.injectFrame(forgery));
       fixture.runFor(100 * MILLI);

@@ -56,7 +56,7 @@ class LeaseTest {
     fixture.runFor(Budgets.LEASE_NANOS - 9 * MILLI);
     for (ScriptedReplica replica : oldReplicas) {
       assertThat(replica.link).isNotNull();
-      replica.injectFrame(Forgeries.createReply(Forgeries.getLastRequestDigest(replica)));
+      replica.injectFrame(Forgeries.createReply(Forgeries.getLastRequestId(replica)));
       replica.injectFrame(Forgeries.createDelivery(StreamId.ROLE, 1));
     }
     fixture.runFor(10 * SECOND);
@@ -80,7 +80,7 @@ class LeaseTest {
   }
 
   @Test
-  void renewsWithoutLapseThroughThreeMembersWhileTwoAreSilent() {
+  void renewsWithoutLapseThroughOneMemberAtATimeWhileTwoAreSilent() {
     CoreFixture fixture = CoreFixture.createConnected();
     fixture.getReplica(3).becomeSilent();
     fixture.getReplica(4).becomeSilent();
@@ -91,7 +91,7 @@ class LeaseTest {
         Arrays.stream(fixture.group.replicas)
             .mapToLong(replica -> replica.countFrames(ClientFrame.LeaseRequest.class))
             .sum();
-    assertThat(requestCount).isBetween(7L + 3 * 12, 7L + 3 * 15);
+    assertThat(requestCount).isBetween(7L + 12, 7L + 20);
     assertThat(fixture.verificationCount).isBetween(13, 16);
   }
 

@@ -4,10 +4,8 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.Digest;
 import org.junit.jupiter.api.Test;
 
 class LinkRecoveryTest {
@@ -30,11 +28,9 @@ class LinkRecoveryTest {
   void boundsQueueToMemberThatStopsReading() {
     MemoryLink blocked = fixture.clientLinks[5];
     blocked.isBlocked = true;
-    for (int count = 0; count < 100; count++) {
+    for (int count = 0; count < 600; count++) {
       CoreFixture.Call call =
-          fixture.submit(
-              new Operation(Operation.Kind.UPDATE, new byte[StateMachine.MAX_PAYLOAD_BYTES]),
-              SendOptions.DEFAULT);
+          fixture.submit(new Operation(Operation.Kind.UPDATE, new byte[3900]), SendOptions.DEFAULT);
       fixture.runFor(5 * MILLI);
       assertThat(call.result).isNotNull();
     }
@@ -70,7 +66,7 @@ class LinkRecoveryTest {
   @Test
   void dropsFloodingMember() {
     for (int count = 0; count < 10_000; count++) {
-      fixture.getReplica(2).injectFrame(Forgeries.createReply(Digest.ZERO));
+      fixture.getReplica(2).injectFrame(Forgeries.createReply(0));
     }
     fixture.runFor(SECOND);
 

@@ -129,6 +129,6 @@ class ReplyVotingTest {
   private void forgeReply(int slot) {
     fixture
         .getReplica(slot)
-        .injectFrame(Forgeries.createReply(Forgeries.getLastRequestDigest(fixture.getReplica(1))));
+        .injectFrame(Forgeries.createReply(Forgeries.getLastRequestId(fixture.getReplica(1))));
   }
 }

@@ -189,7 +189,7 @@ final class ScriptedGroup {
       return;
     }
     ReplicaFrame.Reply reply =
-        new ReplicaFrame.Reply(signed.digest(), ++logIndex, getCellMicros(), status, outcomes);
+        new ReplicaFrame.Reply(signed.getId(), ++logIndex, getCellMicros(), status, outcomes);
     if (!isRevoked && !isEvicted) {
       replies.put(signed.digest(), reply);
     }

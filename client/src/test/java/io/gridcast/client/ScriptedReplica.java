@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
@@ -35,6 +37,9 @@ final class ScriptedReplica implements LinkListener {
   private final int slot;
   private ClientFrame.Subscribe subscription;
   private long nextSequence;
+  private Credential credential;
+  private ClientFrame.OpenSession openSession;
+  private int digestThreshold;
 
   ScriptedReplica(ScriptedGroup group, int slot) {
     this.group = group;
@@ -58,6 +63,19 @@ final class ScriptedReplica implements LinkListener {
   }
 
   void send(ReplicaFrame frame) {
+    byte[] bytes = frame.encode();
+    if (bytes.length >= digestThreshold && frame instanceof ReplicaFrame.Reply reply) {
+      sendUnchanged(new ReplicaFrame.ReplyDigest(reply.requestId(), Fingerprint.compute(bytes)));
+    } else if (bytes.length >= digestThreshold && frame instanceof ReplicaFrame.Delivery event) {
+      sendUnchanged(
+          new ReplicaFrame.DeliveryDigest(
+              event.stream(), event.event().sequence(), Fingerprint.compute(bytes)));
+    } else {
+      sendUnchanged(frame);
+    }
+  }
+
+  private void sendUnchanged(ReplicaFrame frame) {
     ReplicaFrame output = outputFilter.apply(frame);
     Link target = link;
     if (output != null && target != null) {
@@ -94,14 +112,28 @@ final class ScriptedReplica implements LinkListener {
     link = accepted;
     subscription = null;
     connectionCount++;
+    digestThreshold = ClientFrame.DigestThreshold.NONE;
   }
 
   @Override
   public void onFrame(Link source, byte[] bytes, long nowNanos) {
     group.scheduler.nowNanos = nowNanos;
     ClientFrame frame = Decoder.decode(bytes, ClientFrame::readFrom);
+    if (frame instanceof ClientFrame.CompactSubmit submit) {
+      frame = new ClientFrame.Submit(submit.expand(credential, openSession));
+    }
     receivedFrames.add(frame);
-    if (frame instanceof ClientFrame.Submit submit) {
+    if (frame instanceof ClientFrame.Hello hello) {
+      credential = hello.credential();
+    } else if (frame instanceof ClientFrame.OpenSession open) {
+      openSession = open;
+    } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
+      digestThreshold = threshold.minBytes();
+    } else if (frame instanceof ClientFrame.FetchReply fetch) {
+      group.replies.values().stream()
+          .filter(reply -> reply.requestId() == fetch.requestId())
+          .forEach(fetch.whole() ? this::sendUnchanged : this::send);
+    } else if (frame instanceof ClientFrame.Submit submit) {
       handleRequest(submit.request());
     } else if (frame instanceof ClientFrame.LeaseRequest request) {
       group.scheduler.schedule(

@@ -86,7 +86,7 @@ class StreamCursorTest {
             frame ->
                 frame instanceof ReplicaFrame.Reply reply
                     ? new ReplicaFrame.Reply(
-                        reply.requestDigest(), 1, 1, reply.status(), List.of(emptyStream))
+                        reply.requestId(), 1, 1, reply.status(), List.of(emptyStream))
                     : frame;
       } else {
         fixture.getReplica(slot).sendDelayNanos = SECOND / 100;

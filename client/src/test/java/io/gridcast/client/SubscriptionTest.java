@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
@@ -177,7 +178,7 @@ class SubscriptionTest {
     Event event =
         group.createEvent(1 + Limits.SUBSCRIPTION_WINDOW, Event.Kind.APPLICATION, 0, new byte[0]);
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      tally.addCopy(slot, event, event.encode());
+      tally.addCopy(slot, event.sequence(), () -> Fingerprint.compute(event.encode()), event, 0);
       tally.addGap(slot, 1, event.sequence());
     }
 
@@ -189,11 +190,15 @@ class SubscriptionTest {
   void skipsALaterGapOnlyAfterTheEventsBeforeIt() {
     EventTally tally = new EventTally(1);
     Event event = group.createEvent(1, Event.Kind.APPLICATION, 0, new byte[0]);
-    List.of(0, 1).forEach(slot -> tally.addCopy(slot, event, event.encode()));
+    List.of(0, 1)
+        .forEach(
+            slot ->
+                tally.addCopy(
+                    slot, event.sequence(), () -> Fingerprint.compute(event.encode()), event, 0));
     List.of(0, 1, 2).forEach(slot -> tally.addGap(slot, 2, 50));
     assertThat(tally.skipGap()).isFalse();
 
-    tally.addCopy(3, event, event.encode());
+    tally.addCopy(3, event.sequence(), () -> Fingerprint.compute(event.encode()), event, 0);
 
     assertThat(tally.takeEvent()).isSameAs(event);
     assertThat(tally.skipGap()).isTrue();

@@ -1,6 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -18,6 +20,8 @@ final class Connection implements Link {
   /** Set if the other end is a client. */
   @Nullable Credential credential;
 
+  ClientFrame.@Nullable OpenSession openSession;
+
   boolean isOpen;
 
   /** Whether the two ends no longer agree on what was sent, so that only a new link is correct. */
@@ -33,6 +37,18 @@ final class Connection implements Link {
     this.wire = wire;
     this.slot = slot;
     this.listener = listener;
+  }
+
+  /** Follows a client's frames, and returns the request that {@code frame} carries, if any. */
+  @Nullable SignedRequest extractRequest(ClientFrame frame) {
+    if (frame instanceof ClientFrame.OpenSession open) {
+      openSession = open;
+    } else if (frame instanceof ClientFrame.CompactSubmit submit
+        && credential != null
+        && openSession != null) {
+      return submit.expand(credential, openSession);
+    }
+    return frame instanceof ClientFrame.Submit submit ? submit.request() : null;
   }
 
   boolean isPeerIn(int slotMask) {

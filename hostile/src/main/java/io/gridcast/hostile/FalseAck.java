@@ -46,7 +46,7 @@ final class FalseAck implements Behaviour {
 
   @Override
   public boolean allowClientOutput(Connection client, ReplicaFrame frame) {
-    return !(frame instanceof ReplicaFrame.Reply)
+    return !(frame instanceof ReplicaFrame.Reply || frame instanceof ReplicaFrame.ReplyDigest)
         || ++client.sentFrameCount % REPLIES_PER_SENT_REPLY == 0
         || attacker.suppress(AttackKind.FALSE_ACK);
   }

@@ -86,7 +86,7 @@ final class Garbage implements Behaviour {
     if (connection.credential != null) {
       template =
           new ReplicaFrame.Reply(
-              digest,
+              digest.word0(),
               1,
               1,
               ReplicaFrame.Status.APPLIED,

@@ -133,6 +133,8 @@ public final class HostileClient implements LinkListener {
         link = network.connect(slot, this);
         link.useSparseHeartbeats();
         link.send(new ClientFrame.Hello(credential).encode());
+        link.send(
+            new ClientFrame.LeaseRequest(Digest.ZERO, true).encode()); // It names the history.
         links[slot] = link;
         dialNanos[slot] = nowNanos + REDIAL_NANOS;
       } else if (link != null
@@ -154,7 +156,10 @@ public final class HostileClient implements LinkListener {
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
     try {
-      if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.ViewUpdate update) {
+      ReplicaFrame decoded = Decoder.decode(frame, ReplicaFrame::readFrom);
+      if (decoded instanceof ReplicaFrame.LeaseGrant grant) {
+        historyId = grant.certificate().historyId();
+      } else if (decoded instanceof ReplicaFrame.ViewUpdate update) {
         historyId = update.certificate().historyId();
       }
     } catch (MalformedDataException e) {

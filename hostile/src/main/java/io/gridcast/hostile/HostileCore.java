@@ -3,6 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.ReplicaHandler;
@@ -132,7 +133,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     try {
       if (connection.slot < 0 && connection.credential == null) {
         identifyConnection(connection, frame);
-      } else if (!attacker.behaviours.isEmpty()) {
+      } else if (connection.slot < 0 || !attacker.behaviours.isEmpty()) {
         boolean isAllowed =
             connection.slot >= 0
                 ? allowPeerInput(connection, frame)
@@ -192,15 +193,16 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   }
 
   private boolean allowClientInput(Connection client, byte[] bytes) {
-    if (!(Decoder.decode(bytes, ClientFrame::readFrom) instanceof ClientFrame.Submit submit)) {
+    SignedRequest request = client.extractRequest(Decoder.decode(bytes, ClientFrame::readFrom));
+    if (request == null) {
       return true;
     }
-    if (!isAllowedByAll(behaviour -> behaviour.allowRequest(client, submit.request()))) {
+    if (!isAllowedByAll(behaviour -> behaviour.allowRequest(client, request))) {
       return false;
     }
     if (attacker.proposer.isActive()) {
-      attacker.proposer.addRequest(submit.request());
-      if (HostileClient.isAccomplice(submit.request().request())) {
+      attacker.proposer.addRequest(request);
+      if (HostileClient.isAccomplice(request.request())) {
         client.wire.setReading(attacker.proposer.hasRoom());
         return false; // The product would enforce the client's limits.
       }

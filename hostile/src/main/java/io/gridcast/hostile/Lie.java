@@ -6,10 +6,12 @@ import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.MalformedDataException;
@@ -22,6 +24,7 @@ import java.util.List;
 final class Lie implements Behaviour {
   private static final int EVENTS_PER_FALSE_GAP = 64;
   private static final long MAX_FALSE_NUMBER = 1_000_000;
+  private static final int MIN_LARGE_RESULT_BYTES = 4096;
 
   private final Attacker attacker;
 
@@ -45,7 +48,7 @@ final class Lie implements Behaviour {
       sendFrame(
           client,
           new ReplicaFrame.Reply(
-              signed.digest(),
+              signed.getId(),
               anchor.index(),
               anchor.timestampMicros(),
               ReplicaFrame.Status.APPLIED,
@@ -81,7 +84,39 @@ final class Lie implements Behaviour {
       }
       return false;
     }
-    return !(frame instanceof ReplicaFrame.Reply) || attacker.suppress(AttackKind.LIE);
+    if (frame instanceof ReplicaFrame.ReplyDigest reply) {
+      sendFrame(
+          client,
+          new ReplicaFrame.ReplyDigest(reply.requestId(), corruptFingerprint(reply.fingerprint())));
+    } else if (frame instanceof ReplicaFrame.DeliveryDigest event) {
+      sendFrame(
+          client,
+          new ReplicaFrame.DeliveryDigest(
+              event.stream(), event.sequence(), corruptFingerprint(event.fingerprint())));
+    } else if (frame instanceof ReplicaFrame.Reply reply
+        && reply.outcomes().stream()
+            .anyMatch(outcome -> outcome.value().length >= MIN_LARGE_RESULT_BYTES)) {
+      // A false whole copy also occupies the client's link.
+      List<Outcome> outcomes =
+          reply.outcomes().stream()
+              .map(outcome -> new Outcome(true, Corruption.flipLastBit(outcome.value())))
+              .toList();
+      sendFrame(
+          client,
+          new ReplicaFrame.Reply(
+              reply.requestId(),
+              reply.logIndex(),
+              reply.timestampMicros(),
+              reply.status(),
+              outcomes));
+    } else {
+      return !(frame instanceof ReplicaFrame.Reply) || attacker.suppress(AttackKind.LIE);
+    }
+    return false;
+  }
+
+  private static Fingerprint corruptFingerprint(Fingerprint fingerprint) {
+    return new Fingerprint(fingerprint.length(), Digest.compute(fingerprint.encode()));
   }
 
   private void sendFrame(Connection client, ReplicaFrame frame) {

@@ -5,6 +5,8 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.Signer;
+import java.util.List;
 
 /** A frame from a client to a replica. Its types differ from those of {@link PeerFrame}. */
 public sealed interface ClientFrame extends Encodable {
@@ -16,7 +18,7 @@ public sealed interface ClientFrame extends Encodable {
     }
   }
 
-  /** A request, or a retry of it with the same bytes. A joiner ignores it. */
+  /** A request that needs no {@link OpenSession}, or a retry of it. A joiner ignores it. */
   record Submit(SignedRequest request) implements ClientFrame {
     @Override
     public void writeTo(Encoder encoder) {
@@ -58,6 +60,101 @@ public sealed interface ClientFrame extends Encodable {
     }
   }
 
+  /**
+   * Names the session of the link's following requests, and of the replies that it gets. Until the
+   * next one, the replica answers no retry with a reply that it has already sent.
+   */
+  record OpenSession(long session, long epochMicros) implements ClientFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(5).putLong(session).putLong(epochMicros);
+    }
+  }
+
+  /**
+   * A {@link Submit} without what {@link Hello} and {@link OpenSession} have said.
+   *
+   * @param needsProposal whether too few members get it for direct votes
+   */
+  record CompactSubmit(
+      long sequence,
+      long expiryMicros,
+      boolean urgent,
+      boolean needsProposal,
+      List<Operation> operations,
+      byte[] signature)
+      implements ClientFrame {
+    private static final int URGENT_FLAG = 1;
+    private static final int PROPOSAL_FLAG = 2;
+
+    public static CompactSubmit compress(SignedRequest signed, boolean needsProposal) {
+      Request request = signed.request();
+      return new CompactSubmit(
+          request.sequence(),
+          request.expiryMicros(),
+          request.urgent(),
+          needsProposal,
+          request.operations(),
+          signed.signature());
+    }
+
+    /** Rebuilds the request that the client signed. */
+    public SignedRequest expand(Credential credential, OpenSession open) {
+      return SignedRequest.attachSignature(
+          new Request(
+              credential,
+              open.session(),
+              sequence,
+              expiryMicros,
+              open.epochMicros(),
+              urgent,
+              operations),
+          signature);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(6).putByte((urgent ? URGENT_FLAG : 0) | (needsProposal ? PROPOSAL_FLAG : 0));
+      Varint.write(encoder, sequence).putLong(expiryMicros);
+      Varint.writeList(encoder, operations);
+      encoder.putFixedBytes(signature);
+    }
+
+    private static CompactSubmit readBody(Decoder decoder) {
+      int flags = Varint.readInt(decoder, "flags", URGENT_FLAG | PROPOSAL_FLAG);
+      return new CompactSubmit(
+          Varint.readCounter(decoder),
+          decoder.getLong(),
+          (flags & URGENT_FLAG) != 0,
+          (flags & PROPOSAL_FLAG) != 0,
+          Request.readOperations(decoder),
+          decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
+    }
+  }
+
+  /**
+   * Asks for the reply to a request of the link's session, if the replica has it.
+   *
+   * @param whole whether to ignore the {@link DigestThreshold}
+   */
+  record FetchReply(long sequence, long requestId, boolean whole) implements ClientFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(7), sequence).putLong(requestId).putBoolean(whole);
+    }
+  }
+
+  /** Has each later reply or event of at least {@code minBytes} sent as its fingerprint. */
+  record DigestThreshold(int minBytes) implements ClientFrame {
+    /** The threshold of a new link. */
+    public static final int NONE = Integer.MAX_VALUE;
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(8).putInt(minBytes);
+    }
+  }
+
   static ClientFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -71,6 +168,11 @@ public sealed interface ClientFrame extends Encodable {
           new Subscribe(
               decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getBoolean());
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
+      case 5 -> new OpenSession(decoder.getCounter(), decoder.getCounter());
+      case 6 -> CompactSubmit.readBody(decoder);
+      case 7 ->
+          new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
+      case 8 -> new DigestThreshold(decoder.getInt());
       default -> throw new MalformedDataException("unknown client frame type=" + type);
     };
   }

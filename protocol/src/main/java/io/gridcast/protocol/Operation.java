@@ -7,7 +7,7 @@ import io.gridcast.wormhole.api.Encoder;
 
 /** One message of a request. */
 public record Operation(Kind kind, byte[] payload) implements Encodable {
-  /** The encoded size of an operation without its payload. */
+  /** An upper bound on the encoded size of an operation without its payload. */
   public static final int OVERHEAD_BYTES = 5;
 
   private static final Kind[] KINDS = Kind.values();
@@ -35,11 +35,13 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
   }
 
   public static Operation readFrom(Decoder decoder) {
-    return new Operation(decoder.getEnum(KINDS), decoder.getBytes(StateMachine.MAX_PAYLOAD_BYTES));
+    return new Operation(
+        decoder.getEnum(KINDS),
+        decoder.getFixedBytes(Varint.readInt(decoder, "length", StateMachine.MAX_PAYLOAD_BYTES)));
   }
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putEnum(kind).putBytes(payload);
+    Varint.write(encoder.putEnum(kind), payload.length).putFixedBytes(payload);
   }
 }

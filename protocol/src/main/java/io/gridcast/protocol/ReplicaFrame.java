@@ -29,35 +29,30 @@ public sealed interface ReplicaFrame extends Encodable {
      * outcome holds two longs: the floor, and the last log position that any evicted session used.
      * If the request was first sent after that position, it has never applied.
      */
-    SESSION_EVICTED
+    SESSION_EVICTED;
+
+    private static final Status[] VALUES = values();
   }
 
   /**
    * The answer to a request. Correct replicas encode it to equal bytes, also for a retry. A refusal
    * (REVOKED or SESSION_EVICTED) is not ordered, so its index and timestamp are 0.
    *
-   * @param requestDigest covers the group, client, session and sequence number
+   * @param requestId see {@link SignedRequest#getId}
    */
   record Reply(
-      Digest requestDigest,
-      long logIndex,
-      long timestampMicros,
-      Status status,
-      List<Outcome> outcomes)
+      long requestId, long logIndex, long timestampMicros, Status status, List<Outcome> outcomes)
       implements ReplicaFrame {
     public Reply withoutOutcomes() {
-      return new Reply(requestDigest, logIndex, timestampMicros, status, List.of());
+      return new Reply(requestId, logIndex, timestampMicros, status, List.of());
     }
 
     @Override
     public void writeTo(Encoder encoder) {
-      encoder
-          .putByte(0)
-          .put(requestDigest)
-          .putLong(logIndex)
+      Varint.write(encoder.putByte(0).putLong(requestId), logIndex)
           .putLong(timestampMicros)
-          .putEnum(status)
-          .putList(outcomes);
+          .putEnum(status);
+      Varint.writeList(encoder, outcomes);
     }
   }
 
@@ -102,16 +97,43 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
+  /** Stands for a {@link Reply} that reaches the link's {@link ClientFrame.DigestThreshold}. */
+  record ReplyDigest(long requestId, Fingerprint fingerprint) implements ReplicaFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(6).putLong(requestId).put(fingerprint);
+    }
+  }
+
+  /** Stands for a {@link Delivery} that reaches the link's {@link ClientFrame.DigestThreshold}. */
+  record DeliveryDigest(StreamId stream, long sequence, Fingerprint fingerprint)
+      implements ReplicaFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(7).putEnum(stream), sequence).put(fingerprint);
+    }
+  }
+
+  /**
+   * Stands for a {@link ViewUpdate} that reaches the link's {@link ClientFrame.DigestThreshold}.
+   */
+  record ViewNotice(long viewNumber) implements ReplicaFrame {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Varint.write(encoder.putByte(8), viewNumber);
+    }
+  }
+
   static ReplicaFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
       case 0 ->
           new Reply(
-              Digest.readFrom(decoder),
+              decoder.getLong(),
+              Varint.readCounter(decoder),
               decoder.getCounter(),
-              decoder.getCounter(),
-              decoder.getEnum(Status.values()),
-              decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
+              decoder.getEnum(Status.VALUES),
+              Varint.readList(decoder, Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
       case 1 ->
           new LeaseGrant(
               ViewCertificate.readFrom(decoder),
@@ -122,6 +144,13 @@ public sealed interface ReplicaFrame extends Encodable {
       case 4 ->
           new Gap(decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getCounter());
       case 5 -> new SubscriptionDenied(decoder.getEnum(StreamId.values()));
+      case 6 -> new ReplyDigest(decoder.getLong(), Fingerprint.readFrom(decoder));
+      case 7 ->
+          new DeliveryDigest(
+              decoder.getEnum(StreamId.values()),
+              Varint.readCounter(decoder),
+              Fingerprint.readFrom(decoder));
+      case 8 -> new ViewNotice(Varint.readCounter(decoder));
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

@@ -34,24 +34,37 @@ public record Request(
   }
 
   public static Request readFrom(Decoder decoder) {
-    Request request =
-        new Request(
-            Credential.readFrom(decoder),
-            decoder.getCounter(),
-            decoder.getCounter(),
-            decoder.getLong(),
-            decoder.getCounter(),
-            decoder.getBoolean(),
-            decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Operation::readFrom));
+    return new Request(
+        Credential.readFrom(decoder),
+        decoder.getCounter(),
+        decoder.getCounter(),
+        decoder.getLong(),
+        decoder.getCounter(),
+        decoder.getBoolean(),
+        readOperations(decoder));
+  }
+
+  static List<Operation> readOperations(Decoder decoder) {
+    List<Operation> operations =
+        Varint.readList(decoder, Limits.MAX_OPERATIONS_PER_REQUEST, Operation::readFrom);
     int queryCount = 0;
-    for (Operation operation : request.operations) {
+    for (Operation operation : operations) {
       queryCount += operation.kind() == Operation.Kind.QUERY ? 1 : 0;
     }
     if (queryCount > Limits.MAX_QUERIES_PER_REQUEST) {
       throw new MalformedDataException(
           "queryCount=" + queryCount + " exceeds " + Limits.MAX_QUERIES_PER_REQUEST);
     }
-    return request;
+    return operations;
+  }
+
+  @Override
+  public byte[] encode() {
+    int maxBytes = OVERHEAD_BYTES;
+    for (Operation operation : operations) {
+      maxBytes += Operation.OVERHEAD_BYTES + operation.payload().length;
+    }
+    return new Encoder(maxBytes).put(this).toBytes();
   }
 
   @Override
@@ -62,7 +75,8 @@ public record Request(
         .putLong(sequence)
         .putLong(expiryMicros)
         .putLong(epochMicros)
-        .putBoolean(urgent)
-        .putList(operations);
+        .putBoolean(urgent);
+
+    Varint.writeList(encoder, operations);
   }
 }

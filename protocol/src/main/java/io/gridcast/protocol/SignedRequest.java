@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
  * another history lacks the sessions that would recognize a replay.
  *
  * @param body the encoding of {@code request}
- * @param digest the digest of {@code body}, which the signature covers and a reply names
+ * @param digest the digest of {@code body}, which the signature covers
  */
 public record SignedRequest(Request request, byte[] body, Digest digest, byte[] signature)
     implements Encodable {
@@ -24,6 +24,19 @@ public record SignedRequest(Request request, byte[] body, Digest digest, byte[] 
     byte[] body = request.encode();
     Digest digest = Digest.compute(body);
     return new SignedRequest(request, body, digest, signer.sign(getSignedBytes(historyId, digest)));
+  }
+
+  static SignedRequest attachSignature(Request request, byte[] signature) {
+    byte[] body = request.encode();
+    return new SignedRequest(request, body, Digest.compute(body), signature);
+  }
+
+  /**
+   * Returns the prefix of the digest by which a reply names the request. A reply goes only to links
+   * with the request's credential, so only the client's own key could arrange a collision.
+   */
+  public long getId() {
+    return digest.word0();
   }
 
   /** Checks the signature against the credential's key, but not the credential itself. */

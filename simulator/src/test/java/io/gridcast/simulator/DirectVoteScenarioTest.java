@@ -72,8 +72,8 @@ class DirectVoteScenarioTest {
         .isEqualTo(expectedProposalCount);
 
     assertThat(scenario.countCommits(digest)).isOne();
-    assertThat(client.getReplies().stream().map(ReplicaFrame.Reply::requestDigest).distinct())
-        .containsExactly(first.digest(), second.digest());
+    assertThat(client.getReplies().stream().map(ReplicaFrame.Reply::requestId).distinct())
+        .containsExactly(first.getId(), second.getId());
   }
 
   @Test

@@ -61,7 +61,7 @@ public final class GridClient {
       updateOptions =
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
     } else if (update instanceof CommandClaim || update instanceof CommandResult) {
-      updateOptions = group.bindToOutbox(options);
+      updateOptions = group.bindToOutbox(options.withUrgent(true));
     }
     return group
         .update(update.encode(), updateOptions)
@@ -123,7 +123,8 @@ public final class GridClient {
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
     long callNanos = BootClock.getNanos();
-    return submitQuery(new GridQuery.ReadCommand(command.substation(), 0))
+    return new GridClient(group, options.withUrgent(true))
+        .submitQuery(new GridQuery.ReadCommand(command.substation(), 0))
         .thenCompose(
             read -> {
               // The read was timestamped before now, so this is no later than the time of the call.

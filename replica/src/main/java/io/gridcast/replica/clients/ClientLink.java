@@ -1,7 +1,14 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Fingerprint;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** An authenticated link of a client. */
 final class ClientLink {
@@ -12,9 +19,48 @@ final class ClientLink {
   /** The session that last used the link, or -1. */
   long session = -1;
 
+  int digestThreshold = ClientFrame.DigestThreshold.NONE;
+
+  private ClientFrame.@Nullable OpenSession openSession;
+
+  /** For each position in the session's window, the id of the last request that got any reply. */
+  private final long[] repliedIds = new long[Limits.SESSION_WINDOW];
+
+  /** The same for whole replies. */
+  private final long[] wholeReplyIds = new long[Limits.SESSION_WINDOW];
+
   ClientLink(Link link, Credential credential, ClientAccount account) {
     this.link = link;
     this.credential = credential;
     this.account = account;
+  }
+
+  void openSession(ClientFrame.OpenSession open) {
+    openSession = open;
+    session = open.session();
+    Arrays.fill(repliedIds, 0);
+    Arrays.fill(wholeReplyIds, 0);
+  }
+
+  ClientFrame.OpenSession getOpenSession() {
+    if (openSession == null) {
+      throw new MalformedDataException("the link has not opened a session");
+    }
+    return openSession;
+  }
+
+  /** Returns {@code reply} or its digest, or null if the link already has or carries it. */
+  byte @Nullable [] prepareReply(long sequence, long requestId, byte[] reply, boolean needsWhole) {
+    boolean isWhole = needsWhole || reply.length < digestThreshold;
+    int index = (int) (sequence % Limits.SESSION_WINDOW);
+    if (openSession != null && (needsWhole ? wholeReplyIds : repliedIds)[index] == requestId) {
+      return null;
+    }
+    repliedIds[index] = requestId;
+    if (!isWhole) {
+      return new ReplicaFrame.ReplyDigest(requestId, Fingerprint.compute(reply)).encode();
+    }
+    wholeReplyIds[index] = requestId;
+    return reply;
   }
 }

@@ -12,6 +12,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
+import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
@@ -55,7 +56,6 @@ public final class Clients {
   private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
 
   private long announcedViewNumber;
-  private byte @Nullable [] viewUpdate;
 
   public Clients(
       ReplicaContext context, Executor executor, Ordering ordering, Authenticator authenticator) {
@@ -93,8 +93,8 @@ public final class Clients {
     link.setMaxFrameBytes(MAX_CLIENT_FRAME_BYTES);
     link.useSparseHeartbeats();
     link.setReading(!pausedAccounts.contains(account));
-    if (viewUpdate != null) {
-      link.send(viewUpdate);
+    if (announcedViewNumber > 0) {
+      link.send(new ReplicaFrame.ViewNotice(announcedViewNumber).encode());
     }
     return true;
   }
@@ -154,7 +154,7 @@ public final class Clients {
       // If the request has not arrived yet, it is answered from the session when it does.
       if ((link.session == request.session() || !isSessionKnown)
           && link.credential.equals(request.credential())) {
-        send(link, reply);
+        send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
       }
     }
   }
@@ -172,8 +172,10 @@ public final class Clients {
     if (context.isMember() && certificate.view().number() > announcedViewNumber) {
       announcedViewNumber = certificate.view().number();
       byte[] frame = new ReplicaFrame.ViewUpdate(certificate).encode();
-      viewUpdate = frame;
-      List.copyOf(links.values()).forEach(link -> send(link, frame));
+
+      byte[] notice = new ReplicaFrame.ViewNotice(announcedViewNumber).encode();
+      List.copyOf(links.values())
+          .forEach(link -> send(link, frame.length < link.digestThreshold ? frame : notice));
     }
     leases.grantLeases(certificate, this::send);
   }
@@ -214,7 +216,19 @@ public final class Clients {
 
   private void dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
     if (frame instanceof ClientFrame.Submit submit) {
-      submitRequest(sender, submit.request(), nowNanos);
+      submitRequest(sender, submit.request(), false, nowNanos);
+    } else if (frame instanceof ClientFrame.CompactSubmit submit) {
+      submitRequest(
+          sender,
+          submit.expand(sender.credential, sender.getOpenSession()),
+          submit.needsProposal(),
+          nowNanos);
+    } else if (frame instanceof ClientFrame.OpenSession open) {
+      sender.openSession(open);
+    } else if (frame instanceof ClientFrame.FetchReply fetch) {
+      fetchReply(sender, fetch);
+    } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
+      sender.digestThreshold = threshold.minBytes();
     } else if (frame instanceof ClientFrame.LeaseRequest request) {
       leases.addNonce(sender, request, nowNanos);
     } else if (frame instanceof ClientFrame.Subscribe request) {
@@ -224,7 +238,8 @@ public final class Clients {
     }
   }
 
-  private void submitRequest(ClientLink sender, SignedRequest signed, long nowNanos) {
+  private void submitRequest(
+      ClientLink sender, SignedRequest signed, boolean needsProposal, long nowNanos) {
     Request request = signed.request();
     if (!request.credential().equals(sender.credential)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_UNAUTHORIZED);
@@ -235,17 +250,36 @@ public final class Clients {
     }
     sender.session = request.session();
     if (!executor.getSessions().getSequenceStatus(request).canApply()) {
-      byte[] reply = executor.getSessions().findReply(signed);
-      if (reply != null) {
-        sender.account.byteBudget.take(reply.length, nowNanos);
-        send(sender, reply);
-      }
-    } else if (!ordering.addRequest(signed, false, nowNanos)) {
+      sendStoredReply(sender, request, signed.getId(), false);
+} else if (!ordering.addRequest(signed, needsProposal, nowNanos)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
     }
   }
 
-  private void send(ClientLink recipient, byte[] frame) {
+  private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch) {
+    long session = sender.getOpenSession().session();
+    if (context.isMember()) {
+      Request header =
+          new Request(sender.credential, session, fetch.sequence(), 0, 0, false, List.of());
+      sendStoredReply(sender, header, fetch.requestId(), fetch.whole());
+    }
+  }
+
+  private void sendStoredReply(
+      ClientLink sender, Request request, long requestId, boolean needsWhole) {
+    byte[] reply = executor.getSessions().findReply(request, requestId);
+    if (reply != null) {
+      sender.account.byteBudget.take(reply.length, context.getPorts().clock().getAsLong());
+      // Members' refusals may differ for a while, so each retry gets the current one.
+boolean isRefusal = executor.getSessions().getSequenceStatus(request) != Sessions.SequenceStatus.CONSUMED;
+send(sender, isRefusal ? reply : sender.prepareReply(request.sequence(), requestId, reply, needsWhole));
+    }
+  }
+
+  private void send(ClientLink recipient, byte @Nullable [] frame) {
+    if (frame == null) {
+      return;
+    }
     boolean hasBacklog = recipient.link.getQueuedBytes() > 0;
     recipient.link.send(frame);
     ClientLink overflowing =

@@ -2,6 +2,7 @@ package io.gridcast.replica.clients;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
@@ -125,7 +126,12 @@ final class Subscriptions {
         break;
       }
       byte[] frame = new ReplicaFrame.Delivery(stream.id(), event).encode();
-      link.send(frame);
+      link.send(
+          frame.length < subscription.link.digestThreshold
+              ? frame
+              : new ReplicaFrame.DeliveryDigest(
+                      stream.id(), event.sequence(), Fingerprint.compute(frame))
+                  .encode());
       subscription.link.account.byteBudget.take(frame.length + EVENT_COST_BYTES, nowNanos);
       subscription.nextSequence++;
     }

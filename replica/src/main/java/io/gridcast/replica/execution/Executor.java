@@ -257,7 +257,7 @@ public final class Executor {
     }
     byte[] reply =
         new ReplicaFrame.Reply(
-                signed.digest(), entry.index(), entry.timestampMicros(), status, outcomes)
+                signed.getId(), entry.index(), entry.timestampMicros(), status, outcomes)
             .encode();
     if (!isSessionless) {
       sessions.consumeSequence(request, entry.index(), reply);

@@ -95,15 +95,18 @@ public final class Sessions {
    * refusal. A refusal is final, so it needs no log entry.
    */
   public byte @Nullable [] findReply(SignedRequest signed) {
-    Request request = signed.request();
+return findReply(signed.request(), signed.getId());
+}
+
+/** Needs only the credential, session and sequence number of {@code request}. */
+public byte @Nullable [] findReply(Request request, long requestId) {
     SequenceStatus status = getSequenceStatus(request);
     if (status == SequenceStatus.REVOKED) {
-      return new ReplicaFrame.Reply(signed.digest(), 0, 0, ReplicaFrame.Status.REVOKED, List.of())
+      return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.REVOKED, List.of())
           .encode();
     } else if (status == SequenceStatus.EVICTED) {
       List<Outcome> outcomes = List.of(new Outcome(false, describeEviction(request)));
-      return new ReplicaFrame.Reply(
-              signed.digest(), 0, 0, ReplicaFrame.Status.SESSION_EVICTED, outcomes)
+      return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.SESSION_EVICTED, outcomes)
           .encode();
     }
     ClientId client = request.getClient();
@@ -112,9 +115,7 @@ public final class Sessions {
       return null;
     }
     byte[] reply = readReply(client, session, getReplyIndex(request));
-    return reply != null && decodeReply(reply).requestDigest().equals(signed.digest())
-        ? reply
-        : null;
+    return reply != null && decodeReply(reply).requestId() == requestId ? reply : null;
   }
 
   /** Uses the sequence number of {@code request}, whose status must be {@code NEXT}. */

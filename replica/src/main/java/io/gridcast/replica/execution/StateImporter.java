@@ -20,13 +20,16 @@ public final class StateImporter {
     this.streams = new Streams(store, new WorkMeter(), () -> GroupLimits.DEFAULT);
   }
 
-  /** Rewrites a client's {@code row}, which lacks the lengths of its stored replies. */
+  /**
+   * Rewrites a client's {@code row}, which lacks the lengths of its stored replies. It deletes
+   * those: they have the old encoding, and answer requests that no client of this protocol can
+   * repeat.
+   */
   public void importClient(ClientId client, byte[] row) {
     ClientRecord record = Decoder.decode(row, ClientRecord::readWithoutReplyLengths);
     for (ClientRecord.Session session : record.sessions) {
       for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
-        byte[] reply = store.get(StateKeys.getReplyKey(client, session, replyIndex));
-        record.setReplyLength(session, replyIndex, reply == null ? 0 : reply.length);
+        store.delete(StateKeys.getReplyKey(client, session, replyIndex));
       }
     }
     store.put(StateKeys.getClientKey(client), record.encode());

@@ -1,9 +1,11 @@
 package io.gridcast.simulator.attack;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.transfer.NodeRequest;
@@ -27,7 +29,10 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntFunction;
 
@@ -130,6 +135,8 @@ public final class Impostors {
 
   private final class FalseMember implements FrameSink {
     private final ViewCertificate certificate;
+    private final Map<Link, Credential> credentials = new HashMap<>();
+    private final Map<Link, ClientFrame.OpenSession> sessions = new HashMap<>();
 
     FalseMember(ViewCertificate certificate) {
       this.certificate = certificate;
@@ -139,20 +146,27 @@ public final class Impostors {
     public void onFrame(Link link, byte[] bytes, long nowNanos) {
       ClientFrame frame = Decoder.decode(bytes, ClientFrame::readFrom);
       forgedFrameCount++;
-      if (frame instanceof ClientFrame.Hello) {
+      if (frame instanceof ClientFrame.Hello hello) {
+        credentials.put(link, hello.credential());
         link.send(new ReplicaFrame.ViewUpdate(certificate).encode());
       } else if (frame instanceof ClientFrame.LeaseRequest request) {
         // A grant can name the client's nonce or have a proof that holds, but not both.
         Digest nonce =
             environment.getRandom().nextBoolean(0.1) ? request.nonce() : certificate.nonceRoot();
         link.send(new ReplicaFrame.LeaseGrant(certificate, nonce, List.of()).encode());
-      } else if (frame instanceof ClientFrame.Submit submit) {
+      } else if (frame instanceof ClientFrame.OpenSession open) {
+        sessions.put(link, open);
+      } else if (frame instanceof ClientFrame.CompactSubmit submit) {
+        SignedRequest signed =
+            submit.expand(
+                Objects.requireNonNull(credentials.get(link)),
+                Objects.requireNonNull(sessions.get(link)));
         List<Outcome> outcomes =
             Collections.nCopies(
-                submit.request().request().operations().size(), new Outcome(true, new byte[] {1}));
+                signed.request().operations().size(), new Outcome(true, new byte[] {1}));
         link.send(
             new ReplicaFrame.Reply(
-                    submit.request().digest(),
+                    signed.getId(),
                     certificate.logIndex() + 1,
                     certificate.timestampMicros(),
                     ReplicaFrame.Status.APPLIED,

@@ -36,7 +36,7 @@ final class TrainingClient implements LinkListener {
   private final TlsNetwork network;
   private final List<Link> links = new ArrayList<>();
   private final Semaphore answeredRequests = new Semaphore(0);
-  private final Set<Digest> answeredDigests = new HashSet<>();
+  private final Set<Long> answeredIds = new HashSet<>();
   private long sequence;
 
   TrainingClient(ClientId client, Signer authority, GroupDescriptor descriptor) {
@@ -52,6 +52,7 @@ final class TrainingClient implements LinkListener {
           link.setMaxFrameBytes(Limits.MAX_FRAME_BYTES);
           link.useSparseHeartbeats();
           link.send(new ClientFrame.Hello(credential).encode());
+          link.send(new ClientFrame.OpenSession(1, 0).encode());
           link.send(
               new ClientFrame.LeaseRequest(Digest.compute(credential.encode()), true).encode());
           for (StreamId stream : StreamId.values()) {
@@ -77,7 +78,7 @@ final class TrainingClient implements LinkListener {
     Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
 
     byte[] frame =
-        new ClientFrame.Submit(SignedRequest.sign(request, HistoryId.UPGRADED, identity)).encode();
+        ClientFrame.CompactSubmit.compress(SignedRequest.sign(request, HistoryId.UPGRADED, identity), false).encode();
     // A request that reaches too few members for direct votes is proposed.
     long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
@@ -90,7 +91,7 @@ final class TrainingClient implements LinkListener {
   @Override
   public void onFrame(Link link, byte[] frame, long nowNanos) {
     if (Decoder.decode(frame, ReplicaFrame::readFrom) instanceof ReplicaFrame.Reply reply
-        && answeredDigests.add(reply.requestDigest())) {
+        && answeredIds.add(reply.requestId())) {
       answeredRequests.release();
     }
   }

@@ -1,0 +1,78 @@
+package io.gridcast.client;
+
+import io.gridcast.wormhole.api.Thresholds;
+
+/**
+ * Chooses whom to ask for the whole copy of a reply or event on whose digest 3 members agree. One
+ * of any 3 is correct, so at most 3 copies cross the link while the timeouts hold.
+ */
+final class CopyFetcher {
+  private static final int MAX_BACKOFF_SHIFT = 6;
+
+  private final ReplicaLinks links;
+  private final LinkEstimate estimate;
+  private int sourceSlot;
+  private int askedMask;
+  private int backoffShift;
+  private long dueNanos = Long.MAX_VALUE;
+  private boolean isReceiving;
+
+  CopyFetcher(ReplicaLinks links, LinkEstimate estimate, int sourceSlot) {
+    this.links = links;
+    this.estimate = estimate;
+    this.sourceSlot = sourceSlot;
+  }
+
+  long getDeadlineNanos() {
+    return dueNanos;
+  }
+
+  /** Ends the wait. The source stays, since it sends the following copies too. */
+  void stopWaiting() {
+    dueNanos = Long.MAX_VALUE;
+  }
+
+  /** Extends the wait by the time for which other frames have occupied the link. */
+  void extendDeadline(long durationNanos) {
+    dueNanos += dueNanos == Long.MAX_VALUE ? 0 : durationNanos;
+  }
+
+  /** Begins or continues the wait. Returns the slot to ask now, which is the new primary, or -1. */
+  int pollSource(Ballot<?> ballot, long nowNanos) {
+    if (dueNanos == Long.MAX_VALUE) {
+      askedMask = 0;
+      backoffShift = 0;
+      startTimeout(nowNanos);
+    }
+    if (nowNanos < dueNanos) {
+      return -1;
+    }
+    if (!isReceiving && links.hasPartialFrame(sourceSlot)) {
+      isReceiving = true;
+      dueNanos =
+          nowNanos
+              + ((estimate.getFirstPacketTimeoutNanos()
+                      + estimate.getTransferNanos(ballot.getAgreedLength()))
+                  << backoffShift);
+      return -1;
+    }
+    int holderMask = ballot.getHolderMask() & links.getActiveMask();
+    if ((holderMask & ~askedMask) == 0) {
+      askedMask = 0;
+    }
+    if (askedMask == 0 || Integer.bitCount(askedMask) >= Thresholds.MAX_HOSTILE) {
+      backoffShift =
+          Math.min(MAX_BACKOFF_SHIFT, backoffShift + 2); // The link may be slower than estimated.
+    }
+    int slot = links.choosePrimary(holderMask & ~askedMask);
+    sourceSlot = slot < 0 ? sourceSlot : slot;
+    startTimeout(nowNanos);
+    return slot;
+  }
+
+  private void startTimeout(long nowNanos) {
+    askedMask |= 1 << sourceSlot;
+    isReceiving = false;
+    dueNanos = nowNanos + (estimate.getFirstPacketTimeoutNanos() << backoffShift);
+  }
+}

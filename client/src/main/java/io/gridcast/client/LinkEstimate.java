@@ -1,0 +1,140 @@
+package io.gridcast.client;
+
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The latency of a client's requests, and the rate of the link that its 7 connections share. The
+ * latency that an idle cell cannot explain is attributed to the bytes of the request and its reply,
+ * so the rate is a lower bound, and unlimited on a fast link. See journal/thin-links.md.
+ */
+final class LinkEstimate {
+  /** What IPv4, TCP, TLS and the length add to a frame. */
+  static final int PACKET_OVERHEAD_BYTES = 94;
+
+  /** The payload rate of 64 kbit/s, the thinnest supported link, beside other traffic. */
+  private static final long MAX_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / 6000;
+
+  /** From this size on, a request, reply or event crosses even a fast link only once. */
+  private static final int LARGE_FRAME_BYTES = 4096;
+
+  /** Below this size, a digest saves too little of a packet. */
+  private static final int MIN_DIGESTED_BYTES = 256;
+
+  /** Fewer samples may all come from a cold JVM. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
+  private static final int MIN_WINDOW_BYTES = 4096;
+  private static final int INITIAL_WINDOW_BYTES = 16 * 1024;
+  private static final int FULL_PACKET_BYTES = 1500;
+  private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long DEADLINE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** An outage says nothing about load. */
+  private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private final long hedgeDelayNanos;
+  private final RecentMinimum minLatency = new RecentMinimum();
+  private final RecentMinimum minByteCost = new RecentMinimum();
+
+  /** Small frames may pass within a traffic shaper's burst, so slow large ones override them. */
+  private final RecentMinimum minLargeByteCost = new RecentMinimum();
+
+  private long sampleCount;
+  private long nanosPerByte = MAX_NANOS_PER_BYTE;
+  private long meanNanos;
+  private long lastLatencyNanos;
+
+  LinkEstimate(long hedgeDelayNanos) {
+    this.hedgeDelayNanos = hedgeDelayNanos;
+  }
+
+  /** Records a request that was sent to {@code copyCount} members and has its reply. */
+  void addSample(
+      int requestBytes, int copyCount, int replyBytes, long latencyNanos, long nowNanos) {
+    long wireBytes =
+        (long) Math.min(copyCount, Thresholds.QUORUM) * (requestBytes + PACKET_OVERHEAD_BYTES)
+            + Thresholds.MATCHING_COPIES * PACKET_OVERHEAD_BYTES
+            + (long) replyBytes
+                * (replyBytes < getDigestThreshold() ? Thresholds.MATCHING_COPIES : 1);
+    long excessNanos = Math.max(0, latencyNanos - 3 * hedgeDelayNanos - MARGIN_NANOS);
+    long cost = Math.min(MAX_NANOS_PER_BYTE, excessNanos / wireBytes);
+    long largeCost = excessNanos > DEADLINE_NANOS ? cost : 0;
+    minByteCost.addSample(cost, nowNanos);
+    minLargeByteCost.addSample(
+        requestBytes + replyBytes >= LARGE_FRAME_BYTES ? largeCost : Long.MAX_VALUE, nowNanos);
+    nanosPerByte = Math.max(minByteCost.getOrDefault(0), minLargeByteCost.getOrDefault(0));
+
+    long sampleNanos =
+        Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
+    minLatency.addSample(sampleNanos, nowNanos);
+    meanNanos += (sampleNanos - meanNanos) / Math.min(++sampleCount, 8);
+    lastLatencyNanos = latencyNanos;
+  }
+
+  boolean hasSample() {
+    return sampleCount > 0;
+  }
+
+  long getHedgeDelayNanos() {
+    return hedgeDelayNanos;
+  }
+
+  long getMeanLatencyNanos() {
+    return meanNanos;
+  }
+
+  long getMinLatencyNanos() {
+    return minLatency.getOrDefault(0);
+  }
+
+  /** Returns the mean latency, or the last one if that was higher. */
+  long getExpectedLatencyNanos() {
+    return Math.max(meanNanos, lastLatencyNanos);
+  }
+
+  /** Returns how long {@code byteCount} may take: twice the estimate, at no less than 64 kbit/s. */
+  long getTransferNanos(long byteCount) {
+    return byteCount * Math.min(MAX_NANOS_PER_BYTE, 2 * nanosPerByte);
+  }
+
+  /** Returns how long the primary gets to commit a request, with {@code byteCount} in flight. */
+  long getProposalTimeoutNanos(long byteCount) {
+    return meanNanos * 3 / 2 + getTransferNanos(byteCount) + hedgeDelayNanos + 2 * MARGIN_NANOS;
+  }
+
+  /** Returns how long a member gets to begin the whole copy of a reply or event. */
+  long getFirstPacketTimeoutNanos() {
+    long queueingNanos = Math.max(0, meanNanos - getMinLatencyNanos());
+    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + getTransferNanos(2 * FULL_PACKET_BYTES);
+  }
+
+  /** Returns the bytes of requests that may be in flight before the next one waits. */
+  long getWindowBytes() {
+    return sampleCount == 0
+        ? INITIAL_WINDOW_BYTES
+        : Math.max(MIN_WINDOW_BYTES, WINDOW_NANOS / Math.max(1, nanosPerByte));
+  }
+
+  /** Returns how many members get a request of {@code frameBytes} at first. */
+  int getRecipientCount(int frameBytes) {
+    if (frameBytes < LARGE_FRAME_BYTES && !areCopiesSlow(frameBytes)) {
+      return Thresholds.SLOT_COUNT;
+    }
+    return sampleCount == 0 ? Thresholds.MATCHING_COPIES : 1; // A hedge needs a known rate.
+  }
+
+  /** Returns the size from which only the primary sends a reply or event whole. */
+  int getDigestThreshold() {
+    return areCopiesSlow(MIN_DIGESTED_BYTES) ? MIN_DIGESTED_BYTES : LARGE_FRAME_BYTES;
+  }
+
+  /** Returns whether the 6 further copies of a frame take longer than a hedge. */
+  private boolean areCopiesSlow(int frameBytes) {
+    long copiesNanos =
+        (Thresholds.SLOT_COUNT - 1) * nanosPerByte * (frameBytes + PACKET_OVERHEAD_BYTES);
+    return copiesNanos
+        > (sampleCount < MIN_SAMPLE_COUNT ? WINDOW_NANOS : hedgeDelayNanos + 2 * MARGIN_NANOS);
+  }
+}

@@ -1,0 +1,168 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Request;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the members that get a request, and hedges, fetches and resends until it is answered. */
+final class RequestSender {
+  private static final long MIN_RESEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_FIRST_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_RESEND_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Links are reliable, so a resend is rarely the cure. It must not multiply an overload's bytes.
+   */
+  private static final long RESEND_NANOS_PER_BYTE = 20_000;
+
+  /**
+   * A primary that stays just within each timeout would otherwise raise the timeout without limit.
+   */
+  private static final long MAX_PRIMARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  private final ReplicaLinks links;
+  private final LinkEstimate estimate;
+
+  /** What each link was last told. */
+  private final ClientFrame.@Nullable OpenSession[] openSessions =
+      new ClientFrame.OpenSession[Thresholds.SLOT_COUNT];
+
+  RequestSender(ReplicaLinks links, LinkEstimate estimate) {
+    this.links = links;
+    this.estimate = estimate;
+  }
+
+  /** Sends a new request. {@code inFlightBytes} includes it. */
+  void sendRequest(InFlightRequest request, long inFlightBytes, long nowNanos) {
+    int recipientCount = estimate.getRecipientCount(request.getFrameBytes());
+    request.copyCount = recipientCount;
+    request.primarySlot = links.choosePrimary(links.getActiveMask());
+    request.transferNanos = estimate.getTransferNanos(inFlightBytes);
+    request.resendDelayNanos =
+        Math.min(
+            MAX_FIRST_RESEND_DELAY_NANOS,
+            Math.max(MIN_RESEND_DELAY_NANOS, 3 * estimate.getExpectedLatencyNanos()));
+    submitRequest(request, addRecipients(request, recipientCount), nowNanos);
+    openSession(request, links.getActiveMask(), nowNanos); // The others route their replies by it.
+    if (recipientCount == 1) {
+      request.retryAtNanos = nowNanos + estimate.getProposalTimeoutNanos(inFlightBytes);
+    } else {
+      scheduleResend(request, nowNanos);
+    }
+  }
+
+  /**
+   * Records that the slots in {@code slotMask} may have new links, or sent replies that did not
+   * count.
+   */
+  void resetSlots(int slotMask) {
+    for (int slot = 0; slot < openSessions.length; slot++) {
+      openSessions[slot] = Slots.contains(slotMask, slot) ? null : openSessions[slot];
+    }
+  }
+
+  /** Resumes a request on newly active slots. A copy that is costly waits for the retry timer. */
+  void resumeRequest(InFlightRequest request, int slotMask, long nowNanos) {
+    if (request.copyCount == Thresholds.SLOT_COUNT) {
+      submitRequest(request, slotMask, nowNanos);
+    } else {
+      fetchReply(request, slotMask, false, nowNanos);
+    }
+  }
+
+  /** Sends what is due for an unanswered request, and returns its next deadline. */
+  long pollRequest(InFlightRequest request, long nowNanos) {
+    if (request.ballot.lacksWholeCopy()) {
+      if (request.fetcher == null) {
+        request.fetcher = new CopyFetcher(links, estimate, request.primarySlot);
+      }
+      int slot = request.fetcher.pollSource(request.ballot, nowNanos);
+      fetchReply(request, slot < 0 ? 0 : 1 << slot, true, nowNanos);
+      return request.fetcher.getDeadlineNanos();
+    }
+    if (nowNanos >= request.retryAtNanos) {
+      if (Integer.bitCount(request.recipientMask) > 1) {
+        int slotMask = links.getDrainedMask() & ~request.finalReplyMask;
+        submitRequest(request, slotMask & request.recipientMask, nowNanos);
+        fetchReply(request, slotMask & ~request.recipientMask, false, nowNanos);
+        request.resendDelayNanos = Math.min(2 * request.resendDelayNanos, MAX_RESEND_DELAY_NANOS);
+      }
+      submitRequest(request, addRecipients(request, Thresholds.MATCHING_COPIES), nowNanos);
+      scheduleResend(request, nowNanos);
+    }
+    return request.retryAtNanos;
+  }
+
+  /** Learns from a request that was applied or has expired. */
+  void recordReply(InFlightRequest request, long nowNanos) {
+    long latencyNanos = nowNanos - request.sentAtNanos;
+    int replyBytes = request.ballot.getAgreedLength();
+    long expectedNanos =
+        estimate.getMinLatencyNanos()
+            + request.transferNanos
+            + estimate.getTransferNanos(replyBytes);
+    boolean wasLate = request.isHedged() || latencyNanos > expectedNanos + MAX_PRIMARY_DELAY_NANOS;
+    if (request.copyCount == 1 && wasLate && request.primarySlot == links.getPrimarySlot()) {
+      links.choosePrimary(
+          links.getActiveMask() & request.ballot.getHolderMask() & ~(1 << request.primarySlot));
+    }
+    estimate.addSample(
+        request.getFrameBytes(), request.copyCount, replyBytes, latencyNanos, nowNanos);
+  }
+
+  /**
+   * Adds recipients, from the primary on, until {@code count} are active. Returns the added ones.
+   */
+  private int addRecipients(InFlightRequest request, int count) {
+    int oldMask = request.recipientMask;
+    int activeMask = links.getActiveMask();
+    for (int rank = 0;
+        rank < Thresholds.SLOT_COUNT
+            && Integer.bitCount(request.recipientMask & activeMask) < count;
+        rank++) {
+      request.recipientMask |= 1 << ((request.primarySlot + rank) % Thresholds.SLOT_COUNT);
+    }
+    return request.recipientMask & ~oldMask & activeMask;
+  }
+
+  private void scheduleResend(InFlightRequest request, long nowNanos) {
+    long copiesNanos = Thresholds.MATCHING_COPIES * request.transferNanos;
+    request.retryAtNanos =
+        nowNanos
+            + Math.max(request.resendDelayNanos, copiesNanos)
+            + request.getFrameBytes() * RESEND_NANOS_PER_BYTE;
+  }
+
+  private void submitRequest(InFlightRequest request, int slotMask, long nowNanos) {
+    if (slotMask != 0) {
+      openSession(request, slotMask, nowNanos);
+      links.send(slotMask, request.encodeFrame(), true, nowNanos);
+    }
+  }
+
+  private void fetchReply(InFlightRequest request, int slotMask, boolean isWhole, long nowNanos) {
+    if (slotMask != 0) {
+      openSession(request, slotMask, nowNanos);
+      byte[] frame =
+          new ClientFrame.FetchReply(request.request.sequence(), request.id, isWhole).encode();
+      links.send(slotMask, frame, false, nowNanos);
+    }
+  }
+
+  private void openSession(InFlightRequest inFlight, int slotMask, long nowNanos) {
+    Request request = inFlight.request;
+    for (int slot = 0; slot < openSessions.length; slot++) {
+      ClientFrame.OpenSession open = openSessions[slot];
+      if (Slots.contains(slotMask, slot)
+          && (open == null
+              || open.session() != request.session()
+              || open.epochMicros() != request.epochMicros())) {
+        open = new ClientFrame.OpenSession(request.session(), request.epochMicros());
+        openSessions[slot] = open;
+        links.send(1 << slot, open.encode(), false, nowNanos);
+      }
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package io.gridcast.client;
+
+import static io.gridcast.client.ScriptedGroup.MILLI;
+import static io.gridcast.client.ScriptedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.Transaction;
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Large frames cross the link once, to or from the primary, which may be hostile. */
+class PrimaryTest {
+  private static final byte[] PAYLOAD = new byte[20_000];
+
+  private final CoreFixture fixture = CoreFixture.createConnected();
+  private final List<ReplicaFrame> wholeCopies = new ArrayList<>();
+  private final int primarySlot = fixture.access.getGroup() % Thresholds.SLOT_COUNT;
+  private final List<ScriptedReplica> hostileReplicas =
+      List.of(
+          fixture.getReplica(primarySlot),
+          fixture.getReplica((primarySlot + 1) % Thresholds.SLOT_COUNT));
+
+  @BeforeEach
+  void measureLink() {
+    fixture.submitSpaced(5, 10 * MILLI);
+    for (ScriptedReplica replica : fixture.group.replicas) {
+      replica.receivedFrames.clear();
+      replica.outputFilter =
+          frame -> {
+            if (frame.encode().length > PAYLOAD.length) {
+              wholeCopies.add(frame);
+            }
+            return frame;
+          };
+    }
+  }
+
+  @Test
+  void exchangesOneCopyOfLargeRequestAndReply() {
+    CoreFixture.Call call = submitLargeUpdate();
+
+    assertThat(call.result.value()).isEqualTo(PAYLOAD);
+    assertThat(call.latencyNanos).isLessThan(3 * MILLI);
+    assertThat(countSubmits()).isEqualTo(1);
+    assertThat(hostileReplicas.get(0).countFrames(ClientFrame.Submit.class)).isEqualTo(1);
+    assertThat(wholeCopies).hasSize(1);
+  }
+
+  @Test
+  void hedgesOncePastTwoSilentMembers() {
+    hostileReplicas.forEach(ScriptedReplica::becomeSilent);
+
+    assertThat(submitLargeUpdate().latencyNanos).isLessThan(60 * MILLI);
+    assertThat(submitLargeUpdate().latencyNanos).isLessThan(3 * MILLI);
+    assertThat(countSubmits()).isEqualTo(3 + 1);
+    assertThat(wholeCopies).hasSize(2);
+  }
+
+  @Test
+  void rejectsFalseWholeCopiesOfMembersWhoseDigestsAreTrue() {
+    for (ScriptedReplica replica : hostileReplicas) {
+      replica.outputFilter =
+          frame ->
+              frame instanceof ReplicaFrame.Reply reply
+                  ? Forgeries.createReply(reply.requestId())
+                  : frame;
+    }
+    CoreFixture.Call call = submitLargeUpdate();
+
+    assertThat(call.result.value()).isEqualTo(PAYLOAD);
+    assertThat(call.latencyNanos).isLessThan(60 * MILLI);
+  }
+
+  @Test
+  void fetchesLargeEventsThatTwoMembersWithhold() {
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.OUTBOX, StreamStart.at(1), recorder, failure -> {});
+    for (ScriptedReplica replica : hostileReplicas) {
+      replica.outputFilter = frame -> frame instanceof ReplicaFrame.Delivery ? null : frame;
+    }
+    fixture.runFor(10 * MILLI);
+    fixture.group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, PAYLOAD);
+    fixture.runFor(60 * MILLI);
+    fixture.group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, PAYLOAD);
+    fixture.runFor(MILLI);
+
+    assertThat(recorder.calls).containsExactly("start 1", "event 1", "event 2");
+    assertThat(wholeCopies).hasSize(2);
+  }
+
+  @Test
+  void fetchesAnnouncedViewThatPrimaryWithholds() {
+    fixture.group.replaceIncarnation((primarySlot + 3) % Thresholds.SLOT_COUNT);
+    long viewNumber = fixture.group.view.number();
+    fixture
+        .getReplica((primarySlot + 2) % Thresholds.SLOT_COUNT)
+        .injectFrame(new ReplicaFrame.ViewNotice(viewNumber));
+    fixture.runFor(20 * MILLI);
+
+    assertThat(fixture.getStatus().view().number()).isEqualTo(viewNumber);
+  }
+
+  private CoreFixture.Call submitLargeUpdate() {
+    CoreFixture.Call call =
+        fixture.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
+    fixture.runFor(SECOND);
+    return call;
+  }
+
+  private long countSubmits() {
+    return Arrays.stream(fixture.group.replicas)
+        .mapToLong(replica -> replica.countFrames(ClientFrame.Submit.class))
+        .sum();
+  }
+}
