@@ -1,6 +1,5 @@
 package io.gridcast.client;
 
-
 /** Bit masks of slots, and values that are kept per slot. */
 final class Slots {
   private Slots() {}

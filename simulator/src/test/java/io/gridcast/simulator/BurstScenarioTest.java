@@ -8,6 +8,7 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A burst on disks whose syncs take 12 ms. Times are simulated. */
@@ -25,15 +26,22 @@ class BurstScenarioTest {
         AttackedGroup.HOSTILE_SLOTS,
         Attack.createDefault(AttackKind.SLOW),
         Attack.createDefault(AttackKind.CENSOR));
-    group.measureBurst(MESSAGES_PER_SECOND / 10, 2 * Nanos.SECOND);
+    // The median of one burst's 50 commands varies by a tenth between runs, so 4 are pooled.
+    LongStream.Builder commandNanos = LongStream.builder();
+    LongStream.Builder updateNanos = LongStream.builder();
+    for (int count = 0; count < 4; count++) {
+      group.measureBurst(MESSAGES_PER_SECOND / 10, 2 * Nanos.SECOND);
+      AttackedGroup.BurstLatencies burst =
+          group.measureBurst(MESSAGES_PER_SECOND, 1500 * Nanos.MILLISECOND);
+      assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
+          .isLessThan(Scenario.DEADLINE_NANOS);
+      assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
+      Arrays.stream(burst.commandNanos()).forEach(commandNanos);
+      Arrays.stream(burst.updateNanos()).forEach(updateNanos);
+    }
 
-    AttackedGroup.BurstLatencies burst =
-        group.measureBurst(MESSAGES_PER_SECOND, 1500 * Nanos.MILLISECOND);
-
-    assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
-        .isLessThan(Scenario.DEADLINE_NANOS);
-    assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
-    assertThat(getMedian(burst.commandNanos())).isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
+    assertThat(getMedian(commandNanos.build().sorted().toArray()))
+        .isLessThan(getMedian(updateNanos.build().sorted().toArray()) * 2 / 3);
   }
 
   private static long getMedian(long[] sortedValues) {

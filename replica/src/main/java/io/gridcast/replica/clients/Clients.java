@@ -251,7 +251,7 @@ public final class Clients {
     sender.session = request.session();
     if (!executor.getSessions().getSequenceStatus(request).canApply()) {
       sendStoredReply(sender, request, signed.getId(), false);
-} else if (!ordering.addRequest(signed, needsProposal, nowNanos)) {
+    } else if (!ordering.addRequest(signed, needsProposal, nowNanos)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
     }
   }
@@ -271,8 +271,13 @@ public final class Clients {
     if (reply != null) {
       sender.account.byteBudget.take(reply.length, context.getPorts().clock().getAsLong());
       // Members' refusals may differ for a while, so each retry gets the current one.
-boolean isRefusal = executor.getSessions().getSequenceStatus(request) != Sessions.SequenceStatus.CONSUMED;
-send(sender, isRefusal ? reply : sender.prepareReply(request.sequence(), requestId, reply, needsWhole));
+      boolean isRefusal =
+          executor.getSessions().getSequenceStatus(request) != Sessions.SequenceStatus.CONSUMED;
+      send(
+          sender,
+          isRefusal
+              ? reply
+              : sender.prepareReply(request.sequence(), requestId, reply, needsWhole));
     }
   }
 

@@ -95,11 +95,11 @@ public final class Sessions {
    * refusal. A refusal is final, so it needs no log entry.
    */
   public byte @Nullable [] findReply(SignedRequest signed) {
-return findReply(signed.request(), signed.getId());
-}
+    return findReply(signed.request(), signed.getId());
+  }
 
-/** Needs only the credential, session and sequence number of {@code request}. */
-public byte @Nullable [] findReply(Request request, long requestId) {
+  /** Needs only the credential, session and sequence number of {@code request}. */
+  public byte @Nullable [] findReply(Request request, long requestId) {
     SequenceStatus status = getSequenceStatus(request);
     if (status == SequenceStatus.REVOKED) {
       return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.REVOKED, List.of())

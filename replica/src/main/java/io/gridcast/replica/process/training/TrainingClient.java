@@ -78,7 +78,9 @@ final class TrainingClient implements LinkListener {
     Request request = new Request(credential, 1, ++sequence, Long.MAX_VALUE, 0, false, operations);
 
     byte[] frame =
-        ClientFrame.CompactSubmit.compress(SignedRequest.sign(request, HistoryId.UPGRADED, identity), false).encode();
+        ClientFrame.CompactSubmit.compress(
+                SignedRequest.sign(request, HistoryId.UPGRADED, identity), false)
+            .encode();
     // A request that reaches too few members for direct votes is proposed.
     long recipientCount = sequence % 4 == 0 ? 2 : Thresholds.SLOT_COUNT;
     loop.execute(() -> links.stream().limit(recipientCount).forEach(link -> link.send(frame)));
