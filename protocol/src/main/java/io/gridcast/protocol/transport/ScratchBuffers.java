@@ -1,6 +1,8 @@
 package io.gridcast.protocol.transport;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 
 /**
  * The buffers that all connections of one thread share. A connection copies out only what it leaves
@@ -22,6 +24,31 @@ final class ScratchBuffers {
   final ByteBuffer outgoingRecords = ByteBuffer.allocate(8 * MAX_RECORD_BYTES);
 
   final ByteBuffer outgoingPlaintext = ByteBuffer.allocate(MAX_RECORD_PLAINTEXT_BYTES);
+
+  /** The cipher needs arrays, for which the JDK would look up a direct buffer at every call. */
+  private final ByteBuffer socketBuffer = ByteBuffer.allocateDirect(outgoingRecords.capacity());
+
+  /** Appends to {@link #receivedRecords} with one system call, and returns that call's result. */
+  int readRecords(SocketChannel socket) throws IOException {
+    int byteCount = socket.read(socketBuffer.clear().limit(receivedRecords.remaining()));
+    if (byteCount > 0) {
+      int offset = receivedRecords.position();
+      socketBuffer.get(0, receivedRecords.array(), offset, byteCount);
+      receivedRecords.position(offset + byteCount);
+    }
+    return byteCount;
+  }
+
+  /** Consumes {@link #outgoingRecords} with one system call, and returns the byte count. */
+  int writeRecords(SocketChannel socket) throws IOException {
+    int offset = outgoingRecords.position();
+    int length = outgoingRecords.remaining();
+    int byteCount =
+        socket.write(
+            socketBuffer.clear().limit(length).put(0, outgoingRecords.array(), offset, length));
+    outgoingRecords.position(offset + byteCount);
+    return byteCount;
+  }
 
   /** Returns the remaining bytes of {@code buffer} in a buffer that is not shared. */
   ByteBuffer retainRemaining(ByteBuffer buffer) {

@@ -45,7 +45,7 @@ final class TlsChannel {
       records.put(input);
     }
     input = ScratchBuffers.EMPTY;
-    int byteCount = socket.read(records);
+    int byteCount = scratch.readRecords(socket);
     if (byteCount < 0) {
       throw new EOFException("the peer closed the connection");
     }
@@ -109,7 +109,7 @@ final class TlsChannel {
   /** Writes the buffer of {@link #beginWrite} with one system call, and returns the byte count. */
   int finishWrite(ScratchBuffers scratch) throws IOException {
     ByteBuffer records = scratch.outgoingRecords.flip();
-    int byteCount = records.hasRemaining() ? socket.write(records) : 0;
+    int byteCount = records.hasRemaining() ? scratch.writeRecords(socket) : 0;
     unsent = scratch.retainRemaining(records, spareOutput);
     spareOutput = unsent.hasRemaining() ? unsent : spareOutput;
     return byteCount;

@@ -32,6 +32,9 @@ public final class Checkpoints {
   private long votedIndex;
   private int unsyncedCount;
 
+  /** The view in which {@link #advance} last ran, or -1 if its input has changed since. */
+  private long advancedViewNumber = -1;
+
   /** Committed roots that this replica has not yet computed. */
   private final TreeMap<Long, Digest> expectedRoots = new TreeMap<>();
 
@@ -50,6 +53,7 @@ public final class Checkpoints {
     }
     olderCommittedIndex = latestCommitted.index();
     latestCommitted = checkpoint;
+    advancedViewNumber = -1;
     expectedRoots.put(checkpoint.index(), checkpoint.root());
   }
 
@@ -65,6 +69,7 @@ public final class Checkpoints {
         }
       }
     }
+    advancedViewNumber = -1;
     pinnedIndexes.keySet().retainAll(addressIndexes);
     addressIndexes.forEach(index -> pinnedIndexes.putIfAbsent(index, latestCommitted.index()));
   }
@@ -83,6 +88,7 @@ public final class Checkpoints {
   void start(long index) {
     store.startCheckpoint(index);
     unsyncedCount++;
+    advancedViewNumber = -1;
   }
 
   /** Collects synced checkpoints, checks them against the committed roots, votes and releases. */
@@ -90,7 +96,15 @@ public final class Checkpoints {
     for (Checkpoint synced; (synced = store.pollSyncedCheckpoint()) != null; ) {
       unsyncedCount--;
       syncedRoots.put(synced.index(), synced.root());
+      advancedViewNumber = -1;
     }
+    if (advancedViewNumber != context.getView().number()) {
+      advancedViewNumber = context.getView().number();
+      processChanges();
+    }
+  }
+
+  private void processChanges() {
     while (!expectedRoots.isEmpty() && expectedRoots.firstKey() <= getSyncedIndex()) {
       Map.Entry<Long, Digest> expected = expectedRoots.pollFirstEntry();
       Digest root = syncedRoots.get(expected.getKey());

@@ -32,6 +32,8 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   private final ByteBuffer output = ByteBuffer.allocateDirect(64 * WormholeCall.FRAME_BYTES);
   private final ArrayDeque<WormholeCall> queuedCalls = new ArrayDeque<>();
 
+  private boolean awaitsWritable;
+
   WormholeSocket(Path path, EventLoop loop, Consumer<WormholeNotice> receiver) throws IOException {
     this.receiver = receiver;
     try {
@@ -64,11 +66,11 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
 
   /** Writes queued calls with at most one system call; the rest follow when the socket has room. */
   synchronized void flush() {
+    if (queuedCalls.isEmpty() && !awaitsWritable) {
+      return;
+    }
     while (!queuedCalls.isEmpty() && output.remaining() >= WormholeCall.FRAME_BYTES) {
       output.put(queuedCalls.remove().encodeFrame());
-    }
-    if (output.position() == 0) {
-      return;
     }
     try {
       channel.write(output.flip());
@@ -76,8 +78,15 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
       throw createFailure(e);
     }
     boolean incomplete = output.hasRemaining() || !queuedCalls.isEmpty();
-    output.compact();
-    key.interestOps(SelectionKey.OP_READ | (incomplete ? SelectionKey.OP_WRITE : 0));
+    if (incomplete) {
+      output.compact();
+    } else {
+      output.clear();
+    }
+    if (incomplete != awaitsWritable) {
+      awaitsWritable = incomplete;
+      key.interestOps(SelectionKey.OP_READ | (incomplete ? SelectionKey.OP_WRITE : 0));
+    }
   }
 
   @Override
@@ -111,7 +120,11 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
       input.get(notice);
       receiver.accept(Decoder.decode(notice, WormholeNotice::readFrom));
     }
-    input.compact();
+    if (input.hasRemaining()) {
+      input.compact();
+    } else {
+      input.clear();
+    }
   }
 
   private static UncheckedIOException createFailure(IOException cause) {

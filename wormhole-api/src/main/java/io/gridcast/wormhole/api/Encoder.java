@@ -53,8 +53,8 @@ public final class Encoder {
   /** Writes the count of {@code values}, then each. */
   public Encoder putList(List<? extends Encodable> values) {
     putInt(values.size());
-    for (Encodable value : values) {
-      value.writeTo(this);
+    for (int index = 0, count = values.size(); index < count; index++) {
+      values.get(index).writeTo(this);
     }
     return this;
   }
@@ -77,6 +77,11 @@ public final class Encoder {
   /** Returns the encoding. The encoder must not be used afterwards. */
   public byte[] toBytes() {
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+  }
+
+  /** Returns the encoding of a new encoder, followed by zeros up to its expected size. */
+  byte[] toPaddedBytes() {
+    return bytes;
   }
 
   private Encoder putNumber(long value, int byteCount) {

@@ -1,7 +1,6 @@
 package io.gridcast.wormhole.api;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * Everything that a replica can tell its wormhole. No call names its sender: the socket determines
@@ -129,7 +128,7 @@ public sealed interface WormholeCall extends Encodable {
   }
 
   default byte[] encodeFrame() {
-    return Arrays.copyOf(encode(), FRAME_BYTES);
+    return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
   }
 
   static WormholeCall readFrom(Decoder decoder) {
