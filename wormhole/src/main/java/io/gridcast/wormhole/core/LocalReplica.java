@@ -95,6 +95,18 @@ final class LocalReplica {
         endpoints[current.endpoint].poll(group, nowNanos));
   }
 
+  void deliverEntries() {
+    GroupState group = context.state().getGroup(groupId);
+    for (Occupant occupant : group.slots[context.host()].listOccupants()) {
+      ReplicaSession session = endpoints[occupant.endpoint].session;
+      if (session != null
+          && occupant.isRunning(session.incarnation)
+          && session.historyId.equals(context.historyId().get())) {
+        session.deliverEntries(group, occupant);
+      }
+    }
+  }
+
   void reportProgress(long nowNanos) {
     GroupState group = context.state().getGroup(groupId);
     for (Occupant occupant : group.slots[context.host()].listOccupants()) {

@@ -214,7 +214,14 @@ final class ReplicaSession {
                       group.getApplicationAfter(occupant.joinCheckpoint.index())));
       nextIndex = writable ? occupant.joinCheckpoint.index() + 1 : 0;
     }
-    while (writable && nextIndex <= group.history.getLastIndex()) {
+    deliverEntries(group, occupant);
+  }
+
+  /** Delivers nothing before the welcome, or once the next entry has been discarded. */
+  void deliverEntries(GroupState group, Occupant occupant) {
+    while (writable
+        && nextIndex >= group.history.getFirstIndex()
+        && nextIndex <= group.history.getLastIndex()) {
       LogEntry entry = group.history.getEntry(nextIndex);
       if (entry instanceof LogEntry.BatchCommitted batch) {
         votes.removeVote(batch.digest());

@@ -245,6 +245,11 @@ public final class WormholeCore {
     public void applyRecord(LogRecord record) {
       state.beginRecord(record);
       for (Command command : Command.decodeAll(record.payload())) {
+        if (command instanceof Command.CommitCheckpoint commit
+            && replicas.containsKey(commit.group())) {
+          // It discards entries, and a host that catches up applies several before its next poll.
+          getReplica(commit.group()).deliverEntries();
+        }
         state.applyCommand(command);
         if (command instanceof Command.GroupCommand groupCommand) {
           requestPoll(replicas.get(groupCommand.group()));

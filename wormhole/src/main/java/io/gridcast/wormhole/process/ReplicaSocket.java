@@ -79,6 +79,9 @@ final class ReplicaSocket {
   boolean tryQueueNotice(WormholeNotice notice) {
     byte[] bytes = notice.encode();
     if (output.remaining() < Integer.BYTES + bytes.length) {
+      flushNotices();
+    }
+    if (output.remaining() < Integer.BYTES + bytes.length) {
       setInterest(SelectionKey.OP_WRITE, true);
       return false;
     }

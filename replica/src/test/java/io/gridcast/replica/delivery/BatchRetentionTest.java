@@ -1,0 +1,35 @@
+package io.gridcast.replica.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BatchRetentionTest {
+  private static final int BATCH_COUNT = 2000;
+
+  @Test
+  void keepsBoundedBytesForJoinerThatNeverFinishes() {
+    assertThat(countKeptMib(Long.MAX_VALUE)).isEqualTo(128);
+    assertThat(countKeptMib(0)).isEqualTo(512);
+  }
+
+  private static long countKeptMib(long joinerIndex) {
+    BatchRetention retention = new BatchRetention();
+    for (long index = 1; index <= BATCH_COUNT; index++) {
+      LogEntry.BatchCommitted entry = new LogEntry.BatchCommitted(index, 0, createDigest(index));
+      retention.onCommitted(entry);
+      retention.onApplied(entry, 1 << 20);
+      retention.releaseThrough(index, joinerIndex, 0);
+    }
+    return LongStream.rangeClosed(1, BATCH_COUNT)
+        .filter(index -> retention.isKept(createDigest(index)))
+        .count();
+  }
+
+  private static Digest createDigest(long index) {
+    return new Digest(index, 0, 0, 0);
+  }
+}
