@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Builds a valid value of each record in a sealed type, so that a new frame type gets a seed. */
@@ -75,6 +76,9 @@ public final class Samples {
   private static Object createValue(Type type) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
+      if (generic.getRawType().equals(Optional.class)) {
+        return Optional.of(createValue(arguments[0]));
+      }
       return arguments.length == 1
           ? List.of(createValue(arguments[0]))
           : Map.of(createValue(arguments[0]), createValue(arguments[1]));
