@@ -8,8 +8,8 @@
  * committing one voids the votes. The numbers of views, crashes, power failures, rebuilds and
  * moves of the attacker are therefore unbounded, and the search is still exhaustive.
  *
- * The batch may be in a lane or voted for directly. A checkpoint voids direct votes too, and since
- * it need never come, the lanes' behaviours are included. Only a batch's first commit is modelled.
+ * The batch may be direct or a proposal. A checkpoint voids the votes too. Only a batch's first
+ * commit is modelled.
  *
  * Broken variants: -DQUORUM=3, -DNO_SYNC_BEFORE_VOTE, -DVIEW_KEEPS_TALLY, -DIGNORE_VOTE_VIEW,
  * -DCHECKPOINT_KEEPS_TALLY, -DADMIT_WITHOUT_CATCH_UP, -DDISCARD_BEFORE_VIEW,
