@@ -1,4 +1,6 @@
 package io.gridcast.hostile;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.Member;
 
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.PointId;
@@ -79,13 +81,15 @@ public final class HostileClient implements LinkListener {
   private final List<Tactic> tactics;
   private final @Nullable Link[] links = new Link[Thresholds.SLOT_COUNT];
   private final long[] dialNanos = new long[Thresholds.SLOT_COUNT];
-  private final long[] sequences = new long[Thresholds.SLOT_COUNT];
+  private final int[] endpoints = new int[Thresholds.SLOT_COUNT];
+private final long[] sequences = new long[Thresholds.SLOT_COUNT];
   private final AtomicLong actionCount = new AtomicLong();
 
   /** Null until a replica announces it. A request signed before then would be invalid. */
   private @Nullable HistoryId historyId;
 
-  private int tacticIndex = -1;
+  private @Nullable View view;
+private int tacticIndex = -1;
   private long firstSession = FIRST_SESSION;
   private long nextTacticNanos = Long.MIN_VALUE;
   private long nextRoundNanos = Long.MIN_VALUE;
@@ -130,7 +134,7 @@ public final class HostileClient implements LinkListener {
     for (int slot = 0; slot < links.length; slot++) {
       Link link = links[slot];
       if (link == null && nowNanos >= dialNanos[slot]) {
-        link = network.connect(slot, this);
+        link = network.connect(Member.getAddressIndex(slot, endpoints[slot]), this);
         link.useSparseHeartbeats();
         link.send(new ClientFrame.Hello(credential).encode());
         link.send(
@@ -161,6 +165,8 @@ public final class HostileClient implements LinkListener {
         historyId = grant.certificate().historyId();
       } else if (decoded instanceof ReplicaFrame.ViewUpdate update) {
         historyId = update.certificate().historyId();
+View announced = update.certificate().view();
+if (view == null || announced.number() > view.number()) { view = announced; Arrays.setAll(endpoints, slot -> announced.slots().get(slot).endpoint()); }
       }
     } catch (MalformedDataException e) {
       // A hostile replica sent it. The other links announce the history.
@@ -170,7 +176,8 @@ public final class HostileClient implements LinkListener {
   @Override
   public void onClose(Link link, long nowNanos) {
     for (int slot = 0; slot < links.length; slot++) {
-      links[slot] = link.equals(links[slot]) ? null : links[slot];
+      if (link.equals(links[slot])) { links[slot] = null;
+endpoints[slot] = view == null ? 1 - endpoints[slot] : endpoints[slot]; }
     }
   }
 

@@ -58,7 +58,7 @@ public final class PlanCommand extends OperatorCommand {
   @Option(
       names = "--transfers-per-host",
       paramLabel = "N",
-      description = "Concurrent rebuilds on a host. Default: 4.")
+      description = "Concurrent rebuilds on a host. Default: 6.")
   private @Nullable Long transfersPerHost;
 
   @Option(

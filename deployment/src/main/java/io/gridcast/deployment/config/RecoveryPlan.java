@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param exposureBoundSeconds the longest that a compromise lasts, or 0 without a schedule
  * @param rebuildSeconds the duration of a rebuild that has its host's link to itself
- * @param concurrentTransfers the rebuilds that a host can run at once within the deadline
+ * @param concurrentTransfers the rebuilds that a host admits at once
  * @param worstRebuildSeconds the duration of a rebuild while its host runs as many as it may
  * @param plannedMbitPerSecond what the schedule makes each host receive, and also send, on average
  * @param reactiveMbitPerSecond the same for exclusions, if the cell's whole budget of them falls on
@@ -64,7 +64,8 @@ public record RecoveryPlan(
     double deadlineSeconds = settings.getRebuildDeadline().toMillis() / 1e3;
     double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
     double transferSeconds = spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
-    int admittedCount = Math.max(1, (int) ((deadlineSeconds - START_SECONDS) / transferSeconds));
+    // A wormhole admits what its host transfers in a third of the deadline, or one state.
+int admittedCount = Math.max(1, (int) (deadlineSeconds / 3 / transferSeconds));
     int concurrentCount = Math.min(admittedCount, Math.min(spec.transfersPerHost(), groupsPerHost));
     double worstSeconds = START_SECONDS + concurrentCount * transferSeconds;
     double rebuildsPerSecond =

@@ -37,8 +37,7 @@ public record RecoverySpec(
           GroupLimits.DEFAULT.stateMib(),
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
-          10_000,
-          4,
+          10_000, 6,
           List.of(),
           List.of());
 

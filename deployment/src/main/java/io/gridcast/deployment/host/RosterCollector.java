@@ -1,4 +1,5 @@
 package io.gridcast.deployment.host;
+import java.nio.file.NoSuchFileException;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
@@ -62,7 +63,9 @@ final class RosterCollector implements AutoCloseable {
       int group = endpoint.group();
       try {
         collectEndpoint(endpoint);
-      } catch (IOException | MalformedDataException e) {
+      } catch (NoSuchFileException erasedMeanwhile) {
+collectedVersions.remove(endpoint);
+} catch (IOException | MalformedDataException e) {
         if (failingGroups.add(group)) { // Once, so that a replica cannot fill the log.
           log.accept("warning: cannot keep the roster updates of group=" + group + ": " + e);
         }

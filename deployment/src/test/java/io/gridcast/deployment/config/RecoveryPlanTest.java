@@ -21,7 +21,7 @@ class RecoveryPlanTest {
   @Test
   void admitsOnlyTheTransfersThatTheMeasuredRateCarriesInTime() {
     RecoveryPlan plan =
-        RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 20, 210_000_000);
+        RecoveryPlan.compute(RecoverySpec.DEFAULT.withStateMib(4096), 20, 500_000_000);
     assertThat(plan.concurrentTransfers()).isEqualTo(2);
     assertThat(plan.violations()).isEmpty();
     assertThat(
@@ -67,7 +67,7 @@ class RecoveryPlanTest {
     assertThat(RecoveryPlan.compute(spec, 100).violations())
         .singleElement()
         .asString()
-        .contains("transfers_per_host=4");
+        .contains("transfers_per_host=6");
   }
 
   @Test
