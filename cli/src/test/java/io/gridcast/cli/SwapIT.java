@@ -1,6 +1,4 @@
 package io.gridcast.cli;
-import java.util.Optional;
-import io.gridcast.wormhole.process.ProcessTree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import io.gridcast.deployment.host.LaunchOptions;
 import io.gridcast.deployment.host.LocalCell;
 import io.gridcast.deployment.host.Ports;
 import io.gridcast.deployment.status.StatusJson;
+import io.gridcast.wormhole.process.ProcessTree;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,9 +85,15 @@ class SwapIT {
   /** Returns the number of slots whose successors have been overdue. */
   private int stopSuccessors(LocalCell cell) throws Exception {
     for (JsonNode slot : getSlots(cell)) {
-      ProcessHandle process = ProcessHandle.of(slot.at("/successor/pid").asLong(-1)).flatMap(SwapIT::findJvm).orElse(null);
-if (stoppedProcesses.contains(process) && slot.get("overdue").asBoolean()) { overdueSlots.putIfAbsent(slot.get("slot").asInt(), slot);
-} else if (process != null && stoppedProcesses.add(process)) { sendSignal("STOP", process); }
+      ProcessHandle process =
+          ProcessHandle.of(slot.at("/successor/pid").asLong(-1))
+              .flatMap(SwapIT::findJvm)
+              .orElse(null);
+      if (stoppedProcesses.contains(process) && slot.get("overdue").asBoolean()) {
+        overdueSlots.putIfAbsent(slot.get("slot").asInt(), slot);
+      } else if (process != null && stoppedProcesses.add(process)) {
+        sendSignal("STOP", process);
+      }
       JsonNode before = overdueSlots.get(slot.get("slot").asInt());
       if (before != null) {
         assertThat(slot.get("state").asText()).as("%s after %s", slot, before).isEqualTo("member");
@@ -114,9 +120,17 @@ if (stoppedProcesses.contains(process) && slot.get("overdue").asBoolean()) { ove
   }
 
   /** Until a replica has connected, the status has the pid of its wrapper. */
-private static Optional<ProcessHandle> findJvm(ProcessHandle process) {
-return process.info().command().orElse("").endsWith("/java") ? Optional.of(process) : ProcessTree.listChildren(process).stream().flatMap(child -> findJvm(child).stream()).findFirst(); }
+  private static Optional<ProcessHandle> findJvm(ProcessHandle process) {
+    return process.info().command().orElse("").endsWith("/java")
+        ? Optional.of(process)
+        : ProcessTree.listChildren(process).stream()
+            .flatMap(child -> findJvm(child).stream())
+            .findFirst();
+  }
 
-private static void sendSignal(String name, ProcessHandle process) throws Exception {
-if (process.isAlive()) { new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor(); } }
+  private static void sendSignal(String name, ProcessHandle process) throws Exception {
+    if (process.isAlive()) {
+      new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor();
+    }
+  }
 }

@@ -1,6 +1,4 @@
 package io.gridcast.hostile;
-import io.gridcast.wormhole.api.View;
-import io.gridcast.wormhole.api.Member;
 
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.PointId;
@@ -20,8 +18,10 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -82,14 +82,14 @@ public final class HostileClient implements LinkListener {
   private final @Nullable Link[] links = new Link[Thresholds.SLOT_COUNT];
   private final long[] dialNanos = new long[Thresholds.SLOT_COUNT];
   private final int[] endpoints = new int[Thresholds.SLOT_COUNT];
-private final long[] sequences = new long[Thresholds.SLOT_COUNT];
+  private final long[] sequences = new long[Thresholds.SLOT_COUNT];
   private final AtomicLong actionCount = new AtomicLong();
 
   /** Null until a replica announces it. A request signed before then would be invalid. */
   private @Nullable HistoryId historyId;
 
   private @Nullable View view;
-private int tacticIndex = -1;
+  private int tacticIndex = -1;
   private long firstSession = FIRST_SESSION;
   private long nextTacticNanos = Long.MIN_VALUE;
   private long nextRoundNanos = Long.MIN_VALUE;
@@ -165,8 +165,11 @@ private int tacticIndex = -1;
         historyId = grant.certificate().historyId();
       } else if (decoded instanceof ReplicaFrame.ViewUpdate update) {
         historyId = update.certificate().historyId();
-View announced = update.certificate().view();
-if (view == null || announced.number() > view.number()) { view = announced; Arrays.setAll(endpoints, slot -> announced.slots().get(slot).endpoint()); }
+        View announced = update.certificate().view();
+        if (view == null || announced.number() > view.number()) {
+          view = announced;
+          Arrays.setAll(endpoints, slot -> announced.slots().get(slot).endpoint());
+        }
       }
     } catch (MalformedDataException e) {
       // A hostile replica sent it. The other links announce the history.
@@ -176,8 +179,10 @@ if (view == null || announced.number() > view.number()) { view = announced; Arra
   @Override
   public void onClose(Link link, long nowNanos) {
     for (int slot = 0; slot < links.length; slot++) {
-      if (link.equals(links[slot])) { links[slot] = null;
-endpoints[slot] = view == null ? 1 - endpoints[slot] : endpoints[slot]; }
+      if (link.equals(links[slot])) {
+        links[slot] = null;
+        endpoints[slot] = view == null ? 1 - endpoints[slot] : endpoints[slot];
+      }
     }
   }
 

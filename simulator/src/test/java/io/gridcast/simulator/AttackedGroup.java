@@ -117,10 +117,7 @@ final class AttackedGroup {
             signer,
             environment
                 .getLinks()
-                .createNetwork(
-                    process,
-                    signer.getKey(),
-                    slot -> scenario.group.getAddress(scenario.group.getAddressIndex(slot))),
+                .createNetwork(process, signer.getKey(), scenario.group::getAddress),
             seed,
             List.of(tactic));
     process.setPoller(client::poll);

@@ -65,7 +65,7 @@ public record RecoveryPlan(
     double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
     double transferSeconds = spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
     // A wormhole admits what its host transfers in a third of the deadline, or one state.
-int admittedCount = Math.max(1, (int) (deadlineSeconds / 3 / transferSeconds));
+    int admittedCount = Math.max(1, (int) (deadlineSeconds / 3 / transferSeconds));
     int concurrentCount = Math.min(admittedCount, Math.min(spec.transfersPerHost(), groupsPerHost));
     double worstSeconds = START_SECONDS + concurrentCount * transferSeconds;
     double rebuildsPerSecond =

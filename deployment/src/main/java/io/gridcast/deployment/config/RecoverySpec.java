@@ -37,7 +37,8 @@ public record RecoverySpec(
           GroupLimits.DEFAULT.stateMib(),
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
-          10_000, 6,
+          10_000,
+          6,
           List.of(),
           List.of());
 

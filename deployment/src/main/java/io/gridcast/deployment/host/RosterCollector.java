@@ -1,5 +1,4 @@
 package io.gridcast.deployment.host;
-import java.nio.file.NoSuchFileException;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
@@ -64,8 +64,8 @@ final class RosterCollector implements AutoCloseable {
       try {
         collectEndpoint(endpoint);
       } catch (NoSuchFileException erasedMeanwhile) {
-collectedVersions.remove(endpoint);
-} catch (IOException | MalformedDataException e) {
+        collectedVersions.remove(endpoint);
+      } catch (IOException | MalformedDataException e) {
         if (failingGroups.add(group)) { // Once, so that a replica cannot fill the log.
           log.accept("warning: cannot keep the roster updates of group=" + group + ": " + e);
         }

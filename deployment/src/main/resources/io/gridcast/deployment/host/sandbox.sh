@@ -91,6 +91,7 @@ mkfifo -m 622 "$admission_pipe"
   echo 0 >"$memory_threads"
   echo 0 >"$io_threads"
   echo 0 >"$background_threads" || : # The CPU groups affect only latency.
+  echo >&3
   # After chroot the kernel also refuses the creation of user namespaces.
   exec env -i PATH="$PATH" LANG=C.UTF-8 \
     prlimit --nproc=256 --data="$memory_bytes" --core=0 --rtprio=0 --nice=0 --msgqueue=0 \
@@ -104,6 +105,7 @@ exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 
 # A joiner gets less CPU time than a member, up to a timeout. COMMAND may end at any point.
 set +e
+read -r -n 1 <&3 # A move to the foreground before that to the background would be undone.
 read -r -n 1 -t 3 <&3
 for process in "$root"/proc/[0-9]*; do
   [ "${process##*/}" = 1 ] || echo "${process##*/}" 2>/dev/null >"$foreground_processes"

@@ -161,7 +161,7 @@ class IsolationTest {
     Path directory = getProbedDirectory(cell);
     assertThat(Files.readAllLines(directory.resolve(ProbingReplicaMain.PREDECESSOR_FILE)))
         .containsOnly("uid=" + oldUserId + " readable=true");
-assertThat(Files.getAttribute(directory, "unix:uid")).isNotIn(0, oldUserId);
+    assertThat(Files.getAttribute(directory, "unix:uid")).isNotIn(0, oldUserId);
   }
 
   @Test
