@@ -38,6 +38,10 @@ final class SimulatedHost implements WormholePorts {
   long clockOffsetMicros;
   long machineBootCount;
   long pausedUntilNanos;
+
+  /** A process that was paused handles all queued datagrams before it polls. */
+  boolean isPollDeferred;
+
   long syncNanos = 100_000;
   long sentBytes;
   int erasedCount;
@@ -93,7 +97,9 @@ final class SimulatedHost implements WormholePorts {
             return;
           }
           event.run();
-          pollCore();
+          if (!isPollDeferred) {
+            pollCore();
+          }
         });
   }
 

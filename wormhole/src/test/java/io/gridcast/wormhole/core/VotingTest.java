@@ -2,7 +2,6 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Budgets;
@@ -12,7 +11,6 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -239,17 +237,13 @@ class VotingTest {
 
   @Test
   void keepsReplicaWhoseWormholeAppliesSeveralCheckpointsAtOnce() {
-    // With the small segments of other tests, the host would catch up from a snapshot.
-    SimulatedCell defaultCell =
-        new SimulatedCell(1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ZERO))
-            .startAllHosts();
-    int lagging = defaultCell.getFollower(1).index;
-    defaultCell.linkFilter = (sender, receiver) -> receiver != lagging;
-    defaultCell.runTraffic(0, 2000);
-    defaultCell.linkFilter = (sender, receiver) -> true;
-    defaultCell.runTraffic(0, 1000);
+    SimulatedHost lagging = cell.getFollower(1);
+    lagging.isPollDeferred = true;
+    cell.runTraffic(0, 1000);
+    lagging.isPollDeferred = false;
+    cell.runTraffic(0, 1000);
 
-    assertThat(defaultCell.getEvents(AuditEvent.Type.VIEW))
+    assertThat(cell.getEvents(AuditEvent.Type.VIEW))
         .noneMatch(event -> event.reason().startsWith("DOWN"));
   }
 
