@@ -96,24 +96,29 @@ final class DiskGovernor {
   private void measureRates(List<SandboxProcesses> sandboxes) {
     long nowNanos = System.nanoTime();
     for (SandboxProcesses sandbox : sandboxes) {
+      Map<IoMetric, Long> totals = readTotals(sandbox);
       for (IoMetric metric : IoMetric.values()) {
         getAccount(sandbox.endpoint())
             .limits
             .computeIfAbsent(metric, key -> new IoLimit())
-            .recordTotal(readTotal(sandbox, metric), (nowNanos - lastPollNanos) / 1e9);
+            .recordTotal(totals.getOrDefault(metric, 0L), (nowNanos - lastPollNanos) / 1e9);
       }
     }
     lastPollNanos = nowNanos;
   }
 
   /** Bytes come from procfs, since cgroup v1 does not attribute buffered writes. */
-  private long readTotal(SandboxProcesses sandbox, IoMetric metric) {
-    return switch (metric) {
-      case READ_BYTES -> sandbox.sumFields("io", "read_bytes:");
-      case WRITE_BYTES -> sandbox.sumFields("io", "write_bytes:");
-      case READ_OPERATIONS, WRITE_OPERATIONS ->
-          controller == null ? 0 : controller.countOperations(sandbox.endpoint(), metric.isRead());
-    };
+  private Map<IoMetric, Long> readTotals(SandboxProcesses sandbox) {
+    Map<IoMetric, Long> totals = new EnumMap<>(IoMetric.class);
+    for (Path process : sandbox.processes()) {
+      String text = KernelFiles.readText(process.resolve("io"));
+      totals.merge(IoMetric.READ_BYTES, KernelFiles.parseField(text, "read_bytes:"), Long::sum);
+      totals.merge(IoMetric.WRITE_BYTES, KernelFiles.parseField(text, "write_bytes:"), Long::sum);
+    }
+    if (controller != null) {
+      totals.putAll(controller.countOperations(sandbox.endpoint()));
+    }
+    return totals;
   }
 
   private void updateLimits(ReplicaEndpoint endpoint, Account account, boolean isCongested)

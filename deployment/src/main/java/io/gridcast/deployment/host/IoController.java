@@ -2,22 +2,24 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The kernel's I/O accounting and limits for replicas, on the disk with number {@code device}. */
 record IoController(ControlGroups groups, String device) {
 
-  long countOperations(ReplicaEndpoint endpoint, boolean isRead) {
-    Path directory = groups.getDirectory(endpoint);
-    if (!groups.isVersion2()) {
-      return KernelFiles.sumFields(
-          directory.resolve("blkio.throttle.io_serviced"), device + (isRead ? " Read" : " Write"));
-    }
-    return KernelFiles.readText(directory.resolve("io.stat"))
-        .lines()
-        .filter(line -> line.startsWith(device + " "))
-        .mapToLong(line -> KernelFiles.parseField(line, isRead ? " rios=" : " wios="))
-        .sum();
+  /** Returns the totals of the two metrics that count operations. */
+  Map<IoMetric, Long> countOperations(ReplicaEndpoint endpoint) {
+    boolean isVersion2 = groups.isVersion2();
+    String fileName = isVersion2 ? "io.stat" : "blkio.throttle.io_serviced";
+    String text =
+        KernelFiles.readText(groups.getDirectory(endpoint).resolve(fileName))
+            .lines()
+            .filter(line -> line.startsWith(device + " "))
+            .collect(Collectors.joining("\n"));
+    return Map.of(
+        IoMetric.READ_OPERATIONS, KernelFiles.parseField(text, isVersion2 ? " rios=" : " Read"),
+        IoMetric.WRITE_OPERATIONS, KernelFiles.parseField(text, isVersion2 ? " wios=" : " Write"));
   }
 
   void setLimit(ReplicaEndpoint endpoint, IoMetric metric, long limit) throws IOException {
