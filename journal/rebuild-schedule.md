@@ -1,5 +1,7 @@
 # Time for suspects in the rebuild schedule
 
+[Make-before-break rebuilds](make-before-break.md) later removed the rebuild position and the early turn.
+
 ## Problem
 
 A group has one rebuild position. A suspect must be excluded promptly, yet must never postpone a

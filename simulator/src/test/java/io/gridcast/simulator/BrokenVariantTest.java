@@ -51,6 +51,30 @@ class BrokenVariantTest {
   }
 
   @Test
+  void randomSeedsCatchAdmissionWithoutSyncThroughTheSwap() throws IOException {
+    assertSeedsCatch(
+        "DURABILITY",
+        "io.gridcast.wormhole.core.SlotLifecycle",
+        "successor.requiredIndex = group.getNextIndex();",
+        "");
+  }
+
+  @Test
+  void scenarioCatchesKillAtTheBoundInAViewOfFour() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.core.RebuildScheduler",
+            "killAgeMicros && group.hasQuorumExcept(slot)",
+            "killAgeMicros");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    SwapScenarioTest.class, "stalledSuccessorsCostNoMemberBeforeItsBound"))
+        .hasMessageStartingWith("NO_SELF_INFLICTED_OUTAGE");
+  }
+
+  @Test
   void scenarioCatchesClientWithoutLease() throws IOException {
     BrokenVariant variant =
         new BrokenVariant(

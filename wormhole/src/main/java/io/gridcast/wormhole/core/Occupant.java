@@ -47,6 +47,9 @@ final class Occupant implements Encodable {
 
   Progress progress = Progress.ACTIVE;
 
+  /** When {@code progress} last ceased to be {@code ACTIVE}. */
+  long stalledAtMicros;
+
   Occupant(int endpoint, long createdAtMicros) {
     this.endpoint = endpoint;
     this.createdAtMicros = createdAtMicros;
@@ -72,6 +75,7 @@ final class Occupant implements Encodable {
     occupant.crashedAtMicros = decoder.getLong();
     occupant.image = Image.readFrom(decoder);
     occupant.progress = decoder.getEnum(Progress.values());
+    occupant.stalledAtMicros = decoder.getLong();
     return occupant;
   }
 
@@ -81,6 +85,6 @@ final class Occupant implements Encodable {
     encoder.putLong(incarnation).putLong(bootId).putLong(lastBootId).putLong(launchedAtMicros);
     encoder.putEnum(stopCause).putLong(joinIndex).put(joinCheckpoint).putLong(requiredIndex);
     encoder.putInt(joinTimeoutCount).putInt(crashCount).putLong(crashedAtMicros);
-    encoder.put(image).putEnum(progress);
+    encoder.put(image).putEnum(progress).putLong(stalledAtMicros);
   }
 }

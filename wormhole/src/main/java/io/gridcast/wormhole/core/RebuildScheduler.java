@@ -173,7 +173,8 @@ final class RebuildScheduler {
     for (Occupant occupant : slot.listOccupants()) {
       // With a fixed timeout, an overloaded host would restart its joiners for ever.
       boolean progresses =
-          occupant.progress == Progress.ACTIVE
+          (occupant.progress == Progress.ACTIVE
+                  || nowMicros - occupant.stalledAtMicros < deadlineMicros / 2)
               && group.getMemberState(slotIndex, occupant) == Member.State.JOINING;
       int shift =
           progresses

@@ -49,6 +49,9 @@ final class SlotLifecycle {
     } else if (command instanceof Command.Stop stop) {
       stopIncarnation(occupant, stop.cause());
     } else if (command instanceof Command.SetProgress report) {
+      if (occupant.progress == Progress.ACTIVE) {
+        occupant.stalledAtMicros = cell.nowMicros;
+      }
       occupant.progress = report.progress();
       slot.stateBytes = state == Member.State.MEMBER ? report.stateBytes() : slot.stateBytes;
     }

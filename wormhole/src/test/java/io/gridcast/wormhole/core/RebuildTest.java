@@ -227,6 +227,9 @@ class RebuildTest {
     cell.getReplica(0, 3).silent = true;
     cell.runFor(3500);
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
+    assertThat(cell.getReplica(0, 3).launch.incarnation()).as("after a short stall").isEqualTo(2);
+    cell.runFor(30_000);
+    assertThat(cell.getReplica(0, 3).launch.incarnation()).as("after a long stall").isEqualTo(3);
   }
 
   @Test
