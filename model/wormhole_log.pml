@@ -14,7 +14,11 @@
  * product is stricter in both. A host that reports another log counts as a lost disk, and gives no
  * promise. The model has one history: a forced start gives up its properties.
  *
- * Broken variants: -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
+ * A handover is an election that the coordinator starts. Its message may arrive at any time, also
+ * after the coordinator has appended again, so it is the step in which any voter may campaign.
+ *
+ * Broken variants: -DHANDOVER_WITHOUT_VOTE, -DHANDOVER_WITHOUT_LOG_CHECK,
+ * -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
  * -DCOUNT_UNSYNCED_ENTRY, -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT,
  * -DCOLD_START_SKIPS_INTACT_DISK, -DCOLD_START_MIN=<a bare majority>.
  */
@@ -287,6 +291,21 @@ inline step_alone() {
 
 inline step_with_peer() {
   if
+#ifdef HANDOVER_WITHOUT_VOTE
+  :: d_step {
+       hosts[peer].role == COORDINATOR && hosts[self].role == CANDIDATE &&
+       hosts[self].term > hosts[peer].term && get_rank(self) == get_rank(peer);
+       hosts[self].supporters = ALL_HOSTS
+     }
+#endif
+#ifdef HANDOVER_WITHOUT_LOG_CHECK
+  :: d_step {
+       hosts[peer].role == COORDINATOR && hosts[self].role == CANDIDATE &&
+       has(voters, peer) && hosts[self].term > hosts[peer].term;
+       enter_term(peer, hosts[self].term);
+       hosts[self].supporters = hosts[self].supporters | bit(peer)
+     }
+#endif
   :: d_step {
        hosts[self].role == COLD_CANDIDATE && has_other_log && !has(hosts[self].supporters, peer) &&
        count(hosts[self].supporters & ~hosts[self].invited_boots) < MAX_LOST_DISKS;

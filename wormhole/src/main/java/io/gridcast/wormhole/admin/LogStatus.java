@@ -41,6 +41,8 @@ public record LogStatus(
     SNAPSHOT_WRITTEN,
     SNAPSHOT_INSTALLED,
     LOG_TRUNCATED,
-    LOG_SYNCED
+    LOG_SYNCED,
+    /** A slower coordinator passed its role to this host. */
+    HANDOVER_WON
   }
 }

@@ -225,7 +225,9 @@ public final class CellLog {
       // Its readings may lag by the pause, and this host has no later one to outweigh them.
       return;
     }
-    if (node.peers.recordFrame(sender, frame, nowNanos)) {
+    boolean bootChanged = node.peers.recordFrame(sender, frame, nowNanos);
+    node.links.onFrame(sender, bootChanged);
+    if (bootChanged) {
       node.sendMessage(sender, election.createProbe(nowNanos));
       if (coordinator != null) {
         coordinator.onBootChanged(sender, nowNanos);
@@ -259,7 +261,8 @@ public final class CellLog {
     long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
     updateRole(nowNanos);
     node.compactLog();
-    node.store.files.startSync();
+    node.startSync(nowNanos);
+    deadlineNanos = Math.min(deadlineNanos, node.links.sendPingsIfDue(nowNanos));
     pollDeadlineNanos = Math.min(deadlineNanos, sendProbesIfDue(nowNanos));
     return pollDeadlineNanos;
   }
@@ -313,6 +316,9 @@ public final class CellLog {
       election.onVoteRequest(sender, request, nowNanos);
     } else if (message instanceof VoteGrant grant) {
       election.onVoteGrant(new LogRecord.Boot(sender, frame.senderBootId()), grant, nowNanos);
+    } else if (message instanceof ControlMessage.Ping ping) {
+      node.links.onPing(sender, ping, nowNanos);
+
     } else if (message instanceof Reports reports) {
       node.application.onReports(sender, reports.bytes());
     } else {
@@ -333,6 +339,9 @@ public final class CellLog {
       followCoordinator(sender, nowNanos).onAppend(append);
     } else if (message instanceof SnapshotChunk chunk) {
       followCoordinator(sender, nowNanos).onSnapshotChunk(chunk);
+    } else if (message instanceof ControlMessage.Handover handover
+        && sender == node.coordinatorHost) {
+      election.onHandover(handover, nowNanos);
     } else if (coordinator != null && message instanceof Ack ack) {
       coordinator.onAck(sender, ack, nowNanos);
     } else if (coordinator != null && message instanceof SnapshotAck ack) {

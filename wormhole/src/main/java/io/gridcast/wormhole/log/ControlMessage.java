@@ -124,6 +124,42 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
+  /**
+   * See {@link LinkMonitor}.
+   *
+   * @param echoNanos the last {@code sentAtNanos} from the receiver plus the time since it arrived,
+   *     or 0
+   * @param frameCount the frames sent to the receiver before this one
+   * @param linkLoss the fraction of the receiver's frames that the sender missed
+   * @param inboundLoss the mean of that over all the sender's links
+   */
+  record Ping(
+      long sentAtNanos,
+      long echoNanos,
+      long frameCount,
+      double linkLoss,
+      double inboundLoss,
+      long quorumDelayNanos,
+      int linkCount)
+      implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(8).putLong(sentAtNanos).putLong(echoNanos).putLong(frameCount);
+      encoder
+          .putLong(Double.doubleToLongBits(linkLoss))
+          .putLong(Double.doubleToLongBits(inboundLoss));
+      encoder.putLong(quorumDelayNanos).putByte(linkCount);
+    }
+  }
+
+  /** Tells the receiver to campaign at once, if its log reaches {@code lastIndex}. */
+  record Handover(long lastIndex, long quorumDelayNanos) implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(9).putLong(lastIndex).putLong(quorumDelayNanos);
+    }
+  }
+
   static ControlMessage readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -159,6 +195,16 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBytes(MAX_BODY_BYTES));
       case 6 -> new SnapshotAck(decoder.getCounter(), decoder.getInt());
       case 7 -> new Reports(decoder.getBytes(MAX_BODY_BYTES));
+      case 8 ->
+          new Ping(
+              decoder.getLong(),
+              decoder.getLong(),
+              decoder.getCounter(),
+              Double.longBitsToDouble(decoder.getLong()),
+              Double.longBitsToDouble(decoder.getLong()),
+              decoder.getCounter(),
+              decoder.getByte());
+      case 9 -> new Handover(decoder.getCounter(), decoder.getCounter());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
   }

@@ -17,7 +17,7 @@ final class Coordinator {
   private static final int ROUNDS_PER_SECOND = 500;
 
   /** About 4 commands. Such a round counts twice: the hosts are busy, and many groups share it. */
-  private static final int SHARED_ROUND_BYTES = 200;
+  private static final int SHARED_ROUND_BYTES = 180;
 
   private static final int ROUND_BURST = 4;
   private static final int MAX_UNCOMMITTED_RECORDS = 64;
@@ -33,10 +33,18 @@ final class Coordinator {
   private final LogNode node;
   private final long termStartIndex;
   private final TokenBucket roundBudget;
+  private final HandoverPolicy handoverPolicy;
 
   private final List<FollowerProgress> followers = new ArrayList<>();
 
   private long quorumHeardAtNanos;
+
+  /**
+   * The host that is told to take over. No record is appended meanwhile, or it would lose the vote.
+   */
+  private int successorHost = LogNode.NO_HOST;
+
+  private long handoverDeadlineNanos;
 
   /** This host has synced its own log through this index. */
   private long syncedIndex;
@@ -46,6 +54,7 @@ final class Coordinator {
     this.node = node;
     term = node.store.getTerm();
     electedAtNanos = nowNanos;
+    handoverPolicy = new HandoverPolicy(node.links, node.predecessorDelayNanos, nowNanos);
     roundBudget = new TokenBucket(ROUNDS_PER_SECOND, ROUND_BURST, nowNanos);
 
     quorumHeardAtNanos = nowNanos;
@@ -89,6 +98,9 @@ final class Coordinator {
     getFollower(host).onAck(ack, nowNanos);
     updateQuorumHeardAt();
     advanceCommitIndex();
+    if (host == successorHost) {
+      sendHandover(); // It may have lacked a record.
+    }
   }
 
   void onSnapshotAck(int host, SnapshotAck ack, long nowNanos) {
@@ -114,12 +126,29 @@ final class Coordinator {
 
   /** Starts a round if one is due, and sends. Returns when to call again. */
   long poll(long nowNanos) {
-    appendBootRecord();
-    long deadlineNanos = startRound(nowNanos);
+    long deadlineNanos = handoverDeadlineNanos;
+    if (successorHost == LogNode.NO_HOST || nowNanos >= handoverDeadlineNanos) {
+      successorHost = LogNode.NO_HOST;
+      appendBootRecord();
+      deadlineNanos = startRound(nowNanos);
+    }
     for (FollowerProgress follower : followers) {
       deadlineNanos = Math.min(deadlineNanos, follower.sendDueFrames(nowNanos));
     }
+    int selectedHost = handoverPolicy.selectSuccessor(followers, node.commitIndex, nowNanos);
+    if (selectedHost != LogNode.NO_HOST) {
+      successorHost = selectedHost;
+      handoverDeadlineNanos =
+          nowNanos + Math.min(node.heartbeatNanos + node.links.quorumDelayNanos, node.timeoutNanos);
+      sendHandover();
+    }
     return deadlineNanos;
+  }
+
+  private void sendHandover() {
+    node.sendMessage(
+        successorHost,
+        new ControlMessage.Handover(node.store.getLastIndex(), node.links.quorumDelayNanos));
   }
 
   /** Appends the commands that wait, whatever is in flight. Returns when to call again. */

@@ -130,6 +130,21 @@ final class Election {
         });
   }
 
+  /**
+   * The coordinator's consent replaces the pre-vote. The vote itself follows the ordinary rules.
+   */
+  void onHandover(ControlMessage.Handover handover, long nowNanos) {
+    LogPosition last = node.store.getLast();
+    if (node.voter
+        && !syncingPromise
+        && last.term() == node.store.getTerm()
+        && last.index() == handover.lastIndex()) {
+      startCampaign(
+          Ballot.VOTE, getHighestKnownTerm() + 1, Event.HANDOVER_WON, List.of(), nowNanos);
+      node.predecessorDelayNanos = handover.quorumDelayNanos();
+    }
+  }
+
   void onVoteGrant(Boot grantor, VoteGrant grant, long nowNanos) {
     Campaign campaign = campaigns.get(grant.ballot());
     if (campaign == null || campaign.term() != grant.term()) {
@@ -150,7 +165,7 @@ final class Election {
     } else if (grant.term() == node.store.getTerm()) {
       campaigns.clear();
       node.countEvent(campaign.outcome());
-      onElected.accept(getRecordKind(campaign.outcome()), campaign.coldBoots());
+      onElected.accept(getRecordKind(campaign), campaign.coldBoots());
     }
   }
 
@@ -184,11 +199,11 @@ final class Election {
     return node.peers.getProbesSince(nowNanos - 3 * node.timeoutNanos);
   }
 
-  private Kind getRecordKind(Event outcome) {
-    if (outcome == Event.COLD_START_FORCED || node.store.getLastIndex() == 0) {
+  private Kind getRecordKind(Campaign campaign) {
+    if (campaign.outcome() == Event.COLD_START_FORCED || node.store.getLastIndex() == 0) {
       return Kind.NEW_HISTORY;
     }
-    return outcome == Event.ELECTION_WON ? Kind.ORDINARY : Kind.NEW_BRANCH;
+    return campaign.coldBoots().isEmpty() ? Kind.ORDINARY : Kind.NEW_BRANCH;
   }
 
   private boolean tryColdStart(long nowNanos) {

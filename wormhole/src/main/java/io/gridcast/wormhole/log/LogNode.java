@@ -28,6 +28,7 @@ final class LogNode {
   final LogApplication application;
   final LogStore store;
   final Peers peers;
+  final LinkMonitor links;
   final AgreedClock clock;
   final ChannelBudget budget;
   final int host;
@@ -46,6 +47,10 @@ final class LogNode {
   int candidateHost = NO_HOST;
 
   long commitIndex;
+
+  /** The quorum delay of the coordinator that told this host to campaign in this term, or 0. */
+  long predecessorDelayNanos;
+
   volatile Watermark watermark = Watermark.NONE;
 
   /** Why this wormhole halted, in this boot or an earlier one, or empty. */
@@ -54,6 +59,9 @@ final class LogNode {
   private final Storage storage;
   private long durableSnapshotIndex;
   private boolean writingSnapshot;
+  private long syncStartNanos;
+  private long syncEndNanos;
+  private long lastSyncNanos;
 
   LogNode(
       CoreSettings settings,
@@ -91,6 +99,7 @@ final class LogNode {
     }
     commitIndex = store.getBaseIndex();
     durableSnapshotIndex = commitIndex;
+    links = new LinkMonitor(this, ports.getNanos());
   }
 
   /** Returns the bytes that the frame takes on the channel. */
@@ -104,6 +113,7 @@ final class LogNode {
                 message)
             .encode();
     ports.sendControl(receiver, frame);
+    peers.get(receiver).sentFrameCount++;
     return frame.length + ChannelBudget.FRAME_OVERHEAD_BYTES / 2;
   }
 
@@ -130,6 +140,23 @@ final class LogNode {
         });
   }
 
+  void startSync(long nowNanos) {
+    if (store.files.startSync()) {
+      syncStartNanos = nowNanos;
+      syncEndNanos = Long.MAX_VALUE;
+      store.files.runWhenSynced(
+          () -> {
+            syncEndNanos = ports.getNanos();
+            lastSyncNanos = syncEndNanos - nowNanos;
+          });
+    }
+  }
+
+  /** Returns how long the last sync took, or the one in progress if that is longer. */
+  long getSyncNanos(long nowNanos) {
+    return Math.max(lastSyncNanos, Math.min(nowNanos, syncEndNanos) - syncStartNanos);
+  }
+
   /** Halts for good: after a restart the commit index is gone, and the fork would go unseen. */
   void haltOnFork(String evidence) {
     forkEvidence = evidence;
@@ -141,6 +168,7 @@ final class LogNode {
     store.writePromise(term, store.isDiskEmpty());
     coordinatorHost = NO_HOST;
     candidateHost = NO_HOST;
+    predecessorDelayNanos = 0;
   }
 
   /** Lets this boot count in quorums once the log is synced. */

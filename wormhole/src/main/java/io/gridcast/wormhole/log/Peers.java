@@ -15,6 +15,7 @@ final class Peers {
     long term;
     long heardAtNanos;
     long probedAtNanos;
+    long sentFrameCount;
     @Nullable Probe probe;
 
     /** Why the last frame did not update {@code heardAtNanos}, or empty. */

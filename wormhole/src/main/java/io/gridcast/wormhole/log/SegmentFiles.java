@@ -103,11 +103,15 @@ final class SegmentFiles {
   /**
    * Starts a write unless one is in progress, so that one sync serves all items that waited.
    * Nothing is written until a callback needs it, so a refused host leaves its files unchanged.
+   *
+   * @return whether a write began
    */
-  void startSync() {
-    if (!writing && !unwrittenCallbacks.isEmpty()) {
-      submitWrite();
+  boolean startSync() {
+    if (writing || unwrittenCallbacks.isEmpty()) {
+      return false;
     }
+    submitWrite();
+    return true;
   }
 
   private ByteArrayOutputStream getLastBlock() {

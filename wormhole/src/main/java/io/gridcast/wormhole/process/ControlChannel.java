@@ -14,7 +14,6 @@ import java.net.StandardProtocolFamily;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
-import java.nio.channels.SelectionKey;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -61,7 +60,7 @@ final class ControlChannel {
   }
 
   void startReceiving(EventLoop loop, WormholeCore core) throws IOException {
-    loop.register(channel, SelectionKey.OP_READ, key -> receiveFrames(core));
+    loop.registerUrgent(channel, key -> receiveFrames(core));
   }
 
   void sendFrame(int host, byte[] frame) {

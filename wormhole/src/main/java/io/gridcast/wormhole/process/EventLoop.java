@@ -2,6 +2,7 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.TokenBucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;
@@ -39,6 +40,13 @@ final class EventLoop implements Executor {
 
   private static final long PERIODIC_NANOS = 2 * STANDBY_NANOS;
 
+  /**
+   * Beyond this rate the replicas' calls wait up to a millisecond, and share a wake-up and a frame.
+   */
+  private static final int PACED_SELECTS_PER_SECOND = 1000;
+
+  private static final int PACED_SELECT_BURST = 16;
+
   /** Handles a channel that is ready. */
   interface Handler {
     void onReady(SelectionKey key) throws IOException;
@@ -47,6 +55,12 @@ final class EventLoop implements Executor {
   private record Sync(Runnable blockingTask, Runnable onDone) {}
 
   private final Selector selector = Selector.open();
+
+  /** Has only the channels that are served at once at any rate. */
+  private final Selector urgentSelector = Selector.open();
+
+  private final TokenBucket selectBudget =
+      new TokenBucket(PACED_SELECTS_PER_SECOND, PACED_SELECT_BURST, BootClock.getNanos());
   private final Lock lock = new ReentrantLock();
   private final Condition standby = lock.newCondition();
   private final Queue<Sync> syncs = new ArrayDeque<>();
@@ -55,6 +69,7 @@ final class EventLoop implements Executor {
   private long periodicAtNanos = BootClock.getNanos();
   private boolean selecting;
   private boolean syncing;
+  private boolean servedPacedChannel;
 
   private long deadlineNanos = Long.MAX_VALUE;
 
@@ -88,6 +103,12 @@ final class EventLoop implements Executor {
     SelectionKey key = channel.configureBlocking(false).register(selector, operations, handler);
     selector.wakeup(); // A selection that is in progress does not see the key.
     return key;
+  }
+
+  /** Registers a channel whose input is never paced. */
+  void registerUrgent(SelectableChannel channel, Handler handler) throws IOException {
+    register(channel, SelectionKey.OP_READ, handler);
+    channel.register(urgentSelector, SelectionKey.OP_READ, handler);
   }
 
   /** Runs {@code task} and the poller on the calling worker, which must not hold the lock. */
@@ -174,16 +195,21 @@ final class EventLoop implements Executor {
   private void selectEvents() throws IOException {
     long nowNanos = BootClock.getNanos();
     long waitNanos = Math.min(deadlineNanos, nowNanos + MAX_WAIT_NANOS) - nowNanos;
+    long pauseNanos = selectBudget.getWaitNanos(1, nowNanos);
+    Selector activeSelector = pauseNanos > 0 ? urgentSelector : selector;
+    waitNanos = pauseNanos > 0 ? Math.min(waitNanos, pauseNanos) : waitNanos;
+    servedPacedChannel = false;
     selecting = true;
     lock.unlock();
     if (waitNanos <= 0) {
-      selector.selectNow(this::dispatchKey);
+      activeSelector.selectNow(this::dispatchKey);
     } else {
-      selector.select(this::dispatchKey, (waitNanos - 1) / MILLISECOND_NANOS + 1);
+      activeSelector.select(this::dispatchKey, (waitNanos - 1) / MILLISECOND_NANOS + 1);
     }
     lock.lock();
     selecting = false;
     nowNanos = BootClock.getNanos();
+    selectBudget.take(servedPacedChannel ? 1 : 0, nowNanos);
     if (nowNanos > deadlineNanos) {
       maxLatenessNanos = Math.max(maxLatenessNanos, nowNanos - deadlineNanos);
       lateCount += nowNanos - deadlineNanos > 10 * MILLISECOND_NANOS ? 1 : 0;
@@ -202,6 +228,7 @@ final class EventLoop implements Executor {
   private void dispatchKey(SelectionKey key) {
     lock.lock();
     try {
+      servedPacedChannel |= key.channel().keyFor(urgentSelector) == null;
       if (key.isValid()) {
         ((Handler) key.attachment()).onReady(key);
       }

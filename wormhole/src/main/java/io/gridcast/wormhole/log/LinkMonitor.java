@@ -1,0 +1,162 @@
+package io.gridcast.wormhole.log;
+
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.log.ControlMessage.Ping;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how soon this host reaches a quorum, from pings that all hosts exchange. A ping echoes
+ * the last one received, so a round trip includes the wait for a CPU at both ends.
+ */
+final class LinkMonitor {
+  /** The part of the frame counts that each ping keeps. */
+  private static final double COUNT_DECAY = 0.75;
+
+  private static final int MAX_SILENT_INTERVALS = 5;
+
+  /**
+   * Loss counts only beyond this multiple of the other hosts', whose few frames measure it
+   * coarsely.
+   */
+  private static final int COMMON_LOSS_FACTOR = 3;
+
+  /**
+   * What losing every frame would count as. Loss shows in the slowest commits long before the mean.
+   */
+  private static final int LOSS_COST_TIMEOUTS = 6;
+
+  /** What is known of the link to one boot of a peer. */
+  private static final class Link {
+    @Nullable Ping ping;
+    long pingedAtNanos;
+    long framesSincePing;
+    double expectedFrames;
+    double lostFrames;
+    long lastSampleNanos;
+
+    /** The mean of two samples. A longer memory would make one pause look like a lasting delay. */
+    long roundTripNanos;
+
+    double getLossFraction() {
+      return Math.max(0, lostFrames) / Math.max(1, expectedFrames);
+    }
+  }
+
+  final long intervalNanos;
+
+  /** The median round trip, plus this host's sync time and a cost for its loss. */
+  long quorumDelayNanos;
+
+  /** The peers with which pings pass in both directions. */
+  int linkCount;
+
+  private final LogNode node;
+  private final Link[] links = new Link[Thresholds.SLOT_COUNT];
+  private long pingAtNanos;
+
+  LinkMonitor(LogNode node, long nowNanos) {
+    this.node = node;
+    intervalNanos = 4 * node.timeoutNanos;
+    pingAtNanos = nowNanos;
+    Arrays.setAll(links, host -> new Link());
+  }
+
+  void onFrame(int sender, boolean bootChanged) {
+    if (bootChanged) {
+      links[sender] = new Link();
+    }
+    links[sender].framesSincePing++;
+  }
+
+  void onPing(int sender, Ping ping, long nowNanos) {
+    Link link = links[sender];
+    Ping previous = findRecentPing(sender, nowNanos);
+    long sampleNanos = Math.max(0, Math.min(nowNanos - ping.echoNanos(), 2 * node.timeoutNanos));
+    if (previous == null) { // An outage says nothing about the link as it is now.
+      link.roundTripNanos = sampleNanos;
+    } else {
+      long sentCount = ping.frameCount() - previous.frameCount();
+      if (sentCount <= 0) {
+        return;
+      }
+      link.roundTripNanos = (sampleNanos + link.lastSampleNanos) / 2;
+      link.expectedFrames = link.expectedFrames * COUNT_DECAY + sentCount;
+      link.lostFrames = link.lostFrames * COUNT_DECAY + sentCount - link.framesSincePing;
+    }
+    link.ping = ping;
+    link.lastSampleNanos = sampleNanos;
+    link.pingedAtNanos = nowNanos;
+    link.framesSincePing = 0;
+  }
+
+  /** Returns the host's last ping, if the link works in both directions. */
+  @Nullable Ping findRecentPing(int host, long nowNanos) {
+    Ping ping = links[host].ping;
+    return ping != null && ping.echoNanos() != 0 && isHeard(links[host], nowNanos) ? ping : null;
+  }
+
+  /** Returns when to call again. */
+  long sendPingsIfDue(long nowNanos) {
+    if (nowNanos < pingAtNanos) {
+      return pingAtNanos;
+    }
+    // The random part keeps the pings from always missing a periodic pause.
+    pingAtNanos = nowNanos + intervalNanos + node.ports.getRandomLong() % (intervalNanos / 4);
+    double inboundLoss = updateQuorumDelay(nowNanos);
+    for (int host = 0; host < links.length; host++) {
+      Link link = links[host];
+      long echoNanos =
+          link.ping != null && isHeard(link, nowNanos)
+              ? link.ping.sentAtNanos() + nowNanos - link.pingedAtNanos
+              : 0;
+      if (host != node.host) {
+        node.sendMessage(
+            host,
+            new Ping(
+                nowNanos,
+                echoNanos,
+                node.peers.get(host).sentFrameCount,
+                link.getLossFraction(),
+                inboundLoss,
+                quorumDelayNanos,
+                linkCount));
+      }
+    }
+    return pingAtNanos;
+  }
+
+  private boolean isHeard(Link link, long nowNanos) {
+    return nowNanos - link.pingedAtNanos < MAX_SILENT_INTERVALS * intervalNanos;
+  }
+
+  /** Returns the mean loss of the frames that are sent to this host. */
+  private double updateQuorumDelay(long nowNanos) {
+    long[] roundTrips = new long[links.length];
+    double inboundLoss = 0;
+    double outboundLoss = 0;
+    double commonLoss = 0;
+    linkCount = 0;
+    for (int host = 0; host < links.length; host++) {
+      Ping ping = findRecentPing(host, nowNanos);
+      roundTrips[host] = ping == null ? 2 * node.timeoutNanos : links[host].roundTripNanos;
+      if (ping != null) {
+        linkCount++;
+        inboundLoss += links[host].getLossFraction();
+        outboundLoss += ping.linkLoss();
+        commonLoss += ping.inboundLoss();
+      }
+    }
+    // A quorum needs 3 peers, and the votes need more while some members withhold theirs.
+    Arrays.sort(roundTrips);
+    long medianNanos = (roundTrips[Thresholds.QUORUM - 2] + roundTrips[Thresholds.QUORUM - 1]) / 2;
+    double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
+    double lossNanos =
+        Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;
+    quorumDelayNanos =
+        medianNanos
+            + Math.min((long) lossNanos, node.timeoutNanos / 2)
+            + node.getSyncNanos(nowNanos);
+    return inboundLoss / Math.max(1, linkCount);
+  }
+}
