@@ -8,6 +8,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringTokenizer;
 
 /** The JVM command lines of a wormhole and a replica, on the JDK that runs this process. */
 final class JavaCommands {
@@ -38,6 +39,11 @@ final class JavaCommands {
             "{image}" + ImageCaches.CACHE_SUFFIX,
             appendExtraClassPath(getClassPath("{image}"), options)));
     command.addAll(sizingFlags);
+    StringTokenizer extraFlags =
+        new StringTokenizer(System.getenv().getOrDefault("GRIDCAST_REPLICA_JAVA_OPTIONS", ""));
+    while (extraFlags.hasMoreTokens()) {
+      command.add(extraFlags.nextToken());
+    }
     command.addAll(List.of(options.replicaMainClass(), "--config", configDirectory.toString()));
     return command;
   }
