@@ -209,6 +209,11 @@ public final class ClientCore {
     }
 
     @Override
+    public boolean awaitsReply(long requestId) {
+      return pipeline.awaitsReply(requestId);
+    }
+
+    @Override
     public void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos) {
       if (frame instanceof ReplicaFrame.Reply reply) {
         pipeline.onReply(slot, reply, frameBytes, nowNanos);

@@ -32,11 +32,6 @@ final class CopyFetcher {
     dueNanos = Long.MAX_VALUE;
   }
 
-  /** Extends the wait by the time for which other frames have occupied the link. */
-  void extendDeadline(long durationNanos) {
-    dueNanos += dueNanos == Long.MAX_VALUE ? 0 : durationNanos;
-  }
-
   /** Begins or continues the wait. Returns the slot to ask now, which is the new primary, or -1. */
   int pollSource(Ballot<?> ballot, long nowNanos) {
     if (dueNanos == Long.MAX_VALUE) {
@@ -47,7 +42,7 @@ final class CopyFetcher {
     if (nowNanos < dueNanos) {
       return -1;
     }
-    if (!isReceiving && links.hasPartialFrame(sourceSlot)) {
+    if (!isReceiving && Slots.contains(links.getReceivingMask(), sourceSlot)) {
       isReceiving = true;
       dueNanos =
           nowNanos

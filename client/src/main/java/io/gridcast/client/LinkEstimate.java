@@ -101,7 +101,10 @@ final class LinkEstimate {
 
   /** Returns how long the primary gets to commit a request, with {@code byteCount} in flight. */
   long getProposalTimeoutNanos(long byteCount) {
-    return meanNanos * 3 / 2 + getTransferNanos(byteCount) + hedgeDelayNanos + 2 * MARGIN_NANOS;
+    return getExpectedLatencyNanos() * 3 / 2
+        + getTransferNanos(byteCount)
+        + hedgeDelayNanos
+        + 2 * MARGIN_NANOS;
   }
 
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
@@ -119,7 +122,9 @@ final class LinkEstimate {
 
   /** Returns how many members get a request of {@code frameBytes} at first. */
   int getRecipientCount(int frameBytes) {
-    if (frameBytes < LARGE_FRAME_BYTES && !areCopiesSlow(frameBytes)) {
+    // No member can delay a request that all get, so that is preferred while it meets the deadline.
+    boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes) > DEADLINE_NANOS;
+    if (frameBytes < LARGE_FRAME_BYTES && !(wouldBeLate && areCopiesSlow(frameBytes))) {
       return Thresholds.SLOT_COUNT;
     }
     return sampleCount == 0 ? Thresholds.MATCHING_COPIES : 1; // A hedge needs a known rate.
@@ -132,9 +137,11 @@ final class LinkEstimate {
 
   /** Returns whether the 6 further copies of a frame take longer than a hedge. */
   private boolean areCopiesSlow(int frameBytes) {
-    long copiesNanos =
-        (Thresholds.SLOT_COUNT - 1) * nanosPerByte * (frameBytes + PACKET_OVERHEAD_BYTES);
-    return copiesNanos
+    return getCopiesNanos(frameBytes)
         > (sampleCount < MIN_SAMPLE_COUNT ? WINDOW_NANOS : hedgeDelayNanos + 2 * MARGIN_NANOS);
+  }
+
+  private long getCopiesNanos(int frameBytes) {
+    return (Thresholds.SLOT_COUNT - 1) * nanosPerByte * (frameBytes + PACKET_OVERHEAD_BYTES);
   }
 }

@@ -16,6 +16,7 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -47,6 +48,8 @@ final class ReplicaLinks implements LinkListener {
     /** The lease names its first history, or another one than before. */
     void onHistoryAdopted(HistoryId historyId);
 
+    boolean awaitsReply(long requestId);
+
     void onMemberFrame(int slot, ReplicaFrame frame, byte[] frameBytes, long nowNanos);
   }
 
@@ -54,6 +57,7 @@ final class ReplicaLinks implements LinkListener {
   private final Lease lease;
   private final LinkEstimate estimate;
   private final Listener listener;
+  private final LongPredicate isAwaited;
   private final byte[] helloFrame;
   private final ReplicaLink[] links = new ReplicaLink[Thresholds.SLOT_COUNT];
   private final FloodDetector floodDetector = new FloodDetector();
@@ -79,6 +83,7 @@ final class ReplicaLinks implements LinkListener {
     this.estimate = estimate;
     this.primarySlot = Math.floorMod(credential.group(), Thresholds.SLOT_COUNT);
     this.listener = listener;
+    this.isAwaited = listener::awaitsReply;
     this.helloFrame = new ClientFrame.Hello(credential).encode();
     Arrays.setAll(links, slot -> new ReplicaLink(0, random));
     standby = new StandbyLinks(random);
@@ -128,8 +133,13 @@ final class ReplicaLinks implements LinkListener {
     return primarySlot;
   }
 
-  boolean hasPartialFrame(int slot) {
-    return links[slot].hasPartialFrame();
+  /** Returns the slots from which a frame has begun to arrive. */
+  int getReceivingMask() {
+    int mask = 0;
+    for (int slot = 0; slot < links.length; slot++) {
+      mask |= links[slot].hasPartialFrame() ? 1 << slot : 0;
+    }
+    return mask;
   }
 
   /** Sends {@code frame} to each open link in {@code slotMask}. */
@@ -219,6 +229,9 @@ final class ReplicaLinks implements LinkListener {
       dropLink(slot, PENALTY_NANOS, nowNanos);
       return;
     }
+    if (ReplicaFrame.Reply.isSuperfluous(frameBytes, isAwaited)) {
+      return; // So are 4 of 7.
+    }
     View oldView = lease.getView();
     int oldHistoryCount = lease.getHistoryCount();
     ReplicaFrame frame;
@@ -295,7 +308,7 @@ final class ReplicaLinks implements LinkListener {
 
   /** On a thin link, an answer may be behind a large frame, and handshakes should not coincide. */
   private long getExtraTimeoutNanos(int slot) {
-    if (Arrays.stream(links).anyMatch(ReplicaLink::hasPartialFrame)) {
+    if (getReceivingMask() != 0) {
       return estimate.getTransferNanos(Limits.MAX_REQUEST_BYTES);
     }
     return estimate.hasSample() ? estimate.getTransferNanos((long) slot * REDIAL_SPACING_BYTES) : 0;

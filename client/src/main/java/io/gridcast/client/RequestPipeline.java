@@ -56,7 +56,7 @@ final class RequestPipeline {
 
     this.estimate = estimate;
     this.pacer = new RequestPacer(estimate);
-    this.sender = new RequestSender(links, estimate);
+    this.sender = new RequestSender(links, estimate, nowNanos);
     this.completions = completions;
 
     this.queue = new MessageQueue(completions);
@@ -74,6 +74,10 @@ final class RequestPipeline {
 
     queue.addLast(message);
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
+  }
+
+  boolean awaitsReply(long requestId) {
+    return session.findUnanswered(requestId) != null;
   }
 
   void onReply(int slot, ReplicaFrame.Reply reply, byte[] frame, long nowNanos) {
@@ -121,6 +125,11 @@ final class RequestPipeline {
 
   /** Sends what is due, and returns the next deadline. */
   long poll(Supplier<ClientStatus> status, long nowNanos) {
+    if (queue.isEmpty() && session.getRequests().isEmpty()) {
+      isPacing = false;
+      scanAtNanos = Long.MAX_VALUE;
+      return Long.MAX_VALUE;
+    }
     if (session.isRevoked()) {
       queue.failAll(new RevokedException(credential));
     }

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.TokenBucket;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,17 @@ final class RequestSender {
   private final ReplicaLinks links;
   private final LinkEstimate estimate;
 
+  /** In an overload every primary is late, and each change costs two frames. */
+  private final TokenBucket primaryChanges;
+
   /** What each link was last told. */
   private final ClientFrame.@Nullable OpenSession[] openSessions =
       new ClientFrame.OpenSession[Thresholds.SLOT_COUNT];
 
-  RequestSender(ReplicaLinks links, LinkEstimate estimate) {
+  RequestSender(ReplicaLinks links, LinkEstimate estimate, long nowNanos) {
     this.links = links;
     this.estimate = estimate;
+    this.primaryChanges = new TokenBucket(1, 2 * Thresholds.MATCHING_COPIES, nowNanos);
   }
 
   /** Sends a new request. {@code inFlightBytes} includes it. */
@@ -104,7 +109,10 @@ final class RequestSender {
             + request.transferNanos
             + estimate.getTransferNanos(replyBytes);
     boolean wasLate = request.isHedged() || latencyNanos > expectedNanos + MAX_PRIMARY_DELAY_NANOS;
-    if (request.copyCount == 1 && wasLate && request.primarySlot == links.getPrimarySlot()) {
+    if (request.copyCount == 1
+        && wasLate
+        && request.primarySlot == links.getPrimarySlot()
+        && (request.isHedged() || primaryChanges.tryTake(1, nowNanos))) {
       links.choosePrimary(
           links.getActiveMask() & request.ballot.getHolderMask() & ~(1 << request.primarySlot));
     }

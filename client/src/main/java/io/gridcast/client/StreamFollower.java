@@ -5,9 +5,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.MalformedDataException;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +25,7 @@ final class StreamFollower {
   private final CellClock clock;
   private final LinkEstimate estimate;
   private final CopyFetcher fetcher;
+  private final StreamWindow window;
 
   private EventTally tally;
 
@@ -40,7 +39,7 @@ final class StreamFollower {
   private boolean isPaused;
   private boolean hasNews = true;
   private long statedSequence;
-  private long reachedSequence;
+  private boolean hasSkippedGap;
   private long restartDelayNanos = MIN_RESTART_NANOS;
   private long stalledRestartNanos = Long.MAX_VALUE;
   private long idleRestartNanos = Long.MIN_VALUE;
@@ -56,6 +55,7 @@ final class StreamFollower {
     this.links = links;
     this.clock = clock;
     this.estimate = estimate;
+    this.window = new StreamWindow(estimate);
     this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
@@ -102,7 +102,8 @@ final class StreamFollower {
   void restart(int slotMask, long nowNanos) {
     links.send(
         slotMask,
-        new ClientFrame.Subscribe(stream, tally.getNextSequence(), true).encode(),
+        new ClientFrame.Subscribe(stream, tally.getNextSequence(), true, window.getBytes())
+            .encode(),
         false,
         nowNanos);
   }
@@ -116,22 +117,16 @@ final class StreamFollower {
       return Long.MAX_VALUE;
     }
     if (nowNanos >= Math.min(stalledRestartNanos, idleRestartNanos)) {
-      // The primary may be in the middle of a whole copy, and the fetcher replaces it if it stalls.
-      int skippedMask = tally.findIncompleteBallot() != null ? 1 << links.getPrimarySlot() : 0;
-      restart(links.getActiveMask() & ~skippedMask, nowNanos);
-      statedSequence = tally.getNextSequence();
+      statePosition(links.getActiveMask() & ~links.getReceivingMask(), nowNanos);
       idleRestartNanos = nowNanos + MAX_RESTART_NANOS;
       if (stalledRestartNanos != Long.MAX_VALUE) {
         restartDelayNanos = Math.min(2 * restartDelayNanos, MAX_RESTART_NANOS);
         stalledRestartNanos = nowNanos + restartDelayNanos;
       }
-    } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP) {
-      statedSequence = tally.getNextSequence();
-      links.send(
-          links.getActiveMask(),
-          new ClientFrame.Subscribe(stream, statedSequence, false).encode(),
-          false,
-          nowNanos);
+    } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP
+        || window.isHalfConsumed()
+        || hasSkippedGap) {
+      statePosition(0, nowNanos);
     }
     Ballot<Event> ballot = tally.findIncompleteBallot();
     int sourceSlot = ballot == null ? -1 : fetcher.pollSource(ballot, nowNanos);
@@ -141,6 +136,17 @@ final class StreamFollower {
       fetcher.stopWaiting();
     }
     return Math.min(fetcher.getDeadlineNanos(), Math.min(stalledRestartNanos, idleRestartNanos));
+  }
+
+  /** Moves every member's window, and has those in {@code restartMask} send everything again. */
+  private void statePosition(int restartMask, long nowNanos) {
+    statedSequence = tally.getNextSequence();
+    hasSkippedGap = false;
+    window.recordStatement(nowNanos);
+    restart(restartMask, nowNanos);
+    byte[] frame =
+        new ClientFrame.Subscribe(stream, statedSequence, false, window.getBytes()).encode();
+    links.send(links.getActiveMask() & ~restartMask, frame, false, nowNanos);
   }
 
   private void deliverEvents(long nowNanos) {
@@ -153,7 +159,11 @@ final class StreamFollower {
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
       fetcher.stopWaiting();
+      if (event != null) {
+        window.consumeEvent(event);
+      }
       if (event == null) {
+        hasSkippedGap = true;
         if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
         }
@@ -175,15 +185,9 @@ final class StreamFollower {
       }
     }
     hasNews = false;
-    // A backlog's digests may precede the primary's first whole copy on a thin link.
-    long oldSequence = reachedSequence;
-    reachedSequence = tally.getReachedSequence();
-    long newCount =
-        Math.min(Limits.SUBSCRIPTION_WINDOW, Math.max(0, reachedSequence - oldSequence));
-    fetcher.extendDeadline(
-        estimate.getTransferNanos(newCount * Thresholds.SLOT_COUNT * Digest.BYTES));
     // Two correct members can send an event while the other two send a gap, so neither reaches 3.
-    if (reachedSequence <= tally.getNextSequence() || tally.findIncompleteBallot() != null) {
+    if (tally.getReachedSequence() <= tally.getNextSequence()
+        || tally.findIncompleteBallot() != null) {
       stalledRestartNanos = Long.MAX_VALUE;
     } else if (stalledRestartNanos == Long.MAX_VALUE) {
       long skewNanos = estimate.hasSample() ? estimate.getTransferNanos(MAX_SKEW_BYTES) : 0;

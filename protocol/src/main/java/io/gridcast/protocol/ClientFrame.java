@@ -44,11 +44,31 @@ public sealed interface ClientFrame extends Encodable {
    * this subscription. A joiner records it and starts once it is a member.
    *
    * @param restart whether to send again what was already sent
+   * @param windowBytes the replica also stops once the events from {@code nextSequence} on cost
+   *     this much
    */
-  record Subscribe(StreamId stream, long nextSequence, boolean restart) implements ClientFrame {
+  record Subscribe(StreamId stream, long nextSequence, boolean restart, int windowBytes)
+      implements ClientFrame {
+    /** The headers of an event's 7 copies or digests, with a share of their packets. */
+    private static final int EVENT_OVERHEAD_BYTES = 700;
+
+    public Subscribe(StreamId stream, long nextSequence, boolean restart) {
+      this(stream, nextSequence, restart, Integer.MAX_VALUE);
+    }
+
+    /** Returns what {@code event} takes of the window. */
+    public static int getCostBytes(Event event) {
+      return event.payload().length + EVENT_OVERHEAD_BYTES;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(3).putEnum(stream).putLong(nextSequence).putBoolean(restart);
+      encoder
+          .putByte(3)
+          .putEnum(stream)
+          .putLong(nextSequence)
+          .putBoolean(restart)
+          .putInt(windowBytes);
     }
   }
 
@@ -166,7 +186,10 @@ public sealed interface ClientFrame extends Encodable {
       case 2 -> new LeaseRequest(Digest.readFrom(decoder), decoder.getBoolean());
       case 3 ->
           new Subscribe(
-              decoder.getEnum(StreamId.values()), decoder.getCounter(), decoder.getBoolean());
+              decoder.getEnum(StreamId.values()),
+              decoder.getCounter(),
+              decoder.getBoolean(),
+              decoder.getInt());
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
       case 5 -> new OpenSession(decoder.getCounter(), decoder.getCounter());
       case 6 -> CompactSubmit.readBody(decoder);

@@ -49,6 +49,9 @@ public record Credential(
 
   @Override
   public boolean equals(Object other) {
+    if (this == other) {
+      return true; // A link's requests share its credential.
+    }
     return other instanceof Credential that
         && group == that.group
         && client.equals(that.client)

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * A frame from a replica to a client. The link's TLS key names the incarnation that sent it, and
@@ -43,6 +44,17 @@ public sealed interface ReplicaFrame extends Encodable {
   record Reply(
       long requestId, long logIndex, long timestampMicros, Status status, List<Outcome> outcomes)
       implements ReplicaFrame {
+    /**
+     * Returns whether {@code frame} is a reply whose request fails {@code isAwaited}, without
+     * decoding it.
+     */
+    public static boolean isSuperfluous(byte[] frame, LongPredicate isAwaited) {
+      Decoder decoder = new Decoder(frame);
+      return frame.length > Long.BYTES
+          && decoder.getByte() == 0
+          && !isAwaited.test(decoder.getLong());
+    }
+
     public Reply withoutOutcomes() {
       return new Reply(requestId, logIndex, timestampMicros, status, List.of());
     }

@@ -25,6 +25,7 @@ import java.util.LongSummaryStatistics;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -112,6 +113,34 @@ class ThinLinkScenarioTest {
     assertNoFailure("16 KiB store");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "SILENT"})
+  void receivesOneCopyOfLargeEventsAt256Kbit(Adversary adversary) {
+    connectClient(ClientId.ofConsole(20), 256, adversary);
+    scenario.waitUntil("the earlier events", client::isIdle);
+    long initialBytes = link.getReceivedBytes();
+    SimulatedClient publisher = scenario.workload.getClients().get(0);
+    for (int count = 0; count < 10; count++) {
+      publisher.submitMessage(
+          Operation.Kind.UPDATE, TestMessage.Action.PUT, 0, new byte[30_000], SendOptions.DEFAULT);
+    }
+    scenario.cell.runFor(15 * Nanos.SECOND);
+
+    assertThat(publisher.hasPendingMessages()).isFalse();
+    assertThat(client.isIdle()).isTrue();
+    assertThat(link.getReceivedBytes() - initialBytes).isBetween(300_000L, 400_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"128, NONE", "256, NONE", "256, SILENT", "512, SILENT", "100000, SILENT"})
+  void meetsDeadline(int kilobitsPerSecond, Adversary adversary) {
+    connectClient(kilobitsPerSecond, adversary);
+    publishUpdates(90, Nanos.SECOND / 6);
+
+    assertNoFailure("kilobitsPerSecond=" + kilobitsPerSecond);
+    assertThat(Collections.max(latencies)).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
   @Test
   void rebuildDelaysNoUpdateBeyondOneSecondAt64Kbit() {
     connectClient(64, Adversary.NONE);
@@ -147,6 +176,10 @@ class ThinLinkScenarioTest {
   }
 
   private void connectClient(int kilobitsPerSecond, Adversary adversary) {
+    connectClient(ClientId.ofSubstation(20), kilobitsPerSecond, adversary);
+  }
+
+  private void connectClient(ClientId id, int kilobitsPerSecond, Adversary adversary) {
     AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 1);
     scenario = group.scenario;
     for (int slot = Thresholds.MAX_HOSTILE + 1;
@@ -159,7 +192,7 @@ class ThinLinkScenarioTest {
         environment.getMachine(Environment.ATTACKER_MACHINE); // No other client uses it.
     link = new AccessLink(1000L * kilobitsPerSecond, ROUND_TRIP_NANOS);
     environment.getLinks().setAccessLink(machine, link);
-    client = new SimulatedClient(environment, scenario.group, ClientId.ofSubstation(20), machine);
+    client = new SimulatedClient(environment, scenario.group, id, machine);
     scenario.waitUntil("a lease", () -> client.getStatus().isReady());
     AtomicInteger primarySlot = new AtomicInteger();
     environment

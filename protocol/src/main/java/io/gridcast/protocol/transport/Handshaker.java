@@ -16,6 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ final class Handshaker {
   private final ScratchBuffers scratch = new ScratchBuffers();
   private final NameResolver resolver = new NameResolver(loop);
   private final Queue<Dial> queuedDials = new ArrayDeque<>();
+  private final AtomicInteger dialCount = new AtomicInteger();
   private final CoreHandle dialHandle = loop.createHandle();
 
   /** Sockets that no selector holds, which would otherwise leak if a loop ended. */
@@ -78,7 +80,13 @@ final class Handshaker {
     return scratch;
   }
 
+  /** Returns the number of dials that have not started. Thread-safe. */
+  int getDialCount() {
+    return dialCount.get();
+  }
+
   void dial(Dial dial) {
+    dialCount.incrementAndGet();
     loop.execute(
         () -> {
           queuedDials.add(dial);
@@ -113,6 +121,7 @@ final class Handshaker {
 
   private long startDials(long nowNanos) {
     for (int count = 0; count < MAX_DIALS_PER_ROUND && !queuedDials.isEmpty(); count++) {
+      dialCount.decrementAndGet();
       new OutgoingConnection(queuedDials.remove()).start(nowNanos);
     }
     return queuedDials.isEmpty() ? Long.MAX_VALUE : nowNanos;

@@ -1,19 +1,30 @@
 package io.gridcast.protocol.transport;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 
-/** What the links of one event loop share: buffers, queues of pending work, a handshake thread. */
+/** What the links of one event loop share: buffers, queues of pending work, handshake threads. */
 final class LinkScheduler {
+  /** More than one replica or client ever dials, so only a loop with many clients adds threads. */
+  private static final int DIALS_PER_THREAD = 64;
+
+  private static final int MAX_DIALERS = Math.min(8, Runtime.getRuntime().availableProcessors());
+
   private final EventLoop loop;
   private final ScratchBuffers scratch = new ScratchBuffers();
   private final ArrayDeque<TlsLink> pendingReads = new ArrayDeque<>();
   private final ArrayDeque<TlsLink> pendingFlushes = new ArrayDeque<>();
   private final CoreHandle readHandle;
   private final Handshaker handshaker;
+  private final List<Handshaker> dialers = new ArrayList<>();
 
   LinkScheduler(EventLoop loop) {
     this.loop = loop;
     this.handshaker = new Handshaker(loop);
+    dialers.add(handshaker);
     this.readHandle = loop.createHandle();
     readHandle.start(this::continueReads);
   }
@@ -28,6 +39,16 @@ final class LinkScheduler {
 
   Handshaker getHandshaker() {
     return handshaker;
+  }
+
+  /** Returns the thread with the fewest dials, or a new one if all have a backlog. */
+  Handshaker selectDialer() {
+    Handshaker dialer = Collections.min(dialers, Comparator.comparingInt(Handshaker::getDialCount));
+    if (dialer.getDialCount() >= DIALS_PER_THREAD && dialers.size() < MAX_DIALERS) {
+      dialer = new Handshaker(loop);
+      dialers.add(dialer);
+    }
+    return dialer;
   }
 
   /** Gives a turn to a link with buffered input, which the selector does not report. */
@@ -47,7 +68,7 @@ final class LinkScheduler {
   }
 
   void close() {
-    handshaker.close();
+    dialers.forEach(Handshaker::close);
   }
 
   private long continueReads(long unusedNowNanos) {

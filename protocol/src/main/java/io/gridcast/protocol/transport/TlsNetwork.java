@@ -122,7 +122,7 @@ public final class TlsNetwork implements Network, AutoCloseable {
     } else {
       links.add(link);
       scheduler
-          .getHandshaker()
+          .selectDialer()
           .dial(
               new Handshaker.Dial(
                   addresses.get(addressIndex),

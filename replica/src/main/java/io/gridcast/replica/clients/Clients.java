@@ -142,15 +142,20 @@ public final class Clients {
   public void sendReply(SignedRequest signed, byte[] reply) {
     roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
     Request request = signed.request();
+    subscriptions.onRequestApplied(request);
     ClientAccount account = accounts.get(request.getClient());
     if (account == null) {
       return;
     }
     boolean isSessionKnown = false;
-    for (ClientLink link : account.links) {
-      isSessionKnown |= link.session == request.session();
+    for (int index = 0; index < account.links.size(); index++) {
+      isSessionKnown |= account.links.get(index).session == request.session();
     }
-    for (ClientLink link : List.copyOf(account.links)) {
+    // Sending may close a link.
+    List<ClientLink> recipients =
+        account.links.size() == 1 ? account.links : List.copyOf(account.links);
+    for (int index = 0; index < recipients.size(); index++) {
+      ClientLink link = recipients.get(index);
       // If the request has not arrived yet, it is answered from the session when it does.
       if ((link.session == request.session() || !isSessionKnown)
           && link.credential.equals(request.credential())) {

@@ -5,19 +5,20 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each subscriber its stream, at its own pace. A slow one holds a cursor and nothing else.
@@ -30,12 +31,18 @@ final class Subscriptions {
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  private record SentEvent(long sequence, int costBytes) {}
+
   /** One link's position in one stream. */
   private static final class Subscription {
     final ClientLink link;
     final StreamKey stream;
     long nextSequence;
     long endSequence;
+    boolean isReady;
+    int windowBytes;
+    long unconsumedBytes;
+    final ArrayDeque<SentEvent> unconsumed = new ArrayDeque<>(0);
 
     Subscription(ClientLink link, StreamKey stream) {
       this.link = link;
@@ -48,7 +55,12 @@ final class Subscriptions {
   private final Map<StreamKey, Map<ClientLink, Subscription>> subscribers = new HashMap<>();
 
   /** Subscriptions that may have something to send. */
-  private final Set<Subscription> ready = new LinkedHashSet<>();
+  private final ArrayDeque<Subscription> ready = new ArrayDeque<>();
+
+  private final UpdateCoalescer coalescer = new UpdateCoalescer();
+
+  /** The followers of the group stream, while the coalescer holds its new events. */
+  private @Nullable Map<ClientLink, Subscription> waitingFollowers;
 
   Subscriptions(ReplicaContext context, Executor executor) {
     this.context = context;
@@ -65,14 +77,23 @@ final class Subscriptions {
     subscription.nextSequence =
         request.restart() ? nextSequence : Math.max(subscription.nextSequence, nextSequence);
     subscription.endSequence = nextSequence + Limits.SUBSCRIPTION_WINDOW;
-    ready.add(subscription);
+    subscription.windowBytes = request.windowBytes();
+    ArrayDeque<SentEvent> unconsumed = subscription.unconsumed;
+    while (!unconsumed.isEmpty()
+        && (request.restart() || unconsumed.element().sequence() < nextSequence)) {
+      subscription.unconsumedBytes -= unconsumed.remove().costBytes();
+    }
+    markReady(subscription);
   }
 
   void unsubscribe(ClientLink link, StreamId id) {
     StreamKey stream = StreamKey.resolve(id, link.credential.client());
     Map<ClientLink, Subscription> links = subscribers.get(stream);
     if (links != null) {
-      ready.remove(links.remove(link));
+      Subscription removed = links.remove(link);
+      if (removed != null && removed.isReady) {
+        ready.remove(removed);
+      }
       if (links.isEmpty()) {
         subscribers.remove(stream);
       }
@@ -81,28 +102,46 @@ final class Subscriptions {
 
   void onStreamChanged(StreamKey stream) {
     Map<ClientLink, Subscription> links = subscribers.get(stream);
-    if (links != null) {
-      ready.addAll(links.values());
+    if (links != null && stream.id() == StreamId.GROUP) {
+      waitingFollowers = links;
+    } else if (links != null) {
+      links.values().forEach(this::markReady);
     }
   }
 
+  void onRequestApplied(Request request) {
+    coalescer.addRequest(request.operations());
+  }
+
   void sendEvents(long nowNanos) {
-    if (ready.isEmpty()) {
-      return;
+    if (waitingFollowers != null && coalescer.tryFlush(nowNanos)) {
+      waitingFollowers.values().forEach(this::markReady);
+      waitingFollowers = null;
+    } else if (waitingFollowers != null) {
+      context.pollBy(coalescer.getDeadlineNanos());
     }
-    for (Subscription subscription : List.copyOf(ready)) {
+    for (int count = ready.size(); count > 0; count--) {
+      Subscription subscription = ready.remove();
+      subscription.isReady = false;
       ClientLink link = subscription.link;
       if (link.link.getQueuedBytes() > MAX_QUEUED_BYTES
           || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
         context.pollBy(nowNanos + RETRY_NANOS);
+        markReady(subscription);
       } else if (!executor.maySubscribe(link.credential, subscription.stream.id())) {
         link.link.send(new ReplicaFrame.SubscriptionDenied(subscription.stream.id()).encode());
         unsubscribe(link, subscription.stream.id());
       } else if (sendNextEvents(subscription, nowNanos)) {
         context.pollBy(nowNanos);
-      } else {
-        ready.remove(subscription);
+        markReady(subscription);
       }
+    }
+  }
+
+  private void markReady(Subscription subscription) {
+    if (!subscription.isReady) {
+      subscription.isReady = true;
+      ready.add(subscription);
     }
   }
 
@@ -113,7 +152,8 @@ final class Subscriptions {
     Streams.Extent extent = executor.getStreams().getExtent(stream);
     // With its window used up, a subscriber is told nothing until it moves the window.
     long endSequence = Math.min(subscription.endSequence, extent.nextSequence());
-    if (subscription.nextSequence >= endSequence) {
+    if (subscription.nextSequence >= endSequence
+        || subscription.unconsumedBytes >= subscription.windowBytes) {
       return false;
     }
     List<Event> events = executor.getStreams().readEvents(stream, subscription.nextSequence);
@@ -134,6 +174,12 @@ final class Subscriptions {
                   .encode());
       subscription.link.account.byteBudget.take(frame.length + EVENT_COST_BYTES, nowNanos);
       subscription.nextSequence++;
+      int costBytes = ClientFrame.Subscribe.getCostBytes(event);
+      subscription.unconsumed.add(new SentEvent(event.sequence(), costBytes));
+      subscription.unconsumedBytes += costBytes;
+      if (subscription.unconsumedBytes >= subscription.windowBytes) {
+        return false;
+      }
     }
     return subscription.nextSequence < endSequence;
   }

@@ -1,0 +1,52 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Event;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The bytes of events that the members may send past a subscriber's stated position: about 2 s of
+ * its link, so that a backlog delays no lease or reply for longer.
+ */
+final class StreamWindow {
+  /** Half a window is consumed between two statements. */
+  private static final long STATEMENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final int REQUEST_WINDOWS = 4;
+
+  private final LinkEstimate estimate;
+  private int windowBytes;
+  private long consumedBytes;
+  private long statedAtNanos;
+
+  StreamWindow(LinkEstimate estimate) {
+    this.estimate = estimate;
+    resizeWindow(0);
+  }
+
+  int getBytes() {
+    return windowBytes;
+  }
+
+  void consumeEvent(Event event) {
+    consumedBytes += ClientFrame.Subscribe.getCostBytes(event);
+  }
+
+  boolean isHalfConsumed() {
+    return consumedBytes >= windowBytes / 2;
+  }
+
+  /** Follows the rate of the events themselves, since a subscriber may send no requests. */
+  void recordStatement(long nowNanos) {
+    long measuredBytes =
+        2 * consumedBytes * STATEMENT_INTERVAL_NANOS / Math.max(1, nowNanos - statedAtNanos);
+    resizeWindow(Math.min(measuredBytes, 2L * windowBytes));
+    consumedBytes = 0;
+    statedAtNanos = nowNanos;
+  }
+
+  private void resizeWindow(long measuredBytes) {
+    long minBytes = REQUEST_WINDOWS * estimate.getWindowBytes();
+    windowBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(minBytes, measuredBytes));
+  }
+}
