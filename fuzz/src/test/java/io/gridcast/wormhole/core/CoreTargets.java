@@ -60,7 +60,7 @@ public final class CoreTargets {
 
   private static byte[] encodeSnapshot(CellState state) {
     Encoder encoder = new Encoder(1024);
-    state.writeSnapshot(encoder);
+    encoder.put(state.captureSnapshot());
     return encoder.toBytes();
   }
 

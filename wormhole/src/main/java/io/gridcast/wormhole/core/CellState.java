@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Decoder;
@@ -79,14 +80,15 @@ final class CellState {
     return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 4096).sum();
   }
 
-  void writeSnapshot(Encoder encoder) {
+  /** The entries, which are nearly all of it, are copied only when the result is encoded. */
+Encodable captureSnapshot() { Encoder encoder = new Encoder(4096);
     Arrays.stream(transferRates).forEach(encoder::putLong);
     encoder
         .putLong(nowMicros)
         .putLong(epochMicros)
         .put(rollout)
         .putLong(reactiveRefillMicros)
-        .putList(List.copyOf(groups.values()));
+        .putList(List.copyOf(groups.values())); List<Encodable> histories = groups.values().stream().map(group -> group.history.captureEntries()).toList(); return output -> { output.putFixedBytes(encoder.toBytes()); histories.forEach(output::put); };
   }
 
   void restoreSnapshot(Decoder decoder) {
@@ -98,7 +100,7 @@ final class CellState {
     groups.clear();
     decoder
         .getList(Integer.MAX_VALUE, GroupState::readFrom)
-        .forEach(group -> groups.put(group.id, group));
+        .forEach(group -> groups.put(group.id, group)); groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
   }
 
   private void applyToGroup(GroupState group, GroupCommand command) {

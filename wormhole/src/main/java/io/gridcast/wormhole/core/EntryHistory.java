@@ -12,7 +12,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
-final class EntryHistory implements Encodable {
+final class EntryHistory   {
   /** Secret, so that nobody can choose digests that collide. No result depends on it. */
   private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
 
@@ -28,6 +28,9 @@ final class EntryHistory implements Encodable {
 
   /** The last view or committed checkpoint. */
   private long voidIndex;
+
+/** Whether a snapshot may still read the arrays, which can then only be appended to. */
+private boolean captured;
 
   EntryHistory(long firstIndex) {
     voidIndex = firstIndex - 1;
@@ -96,7 +99,7 @@ final class EntryHistory implements Encodable {
     return batch.voidIndex() == voidIndex && batchTable[findBucket(batch.digest())] == 0;
   }
 
-  void discardThrough(long index) {
+  void discardThrough(long index) { if (captured) { bytes = bytes.clone(); offsets = offsets.clone(); captured = false; }
     int discardedCount = (int) (index + 1 - firstIndex);
     int discardedBytes = offsets[discardedCount];
     System.arraycopy(bytes, discardedBytes, bytes, 0, offsets[count] - discardedBytes);
@@ -107,15 +110,11 @@ final class EntryHistory implements Encodable {
     firstIndex = index + 1;
   }
 
-  @Override
-  public void writeTo(Encoder encoder) {
-    ByteBuffer encodedOffsets = ByteBuffer.allocate((count + 1) * Integer.BYTES);
-    encodedOffsets.asIntBuffer().put(offsets, 0, count + 1);
-    encoder
-        .putLong(firstIndex)
-        .putBytes(encodedOffsets.array())
-        .putBytes(Arrays.copyOf(bytes, offsets[count]));
-  }
+  /** Returns the present entries, without copying them. */
+Encodable captureEntries() { captured = true; EntryHistory view = new EntryHistory(firstIndex); view.count = count; view.bytes = bytes; view.offsets = offsets; return view::writeTo; }
+
+private void writeTo(Encoder encoder) { ByteBuffer encodedOffsets = ByteBuffer.allocate((count + 1) * Integer.BYTES); encodedOffsets.asIntBuffer().put(offsets, 0, count + 1);
+encoder.putLong(firstIndex).putBytes(encodedOffsets.array()).putBytes(Arrays.copyOf(bytes, offsets[count])); }
 
   private void indexEntry(LogEntry entry) {
     if (entry instanceof LogEntry.ViewCommitted || entry instanceof LogEntry.CheckpointCommitted) {

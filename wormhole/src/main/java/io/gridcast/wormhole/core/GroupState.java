@@ -152,7 +152,7 @@ final class GroupState implements Encodable {
     group.divergence = Rollout.getText(decoder);
     group.view = View.readFrom(decoder);
     group.checkpoint = Checkpoint.readFrom(decoder);
-    group.history = EntryHistory.readFrom(decoder);
+    
     group.lastBatchMicros = decoder.getLong();
     group.lastTurnMicros = decoder.getLong();
     group.rebuildStartedAtMicros = decoder.getLong();
@@ -173,7 +173,7 @@ final class GroupState implements Encodable {
     encoder
         .put(view)
         .put(checkpoint)
-        .put(history)
+        
         .putLong(lastBatchMicros)
         .putLong(lastTurnMicros)
         .putLong(rebuildStartedAtMicros)

@@ -22,7 +22,7 @@ public record InitialGroup(int id, View lastView, Checkpoint checkpoint) {
       state.groups.put(initial.id, group);
     }
     Encoder encoder = new Encoder(state.estimateSnapshotBytes());
-    state.writeSnapshot(encoder);
+    encoder.put(state.captureSnapshot());
     return encoder.toBytes();
   }
 }

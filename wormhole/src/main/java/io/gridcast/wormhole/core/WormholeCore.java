@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
@@ -270,8 +271,7 @@ public final class WormholeCore {
     }
 
     @Override
-    public void writeSnapshot(Encoder encoder) {
-      state.writeSnapshot(encoder);
+    public Encodable captureSnapshot() { return state.captureSnapshot();
     }
 
     @Override

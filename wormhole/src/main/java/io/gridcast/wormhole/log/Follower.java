@@ -130,7 +130,7 @@ final class Follower {
     }
     if (snapshotIndex > 0 && !snapshotBuffer.hasRemaining()) {
       Snapshot snapshot = Snapshot.parse(snapshotBuffer.array()).orElseThrow();
-      node.tryWriteSnapshot(snapshot, () -> installSnapshot(snapshot));
+      node.tryWriteSnapshot(snapshotIndex, () -> snapshot, () -> installSnapshot(snapshot));
     }
     if (snapshotIndex > 0 && snapshotIndex <= node.commitIndex) {
       discardSnapshot();

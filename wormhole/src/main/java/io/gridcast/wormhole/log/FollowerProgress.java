@@ -77,7 +77,7 @@ final class FollowerProgress {
       nextIndex = resumeIndex + 1;
 
       if (resumeIndex < node.store.getBaseIndex()) {
-        snapshot = node.captureSnapshot();
+        snapshot = node.captureSnapshot().get();
         snapshotSentBytes = 0;
         snapshotAckedBytes = 0;
         snapshotProgressAtNanos = nowNanos;

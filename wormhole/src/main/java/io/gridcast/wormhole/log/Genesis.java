@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * Committed state for a cell to start from. Only hosts with equal geneses share a log.
  *
- * @param state what {@link LogApplication#writeSnapshot} writes
+ * @param state what {@link LogApplication#captureSnapshot} encodes to
  */
 public record Genesis(HistoryId historyId, long cellMicros, byte[] state) {
   Snapshot createSnapshot() {

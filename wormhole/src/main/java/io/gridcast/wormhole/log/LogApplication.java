@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 
@@ -8,10 +9,11 @@ public interface LogApplication {
   /** Applies the next committed record. */
   void applyRecord(LogRecord record);
 
-  /** Returns an upper estimate of the size that {@link #writeSnapshot} writes. */
+  /** Returns an upper estimate of the size that {@link #captureSnapshot} encodes to. */
   int estimateSnapshotBytes();
 
-  void writeSnapshot(Encoder encoder);
+  /** Returns the present state, which another thread may encode while records are applied. */
+Encodable captureSnapshot();
 
   void restoreSnapshot(Decoder decoder);
 

@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import java.util.function.Supplier;
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -213,12 +215,8 @@ final class LogNode {
     }
   }
 
-  Snapshot captureSnapshot() {
-    return Snapshot.capture(
-        store.getPosition(commitIndex),
-        application.estimateSnapshotBytes(),
-        application::writeSnapshot);
-  }
+  /** The result encodes the present state, on any thread and at any later time. */
+Supplier<Snapshot> captureSnapshot() { LogPosition position = store.getPosition(commitIndex); int expectedBytes = application.estimateSnapshotBytes(); Encodable state = application.captureSnapshot(); return () -> Snapshot.capture(position, expectedBytes, state); }
 
   /** Drops old records from memory, and frees the older segment by a snapshot. */
   void compactLog() {
@@ -230,20 +228,20 @@ final class LogNode {
     long requiredIndex = store.getOlderSegmentEndIndex();
     if (!writingSnapshot && durableSnapshotIndex < requiredIndex && commitIndex >= requiredIndex) {
 
-      tryWriteSnapshot(captureSnapshot(), () -> countEvent(Event.SNAPSHOT_WRITTEN));
+      tryWriteSnapshot(commitIndex, captureSnapshot(), () -> countEvent(Event.SNAPSHOT_WRITTEN));
     }
   }
 
   /** Starts the write unless another is in progress. */
-  void tryWriteSnapshot(Snapshot snapshot, Runnable onDurable) {
+  void tryWriteSnapshot(long index, Supplier<Snapshot> snapshot, Runnable onDurable) {
     if (writingSnapshot) {
       return;
     }
     writingSnapshot = true;
-    long index = snapshot.position().index();
+    
     storage.replace(
         Snapshot.FILE_NAME,
-        snapshot.bytes(),
+        () -> snapshot.get().bytes(),
         () -> {
           writingSnapshot = false;
           durableSnapshotIndex = index;

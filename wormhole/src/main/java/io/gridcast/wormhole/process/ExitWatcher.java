@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.process;
 
+import java.util.concurrent.TimeUnit;
+import io.gridcast.wormhole.api.BootClock;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -22,15 +25,18 @@ final class ExitWatcher {
   /** Of the 16 hexadecimal digits of a signal mask, this one has SIGKILL as its lowest bit. */
   private static final int SIGKILL_DIGIT_INDEX = 13;
 
-  private record Watch(FileChannel status, Runnable onExit) {}
+  /** A read of the status takes 18 µs, so a process that made a call within this time is skipped. */
+private static final long RECENT_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+private record Watch(FileChannel status, LongSupplier heardAtNanos, Runnable onExit) {}
 
   private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
   private final ByteBuffer buffer = ByteBuffer.allocate(4096);
 
   /** Does nothing if the process cannot be read; its socket still reports the exit. */
-  void watchProcess(long pid, Runnable onExit) {
+  void watchProcess(long pid, LongSupplier heardAtNanos, Runnable onExit) {
     try {
-      watches.add(new Watch(FileChannel.open(Path.of("/proc/" + pid + "/status")), onExit));
+      watches.add(new Watch(FileChannel.open(Path.of("/proc/" + pid + "/status")), heardAtNanos, onExit));
     } catch (IOException e) {
       System.err.println("wormhole: cannot watch pid=" + pid + ": " + e);
     }
@@ -42,7 +48,7 @@ final class ExitWatcher {
   }
 
   private boolean reportIfExiting(Watch watch) {
-    if (!isExiting(watch.status())) {
+    if (watch.heardAtNanos().getAsLong() > BootClock.getNanos() - RECENT_CALL_NANOS || !isExiting(watch.status())) {
       return false;
     }
     watch.onExit().run();

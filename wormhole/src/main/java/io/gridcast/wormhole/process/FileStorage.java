@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import java.util.function.Supplier;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
@@ -78,11 +79,13 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void replace(String name, byte[] content, Runnable onDurable) {
+  public void replace(String name, byte[] content, Runnable onDurable) { replace(name, () -> content, onDurable); }
+
+@Override public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
     snapshotWriter.accept(
         () -> {
           try {
-            getFile(name).replaceContent(Channels.newChannel(new ByteArrayInputStream(content)));
+            getFile(name).replaceContent(Channels.newChannel(new ByteArrayInputStream(content.get())));
           } catch (IOException e) {
             throw new UncheckedIOException("cannot replace file=" + directory.resolve(name), e);
           }

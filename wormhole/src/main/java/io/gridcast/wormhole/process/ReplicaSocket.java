@@ -35,7 +35,9 @@ final class ReplicaSocket {
   /** When reading resumes after the replica exceeded its call rate. */
   long resumeAtNanos = Long.MAX_VALUE;
 
-  private final WormholeCore core;
+  volatile long heardAtNanos = Long.MIN_VALUE;
+
+private final WormholeCore core;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
       new TokenBucket(CALLS_PER_SECOND, CALL_BURST, BootClock.getNanos());
@@ -139,8 +141,7 @@ final class ReplicaSocket {
   /** Returns false if the connection ended or carried a malformed frame. */
   private boolean readCalls(SocketChannel channel) {
     long nowNanos = BootClock.getNanos();
-    try {
-      if (channel.read(input) < 0) {
+    heardAtNanos = nowNanos; try { if (channel.read(input) < 0) {
         return false;
       }
       // A fragment costs a whole call, so that a stream of single bytes is limited too.

@@ -190,7 +190,7 @@ final class ReplicaSupervisor {
     Runnable onConnected =
         () ->
             getWorker(endpoint)
-                .execute(() -> watchReplica(endpoint, launch.incarnation(), reportExit));
+                .execute(() -> watchReplica(socket, reportExit));
     loop.execute(
         () -> {
           try {
@@ -207,11 +207,7 @@ final class ReplicaSupervisor {
     return process;
   }
 
-  private void watchReplica(ReplicaEndpoint endpoint, long incarnation, Runnable reportExit) {
-    ProcessTree process = processes.get(endpoint);
-    if (process != null && process.incarnation == incarnation) {
-      process.findReplica(config.getReplicaSocket(endpoint));
-      exitWatcher.watchProcess(process.getPid(), reportExit);
+  private void watchReplica(ReplicaSocket socket, Runnable reportExit) { ProcessTree process = processes.get(socket.endpoint); if (process != null && process.incarnation == socket.incarnation) { process.findReplica(config.getReplicaSocket(socket.endpoint)); exitWatcher.watchProcess(process.getPid(), () -> socket.heardAtNanos, reportExit);
     }
   }
 

@@ -235,7 +235,7 @@ class HistoryTest {
       CellState state = new CellState(event -> {});
       state.reactiveRefillMicros = host.index == 0 ? 1 : 2;
       Encoder encoder = new Encoder(128);
-      state.writeSnapshot(encoder);
+      encoder.put(state.captureSnapshot());
       host.formatDisk(
           new Genesis(HistoryId.UPGRADED, SimulatedCell.EPOCH_MICROS, encoder.toBytes()));
     }

@@ -18,7 +18,7 @@ class ExitWatcherTest {
     ExitWatcher watcher = new ExitWatcher();
     Process child = new ProcessBuilder("cat").start();
     for (long pid : List.of(ProcessHandle.current().pid(), child.pid())) {
-      watcher.watchProcess(pid, () -> exitedPids.add(pid));
+      watcher.watchProcess(pid, () -> Long.MIN_VALUE, () -> exitedPids.add(pid));
     }
     watcher.reportExits();
     assertThat(exitedPids).isEmpty();
