@@ -1,6 +1,7 @@
 package io.gridcast.wormhole;
 
 import java.util.function.Supplier;
+
 /** A wormhole's durable files. A failure is an unchecked exception, which ends the wormhole. */
 public interface Storage {
   /** Syncs the file and returns its content, which is empty if the file does not exist. */
@@ -19,6 +20,8 @@ public interface Storage {
    */
   void replace(String name, byte[] content, Runnable onDurable);
 
-/** The same, but {@code content} may be computed in the background as well. */
-default void replace(String name, Supplier<byte[]> content, Runnable onDurable) { replace(name, content.get(), onDurable); }
+  /** The same, but {@code content} may be computed in the background as well. */
+  default void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
+    replace(name, content.get(), onDurable);
+  }
 }

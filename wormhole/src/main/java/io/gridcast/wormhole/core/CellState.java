@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
@@ -18,15 +18,15 @@ import io.gridcast.wormhole.core.Command.MarkSuspect;
 import io.gridcast.wormhole.core.Command.OrderRebuild;
 import io.gridcast.wormhole.log.LogRecord;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The replicated state machine. It depends on committed records alone, never on settings. */
 final class CellState {
 
-  final Map<Integer, GroupState> groups = new TreeMap<>();
+  final Map<Integer, GroupState> groups = new LinkedHashMap<>();
   Rollout rollout = new Rollout();
 
   /** Each host's measured transfer rate in bytes per second, or 0. */
@@ -81,14 +81,21 @@ final class CellState {
   }
 
   /** The entries, which are nearly all of it, are copied only when the result is encoded. */
-Encodable captureSnapshot() { Encoder encoder = new Encoder(4096);
+  Encodable captureSnapshot() {
+    Encoder encoder = new Encoder(4096);
     Arrays.stream(transferRates).forEach(encoder::putLong);
     encoder
         .putLong(nowMicros)
         .putLong(epochMicros)
         .put(rollout)
         .putLong(reactiveRefillMicros)
-        .putList(List.copyOf(groups.values())); List<Encodable> histories = groups.values().stream().map(group -> group.history.captureEntries()).toList(); return output -> { output.putFixedBytes(encoder.toBytes()); histories.forEach(output::put); };
+        .putList(List.copyOf(groups.values()));
+    List<Encodable> histories =
+        groups.values().stream().map(group -> group.history.captureEntries()).toList();
+    return output -> {
+      output.putFixedBytes(encoder.toBytes());
+      histories.forEach(output::put);
+    };
   }
 
   void restoreSnapshot(Decoder decoder) {
@@ -100,7 +107,8 @@ Encodable captureSnapshot() { Encoder encoder = new Encoder(4096);
     groups.clear();
     decoder
         .getList(Integer.MAX_VALUE, GroupState::readFrom)
-        .forEach(group -> groups.put(group.id, group)); groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
+        .forEach(group -> groups.put(group.id, group));
+    groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
   }
 
   private void applyToGroup(GroupState group, GroupCommand command) {

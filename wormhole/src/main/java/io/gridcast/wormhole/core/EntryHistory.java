@@ -12,7 +12,7 @@ import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
-final class EntryHistory   {
+final class EntryHistory {
   /** Secret, so that nobody can choose digests that collide. No result depends on it. */
   private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
 
@@ -23,14 +23,17 @@ final class EntryHistory   {
   /** Entry {@code firstIndex + i} spans {@code offsets[i]} to {@code offsets[i + 1]}. */
   private int[] offsets = new int[16];
 
-  /** An open-addressed table by digest: each batch since the last void, as its distance from it. */
-  private int[] batchTable = new int[16];
+  /**
+   * An open-addressed table of the batches since the last void. A bucket holds the hash of a digest
+   * in its upper half, and the distance from the void in its lower half.
+   */
+  private long[] batchTable = new long[16];
 
   /** The last view or committed checkpoint. */
   private long voidIndex;
 
-/** Whether a snapshot may still read the arrays, which can then only be appended to. */
-private boolean captured;
+  /** Whether a snapshot may still read the arrays, which can then only be appended to. */
+  private boolean captured;
 
   EntryHistory(long firstIndex) {
     voidIndex = firstIndex - 1;
@@ -96,10 +99,15 @@ private boolean captured;
 
   /** Returns whether {@code batch} has neither been voided nor committed. */
   boolean isOpen(Command.Batch batch) {
-    return batch.voidIndex() == voidIndex && batchTable[findBucket(batch.digest())] == 0;
+    return batch.voidIndex() == voidIndex && !hasBatch(batch.digest());
   }
 
-  void discardThrough(long index) { if (captured) { bytes = bytes.clone(); offsets = offsets.clone(); captured = false; }
+  void discardThrough(long index) {
+    if (captured) {
+      bytes = bytes.clone();
+      offsets = offsets.clone();
+      captured = false;
+    }
     int discardedCount = (int) (index + 1 - firstIndex);
     int discardedBytes = offsets[discardedCount];
     System.arraycopy(bytes, discardedBytes, bytes, 0, offsets[count] - discardedBytes);
@@ -111,10 +119,23 @@ private boolean captured;
   }
 
   /** Returns the present entries, without copying them. */
-Encodable captureEntries() { captured = true; EntryHistory view = new EntryHistory(firstIndex); view.count = count; view.bytes = bytes; view.offsets = offsets; return view::writeTo; }
+  Encodable captureEntries() {
+    captured = true;
+    EntryHistory view = new EntryHistory(firstIndex);
+    view.count = count;
+    view.bytes = bytes;
+    view.offsets = offsets;
+    return view::writeTo;
+  }
 
-private void writeTo(Encoder encoder) { ByteBuffer encodedOffsets = ByteBuffer.allocate((count + 1) * Integer.BYTES); encodedOffsets.asIntBuffer().put(offsets, 0, count + 1);
-encoder.putLong(firstIndex).putBytes(encodedOffsets.array()).putBytes(Arrays.copyOf(bytes, offsets[count])); }
+  private void writeTo(Encoder encoder) {
+    ByteBuffer encodedOffsets = ByteBuffer.allocate((count + 1) * Integer.BYTES);
+    encodedOffsets.asIntBuffer().put(offsets, 0, count + 1);
+    encoder
+        .putLong(firstIndex)
+        .putBytes(encodedOffsets.array())
+        .putBytes(Arrays.copyOf(bytes, offsets[count]));
+  }
 
   private void indexEntry(LogEntry entry) {
     if (entry instanceof LogEntry.ViewCommitted || entry instanceof LogEntry.CheckpointCommitted) {
@@ -125,28 +146,43 @@ encoder.putLong(firstIndex).putBytes(encodedOffsets.array()).putBytes(Arrays.cop
       if (2 * distance > batchTable.length) {
         growBatchTable();
       }
-      batchTable[findBucket(batch.digest())] = distance;
+      addToTable(((long) computeHash(batch.digest()) << Integer.SIZE) | distance);
     }
   }
 
   private void growBatchTable() {
-    int[] distances = batchTable;
-    batchTable = new int[2 * distances.length];
-    for (int distance : distances) {
-      if (distance != 0) {
-        batchTable[findBucket(getBatchDigest(distance))] = distance;
+    long[] values = batchTable;
+    batchTable = new long[2 * values.length];
+    for (long value : values) {
+      if (value != 0) {
+        addToTable(value);
       }
     }
   }
 
-  /** Returns the bucket that holds {@code digest}, or the free one where it belongs. */
-  private int findBucket(Digest digest) {
+  private void addToTable(long value) {
     int mask = batchTable.length - 1;
-    int bucket = (int) ((digest.word0() * HASH_MULTIPLIER) >>> Long.numberOfLeadingZeros(mask));
-    while (batchTable[bucket] != 0 && !digest.equals(getBatchDigest(batchTable[bucket]))) {
+    int bucket = (int) (value >> Integer.SIZE) & mask;
+    while (batchTable[bucket] != 0) {
       bucket = (bucket + 1) & mask;
     }
-    return bucket;
+    batchTable[bucket] = value;
+  }
+
+  private boolean hasBatch(Digest digest) {
+    int mask = batchTable.length - 1;
+    int hash = computeHash(digest);
+    for (int bucket = hash & mask; batchTable[bucket] != 0; bucket = (bucket + 1) & mask) {
+      long value = batchTable[bucket];
+      if (value >> Integer.SIZE == hash && digest.equals(getBatchDigest((int) value))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int computeHash(Digest digest) {
+    return (int) ((digest.word0() * HASH_MULTIPLIER) >>> Integer.SIZE);
   }
 
   /** A batch's encoding ends with its digest. */

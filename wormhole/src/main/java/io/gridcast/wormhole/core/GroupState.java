@@ -152,7 +152,7 @@ final class GroupState implements Encodable {
     group.divergence = Rollout.getText(decoder);
     group.view = View.readFrom(decoder);
     group.checkpoint = Checkpoint.readFrom(decoder);
-    
+
     group.lastBatchMicros = decoder.getLong();
     group.lastTurnMicros = decoder.getLong();
     group.rebuildStartedAtMicros = decoder.getLong();
@@ -173,7 +173,6 @@ final class GroupState implements Encodable {
     encoder
         .put(view)
         .put(checkpoint)
-        
         .putLong(lastBatchMicros)
         .putLong(lastTurnMicros)
         .putLong(rebuildStartedAtMicros)

@@ -3,11 +3,11 @@ package io.gridcast.wormhole.core;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** One incarnation's newest votes, which its host repeats until they commit or are voided. */
 final class OpenVotes {
@@ -28,7 +28,7 @@ final class OpenVotes {
   private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
 
   /** These go before any repetition, so that votes which never commit delay no others. */
-  private final Set<OpenVote> unsentVotes = new LinkedHashSet<>();
+  private final Deque<OpenVote> unsentVotes = new ArrayDeque<>();
 
   private long repeatAtNanos = Long.MIN_VALUE;
 
@@ -49,10 +49,14 @@ final class OpenVotes {
   }
 
   void removeVote(Digest digest) {
-    unsentVotes.remove(votes.remove(digest));
+    OpenVote open = votes.remove(digest);
+    if (open != null && open.sendCount == 0) {
+      unsentVotes.remove(open);
+    }
   }
 
   void resendAll() {
+    unsentVotes.clear();
     for (OpenVote open : votes.values()) {
       open.sendCount = 0;
       unsentVotes.add(open);
@@ -62,7 +66,7 @@ final class OpenVotes {
   /** Returns when to call again. */
   long sendDueVotes(GroupState group, long nowNanos) {
     while (!unsentVotes.isEmpty()) {
-      if (!trySendVote(group, unsentVotes.iterator().next(), nowNanos)) {
+      if (!trySendVote(group, unsentVotes.getFirst(), nowNanos)) {
         return nowNanos + outbox.retransmitNanos / 8;
       }
     }

@@ -22,8 +22,8 @@ final class ReportOutbox {
 
   private final CellLog log;
   private final Map<Integer, Long> byteCounts = new HashMap<>();
-  private Encoder pending = new Encoder(128);
-  private int pendingBytes;
+  private final Encoder pending =
+      new Encoder(CellLog.MAX_REPORT_BYTES + 1); // Never full, so toBytes copies.
 
   ReportOutbox(CoreSettings settings, CellLog log) {
     this.log = log;
@@ -40,25 +40,25 @@ final class ReportOutbox {
       return false;
     }
     byte[] bytes = command.encode();
-    if (pendingBytes + bytes.length > CellLog.MAX_REPORT_BYTES) {
+    if (pending.getSize() + bytes.length > CellLog.MAX_REPORT_BYTES) {
       flush();
     }
     if (!log.isReceivingReports()) {
       log.getBudget()
           .chargeBytes(
-              share, bytes.length + (pendingBytes == 0 ? ChannelBudget.FRAME_OVERHEAD_BYTES : 0));
+              share,
+              bytes.length + (pending.getSize() == 0 ? ChannelBudget.FRAME_OVERHEAD_BYTES : 0));
       countBytes(command, bytes.length);
     }
     pending.putFixedBytes(bytes);
-    pendingBytes += bytes.length;
+
     return true;
   }
 
   void flush() {
-    if (pendingBytes > 0) {
+    if (pending.getSize() > 0) {
       log.sendReports(pending.toBytes());
-      pending = new Encoder(128);
-      pendingBytes = 0;
+      pending.clear();
     }
   }
 

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
@@ -9,7 +8,7 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -271,7 +270,8 @@ public final class WormholeCore {
     }
 
     @Override
-    public Encodable captureSnapshot() { return state.captureSnapshot();
+    public Encodable captureSnapshot() {
+      return state.captureSnapshot();
     }
 
     @Override

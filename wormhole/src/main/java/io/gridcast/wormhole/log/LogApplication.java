@@ -1,8 +1,7 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Encodable;
 
 /** The state that the cell log replicates, and the source of its records. */
 public interface LogApplication {
@@ -13,7 +12,7 @@ public interface LogApplication {
   int estimateSnapshotBytes();
 
   /** Returns the present state, which another thread may encode while records are applied. */
-Encodable captureSnapshot();
+  Encodable captureSnapshot();
 
   void restoreSnapshot(Decoder decoder);
 

@@ -1,17 +1,17 @@
 package io.gridcast.wormhole.log;
 
-import java.util.function.Supplier;
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The state that a wormhole keeps in every role, and the operations that the roles share. */
 final class LogNode {
@@ -216,7 +216,12 @@ final class LogNode {
   }
 
   /** The result encodes the present state, on any thread and at any later time. */
-Supplier<Snapshot> captureSnapshot() { LogPosition position = store.getPosition(commitIndex); int expectedBytes = application.estimateSnapshotBytes(); Encodable state = application.captureSnapshot(); return () -> Snapshot.capture(position, expectedBytes, state); }
+  Supplier<Snapshot> captureSnapshot() {
+    LogPosition position = store.getPosition(commitIndex);
+    int expectedBytes = application.estimateSnapshotBytes();
+    Encodable state = application.captureSnapshot();
+    return () -> Snapshot.capture(position, expectedBytes, state);
+  }
 
   /** Drops old records from memory, and frees the older segment by a snapshot. */
   void compactLog() {
@@ -238,7 +243,7 @@ Supplier<Snapshot> captureSnapshot() { LogPosition position = store.getPosition(
       return;
     }
     writingSnapshot = true;
-    
+
     storage.replace(
         Snapshot.FILE_NAME,
         () -> snapshot.get().bytes(),

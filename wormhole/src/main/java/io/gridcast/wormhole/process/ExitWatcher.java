@@ -1,8 +1,6 @@
 package io.gridcast.wormhole.process;
 
-import java.util.concurrent.TimeUnit;
 import io.gridcast.wormhole.api.BootClock;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -12,6 +10,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Notices that processes are about to exit. A killed process waits for a CPU and frees its memory
@@ -25,10 +25,12 @@ final class ExitWatcher {
   /** Of the 16 hexadecimal digits of a signal mask, this one has SIGKILL as its lowest bit. */
   private static final int SIGKILL_DIGIT_INDEX = 13;
 
-  /** A read of the status takes 18 µs, so a process that made a call within this time is skipped. */
-private static final long RECENT_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  /**
+   * A read of the status takes 18 µs, so a process that made a call within this time is skipped.
+   */
+  private static final long RECENT_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-private record Watch(FileChannel status, LongSupplier heardAtNanos, Runnable onExit) {}
+  private record Watch(FileChannel status, LongSupplier heardAtNanos, Runnable onExit) {}
 
   private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
   private final ByteBuffer buffer = ByteBuffer.allocate(4096);
@@ -36,7 +38,8 @@ private record Watch(FileChannel status, LongSupplier heardAtNanos, Runnable onE
   /** Does nothing if the process cannot be read; its socket still reports the exit. */
   void watchProcess(long pid, LongSupplier heardAtNanos, Runnable onExit) {
     try {
-      watches.add(new Watch(FileChannel.open(Path.of("/proc/" + pid + "/status")), heardAtNanos, onExit));
+      watches.add(
+          new Watch(FileChannel.open(Path.of("/proc/" + pid + "/status")), heardAtNanos, onExit));
     } catch (IOException e) {
       System.err.println("wormhole: cannot watch pid=" + pid + ": " + e);
     }
@@ -48,7 +51,8 @@ private record Watch(FileChannel status, LongSupplier heardAtNanos, Runnable onE
   }
 
   private boolean reportIfExiting(Watch watch) {
-    if (watch.heardAtNanos().getAsLong() > BootClock.getNanos() - RECENT_CALL_NANOS || !isExiting(watch.status())) {
+    if (watch.heardAtNanos().getAsLong() > BootClock.getNanos() - RECENT_CALL_NANOS
+        || !isExiting(watch.status())) {
       return false;
     }
     watch.onExit().run();

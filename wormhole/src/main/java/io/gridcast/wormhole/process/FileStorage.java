@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.process;
 
-import java.util.function.Supplier;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
@@ -16,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** The data directory, which one process at a time may open. */
 final class FileStorage implements Storage, AutoCloseable {
@@ -79,13 +79,17 @@ final class FileStorage implements Storage, AutoCloseable {
   }
 
   @Override
-  public void replace(String name, byte[] content, Runnable onDurable) { replace(name, () -> content, onDurable); }
+  public void replace(String name, byte[] content, Runnable onDurable) {
+    replace(name, () -> content, onDurable);
+  }
 
-@Override public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
+  @Override
+  public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
     snapshotWriter.accept(
         () -> {
           try {
-            getFile(name).replaceContent(Channels.newChannel(new ByteArrayInputStream(content.get())));
+            getFile(name)
+                .replaceContent(Channels.newChannel(new ByteArrayInputStream(content.get())));
           } catch (IOException e) {
             throw new UncheckedIOException("cannot replace file=" + directory.resolve(name), e);
           }

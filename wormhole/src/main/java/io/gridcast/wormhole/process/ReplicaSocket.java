@@ -37,12 +37,13 @@ final class ReplicaSocket {
 
   volatile long heardAtNanos = Long.MIN_VALUE;
 
-private final WormholeCore core;
+  private final WormholeCore core;
   private final Consumer<ReplicaSocket> onBackpressure;
   private final TokenBucket callBudget =
       new TokenBucket(CALLS_PER_SECOND, CALL_BURST, BootClock.getNanos());
-  private final ByteBuffer input = ByteBuffer.allocate(CALLS_PER_READ * WormholeCall.FRAME_BYTES);
-  private final ByteBuffer output = ByteBuffer.allocate(OUTPUT_BYTES);
+  private final ByteBuffer input =
+      ByteBuffer.allocateDirect(CALLS_PER_READ * WormholeCall.FRAME_BYTES);
+  private final ByteBuffer output = ByteBuffer.allocateDirect(OUTPUT_BYTES);
   private @Nullable SelectionKey key;
   private boolean closed;
 
@@ -141,7 +142,9 @@ private final WormholeCore core;
   /** Returns false if the connection ended or carried a malformed frame. */
   private boolean readCalls(SocketChannel channel) {
     long nowNanos = BootClock.getNanos();
-    heardAtNanos = nowNanos; try { if (channel.read(input) < 0) {
+    heardAtNanos = nowNanos;
+    try {
+      if (channel.read(input) < 0) {
         return false;
       }
       // A fragment costs a whole call, so that a stream of single bytes is limited too.

@@ -188,9 +188,7 @@ final class ReplicaSupervisor {
     // The replica may run as another user. Only its sandbox is given a path to the socket.
     ServerSocketChannel listener = bindSocket(config.getReplicaSocket(endpoint), "rw-rw-rw-");
     Runnable onConnected =
-        () ->
-            getWorker(endpoint)
-                .execute(() -> watchReplica(socket, reportExit));
+        () -> getWorker(endpoint).execute(() -> watchReplica(socket, reportExit));
     loop.execute(
         () -> {
           try {
@@ -207,7 +205,11 @@ final class ReplicaSupervisor {
     return process;
   }
 
-  private void watchReplica(ReplicaSocket socket, Runnable reportExit) { ProcessTree process = processes.get(socket.endpoint); if (process != null && process.incarnation == socket.incarnation) { process.findReplica(config.getReplicaSocket(socket.endpoint)); exitWatcher.watchProcess(process.getPid(), () -> socket.heardAtNanos, reportExit);
+  private void watchReplica(ReplicaSocket socket, Runnable reportExit) {
+    ProcessTree process = processes.get(socket.endpoint);
+    if (process != null && process.incarnation == socket.incarnation) {
+      process.findReplica(config.getReplicaSocket(socket.endpoint));
+      exitWatcher.watchProcess(process.getPid(), () -> socket.heardAtNanos, reportExit);
     }
   }
 

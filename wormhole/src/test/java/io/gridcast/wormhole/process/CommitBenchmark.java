@@ -193,6 +193,7 @@ final class CommitBenchmark {
     if (notice instanceof LogEntry.ViewCommitted entry) {
       connection.viewNumber = entry.view().number();
       sendCall(connection, new WormholeCall.Synced(entry.index()));
+      deliveryCounts.keySet().forEach(digest -> sendVote(connection, digest));
     } else if (notice instanceof LogEntry.CheckpointCommitted entry) {
       connection.checkpointIndex = entry.checkpoint().index();
       deliveryCounts.keySet().forEach(digest -> sendVote(connection, digest));
