@@ -127,7 +127,7 @@ public final class ReplicaProcess {
     orderingHandle.start(
         nowNanos -> {
           long deadlineNanos = core.poll(nowNanos);
-          runPeriodicTasks(counters, nowNanos);
+          runPeriodicTasks(counters, stateStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           return deadlineNanos; // The core's tick also serves the periodic tasks.
         });
@@ -168,12 +168,13 @@ public final class ReplicaProcess {
     orderingHandle.wake();
   }
 
-  private void runPeriodicTasks(ProcessCounters counters, long nowNanos) {
+  private void runPeriodicTasks(ProcessCounters counters, StateStore stateStore, long nowNanos) {
     if (nowNanos < nextReportNanos) {
       return;
     }
     nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
     heapGovernor.collectIfDue(nowNanos);
+    admissionSignal.checkTransfer(stateStore);
     counters.reportChanges(nowNanos);
   }
 }
