@@ -35,8 +35,11 @@ final class SharedStream extends EventStream {
   private static final int MIN_TRIM_BYTES = 1024;
 
   private final Supplier<GroupLimits> limits;
-  private final List<Event> openPage = new ArrayList<>();
+  private List<Event> openPage = new ArrayList<>();
   private int openPageBytes;
+
+  /** A cache of the newest stored page, whose last events subscribers have yet to read. */
+  private List<Event> closedPage = List.of();
 
   private final Map<Integer, Long> bytesByShare = new HashMap<>();
   private long storedBytes;
@@ -75,6 +78,10 @@ final class SharedStream extends EventStream {
     if (fromSequence >= openSequence) {
       return openPage.subList((int) (fromSequence - openSequence), openPage.size());
     }
+    long closedSequence = openSequence - closedPage.size();
+    if (fromSequence >= closedSequence) {
+      return closedPage.subList((int) (fromSequence - closedSequence), closedPage.size());
+    }
     return super.readEvents(fromSequence);
   }
 
@@ -106,7 +113,8 @@ final class SharedStream extends EventStream {
   private void closePage() {
     addPage(openPage);
     trimBefore(openPage.get(0), TRIM_RATIO * Math.max(openPageBytes, PAGE_BYTES));
-    openPage.clear();
+    closedPage = openPage;
+    openPage = new ArrayList<>(closedPage.size());
     openPageBytes = 0;
   }
 
