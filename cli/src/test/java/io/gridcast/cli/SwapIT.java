@@ -58,9 +58,9 @@ class SwapIT {
     assertThat(report.at("/view_comparisons").asLong()).isGreaterThanOrEqualTo(3);
     assertThat(report.at("/rebuild_latency_ms/count").asLong()).isPositive();
     assertThat(report.get("rebuild_list"))
-        .allMatch(
-            rebuild ->
-                rebuild.get("no_voter_ms").asDouble() < 990 * rebuild.get("duration_s").asDouble());
+        .filteredOn(rebuild -> rebuild.get("finished").asBoolean())
+        .isNotEmpty()
+        .allMatch(rebuild -> rebuild.get("swapped").asBoolean());
   }
 
   @Test

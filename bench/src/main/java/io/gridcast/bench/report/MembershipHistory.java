@@ -46,7 +46,11 @@ final class MembershipHistory {
       long lastIncarnation) {}
 
   /** {@code event} is the view that {@code replica} left. */
-  record Removal(IncarnationId replica, AuditEvent event) {}
+  record Removal(IncarnationId replica, AuditEvent event) {
+    boolean isSwap() {
+      return event.reason().endsWith(":SWAPPED");
+    }
+  }
 
   /** {@code replica} is the accused incarnation. */
   record Exclusion(IncarnationId replica, long timeMicros, String reason) {}
@@ -91,6 +95,11 @@ final class MembershipHistory {
 
   List<AuditEvent> listViews() {
     return events.stream().filter(AuditViews::isView).toList();
+  }
+
+  boolean wasSwapped(IncarnationId replica) {
+    return removals.stream()
+        .anyMatch(removal -> removal.replica.equals(replica) && removal.isSwap());
   }
 
   List<Removal> listRemovals() {

@@ -77,7 +77,7 @@ final class RebuildAnalysis {
         countRebuilds(RebuildKind.ORDERED),
         countAlarms(AuditEvent.Type.OVERDUE),
         listUnstalledResults(faults)
-            .filter(result -> result.kind().equals("planned"))
+            .filter(RebuildResult::swapped)
             .mapToDouble(RebuildResult::noVoterMs)
             .max()
             .orElse(0),
@@ -166,6 +166,7 @@ final class RebuildAnalysis {
         RunClock.toSeconds(endMicros - rebuild.startMicros()),
         isFinished,
         fetchedBytes,
+        membership.wasSwapped(removed),
         (endMicros - membership.getRemovalMicros().getOrDefault(removed, endMicros)) / 1e3,
         mergeLatency(removed.group(), List.of(rebuild), true).computePercentiles(),
         mergeLatency(

@@ -111,7 +111,7 @@ final class RecoveryChecker {
     AuditEvent event = removal.event();
     long timeMicros = membership.getRunMicros(event);
     return event.reason().endsWith(":REBUILD")
-        || event.reason().endsWith(":SWAPPED")
+        || removal.isSwap()
         || (event.reason().endsWith(":EXPOSURE_BOUND") && isDelayExplained(event))
         || faults.isIncarnationFaulty(
             removal.replica(), timeMicros - DETECTION_MICROS, timeMicros + CLOCK_TOLERANCE_MICROS);

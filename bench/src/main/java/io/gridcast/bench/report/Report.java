@@ -62,12 +62,13 @@ public record Report(
       long reactive,
       long ordered,
       long overdue,
-      double maxPlannedNoVoterMs,
+      double maxSwapNoVoterMs,
       long bytesFetched) {}
 
   /**
    * One rebuild; an unfinished one lasts until the run ended.
    *
+   * @param swapped whether the predecessor stayed until its successor had caught up
    * @param noVoterMs the time from the predecessor's removal to the successor's admission
    * @param latencyMs the group's latency during this rebuild
    * @param outsideLatencyMs the group's latency outside all its rebuilds
@@ -80,6 +81,7 @@ public record Report(
       double durationS,
       boolean finished,
       long bytesFetched,
+      boolean swapped,
       double noVoterMs,
       Percentiles latencyMs,
       Percentiles outsideLatencyMs) {}

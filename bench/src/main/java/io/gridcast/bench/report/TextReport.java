@@ -55,21 +55,22 @@ public final class TextReport {
         formatPercentiles(report.commandLatencyMs()) + "; " + report.lateCommands() + " late");
     figures.put("claims", formatPercentiles(report.claimLatencyMs()));
     figures.put("during rebuilds", formatPercentiles(report.rebuildLatencyMs()));
-    figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
     figures.put("outside rebuilds", formatPercentiles(report.outsideRebuildLatencyMs()));
+    figures.put("send lateness", formatPercentiles(report.generators().scheduleLatenessMs()));
+
     Report.Rebuilds rebuilds = report.rebuilds();
     figures.put(
         "rebuilds",
         String.format(
             Locale.ROOT,
-            "%d planned, %d reactive, %d ordered, %d overdue; longest %.2f s; a planned one left its slot"
+            "%d planned, %d reactive, %d ordered, %d overdue; longest %.2f s; a swap left its slot"
                 + " without a voter for up to %.0f ms",
             rebuilds.planned(),
             rebuilds.reactive(),
             rebuilds.ordered(),
             rebuilds.overdue(),
             rebuilds.maxS(),
-            rebuilds.maxPlannedNoVoterMs()));
+            rebuilds.maxSwapNoVoterMs()));
     figures.put(
         "exclusions",
         report.exclusions().hostile()

@@ -211,7 +211,8 @@ class ReportBuilderTest {
                 0));
     List.of(13L, 15L, 16L, 17L).forEach(view -> latencyByView.put(view, latency));
     Report report = buildReport("expect = {rebuild_s = 2, min_rebuilds = 1}");
-    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 2, 1, 0, 0, 0, 2000, 900));
+    assertThat(report.rebuilds()).isEqualTo(new Report.Rebuilds(1, 2, 1, 0, 0, 0, 0, 900));
+    assertThat(report.rebuildList().get(0).noVoterMs()).isEqualTo(2000);
     assertThat(report.rebuildLatencyMs().count()).isEqualTo(2);
   }
 

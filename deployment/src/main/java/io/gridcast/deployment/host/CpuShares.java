@@ -2,6 +2,7 @@ package io.gridcast.deployment.host;
 
 import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
@@ -176,13 +177,13 @@ final class CpuShares implements AutoCloseable {
         slot.endpoint(),
         slot.state(),
         slot.suspicion(),
-        hasTimelyJoiner(group, slot) ? joinerEndpoint : -1,
-        group.slots().stream().anyMatch(anySlot -> hasTimelyJoiner(group, anySlot)));
+        hasTimelyJoiner(slot) ? joinerEndpoint : -1,
+        group.slots().stream().anyMatch(CpuShares::hasTimelyJoiner));
   }
 
   /** A hostile joiner could otherwise keep the additional shares by never finishing. */
-  private static boolean hasTimelyJoiner(GroupStatus group, GroupStatus.Slot slot) {
+  private static boolean hasTimelyJoiner(GroupStatus.Slot slot) {
     return !slot.overdue()
-        && (slot.state() == Member.State.JOINING || group.view().hasSuccessor(slot.slot()));
+        && (slot.state() == Member.State.JOINING || slot.rebuildKind() != RebuildKind.NONE);
   }
 }
