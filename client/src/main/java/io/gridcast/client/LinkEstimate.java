@@ -42,6 +42,7 @@ final class LinkEstimate {
   private final RecentMinimum minLargeByteCost = new RecentMinimum();
 
   private long sampleCount;
+private long countedAtNanos = Long.MIN_VALUE;
   private long nanosPerByte = MAX_NANOS_PER_BYTE;
   private long meanNanos;
   private long lastLatencyNanos;
@@ -69,7 +70,11 @@ final class LinkEstimate {
     long sampleNanos =
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
     minLatency.addSample(sampleNanos, nowNanos);
-    meanNanos += (sampleNanos - meanNanos) / Math.min(++sampleCount, 8);
+    if (nowNanos - latencyNanos >= countedAtNanos) { // One outage delays all overlapping requests.
+sampleCount++;
+countedAtNanos = nowNanos;
+}
+meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
     lastLatencyNanos = latencyNanos;
   }
 
@@ -109,8 +114,9 @@ final class LinkEstimate {
 
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
   long getFirstPacketTimeoutNanos() {
-    long queueingNanos = Math.max(0, meanNanos - getMinLatencyNanos());
-    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + getTransferNanos(2 * FULL_PACKET_BYTES);
+    long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
+long packetNanos = hasSample() ? getTransferNanos(2 * FULL_PACKET_BYTES) : 0;
+    return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + packetNanos;
   }
 
   /** Returns the bytes of requests that may be in flight before the next one waits. */
@@ -127,7 +133,8 @@ final class LinkEstimate {
     if (frameBytes < LARGE_FRAME_BYTES && !(wouldBeLate && areCopiesSlow(frameBytes))) {
       return Thresholds.SLOT_COUNT;
     }
-    return sampleCount == 0 ? Thresholds.MATCHING_COPIES : 1; // A hedge needs a known rate.
+    boolean isRateKnown = sampleCount >= MIN_SAMPLE_COUNT || nanosPerByte == 0;
+return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
   }
 
   /** Returns the size from which only the primary sends a reply or event whole. */

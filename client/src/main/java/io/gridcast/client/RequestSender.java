@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.Thresholds;
@@ -81,6 +82,8 @@ final class RequestSender {
   long pollRequest(InFlightRequest request, long nowNanos) {
     if (request.ballot.lacksWholeCopy()) {
       if (request.fetcher == null) {
+// The digests' arrival measures the link, perhaps for the first time.
+estimate.addSample(request.getFrameBytes(), request.copyCount, Digest.BYTES, nowNanos - request.sentAtNanos, nowNanos);
         request.fetcher = new CopyFetcher(links, estimate, request.primarySlot);
       }
       int slot = request.fetcher.pollSource(request.ballot, nowNanos);

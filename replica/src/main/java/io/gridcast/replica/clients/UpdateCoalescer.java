@@ -9,12 +9,12 @@ import java.util.concurrent.TimeUnit;
  * update would cost a replica as much as the update's reply.
  */
 final class UpdateCoalescer {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** In a busy group another event wakes the replica within this time, so no timer fires. */
-  private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final int MAX_HELD_OPERATIONS = 64;
+  private static final int MAX_HELD_OPERATIONS = 128;
 
   private int operationCount;
   private boolean isHolding;

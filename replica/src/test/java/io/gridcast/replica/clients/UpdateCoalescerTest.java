@@ -14,10 +14,10 @@ class UpdateCoalescerTest {
 
   @ParameterizedTest
   @CsvSource({
-    "UPDATE, 1, 30, 100",
-    "UPDATE, 1, 10, 21",
+    "UPDATE, 1, 60, 100",
+    "UPDATE, 1, 10, 11",
     "MULTICAST, 1, 10, 100",
-    "UPDATE, 64, 1, 100"
+    "UPDATE, 128, 1, 100"
   })
   void holdsOnlySmallUpdatesOfBusyGroup(
       Operation.Kind kind, int operationCount, long gapMillis, int expectedFlushCount) {
@@ -26,7 +26,7 @@ class UpdateCoalescerTest {
       long nowNanos = index * gapMillis * MILLI;
       coalescer.addRequest(Collections.nCopies(operationCount, new Operation(kind, new byte[0])));
       flushCount += coalescer.tryFlush(nowNanos) ? 1 : 0;
-      assertThat(coalescer.getDeadlineNanos()).isBetween(nowNanos, nowNanos + 75 * MILLI);
+      assertThat(coalescer.getDeadlineNanos()).isBetween(nowNanos, nowNanos + 150 * MILLI);
     }
 
     assertThat(flushCount).isEqualTo(expectedFlushCount);
