@@ -58,12 +58,14 @@ public final class ThinClient {
           System.out.println("  storeMillis=" + store.join());
         }
         case "large" -> {
-          Supplier<CompletableFuture<?>> store = () -> grid.submitUpdate(new RecordWrite(1, new byte[16 * 1024]));
+          Supplier<CompletableFuture<?>> store =
+              () -> grid.submitUpdate(new RecordWrite(1, new byte[16 * 1024]));
           measureCalls("stores", 300, 20, store);
-          measureCalls("reads", 300, 20, () -> grid.submitQuery(new GridQuery.ReadRecord(substation, 1)));
+          measureCalls(
+              "reads", 300, 20, () -> grid.submitQuery(new GridQuery.ReadRecord(substation, 1)));
           measureCalls("updates", 300, 20, update);
         }
-case "read" -> {
+        case "read" -> {
           var read = timeCall(() -> grid.submitQuery(new GridQuery.ReadRecord(substation, 1)));
           measureCalls("commands", 8, 2000, () -> grid.sendCommand(command));
           System.out.println("  readMillis=" + read.join());

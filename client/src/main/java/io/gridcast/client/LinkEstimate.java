@@ -42,7 +42,7 @@ final class LinkEstimate {
   private final RecentMinimum minLargeByteCost = new RecentMinimum();
 
   private long sampleCount;
-private long countedAtNanos = Long.MIN_VALUE;
+  private long countedAtNanos = Long.MIN_VALUE;
   private long nanosPerByte = MAX_NANOS_PER_BYTE;
   private long meanNanos;
   private long lastLatencyNanos;
@@ -71,10 +71,10 @@ private long countedAtNanos = Long.MIN_VALUE;
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
     minLatency.addSample(sampleNanos, nowNanos);
     if (nowNanos - latencyNanos >= countedAtNanos) { // One outage delays all overlapping requests.
-sampleCount++;
-countedAtNanos = nowNanos;
-}
-meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
+      sampleCount++;
+      countedAtNanos = nowNanos;
+    }
+    meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
     lastLatencyNanos = latencyNanos;
   }
 
@@ -115,7 +115,7 @@ meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
   long getFirstPacketTimeoutNanos() {
     long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
-long packetNanos = hasSample() ? getTransferNanos(2 * FULL_PACKET_BYTES) : 0;
+    long packetNanos = hasSample() ? getTransferNanos(2 * FULL_PACKET_BYTES) : 0;
     return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + packetNanos;
   }
 
@@ -134,7 +134,7 @@ long packetNanos = hasSample() ? getTransferNanos(2 * FULL_PACKET_BYTES) : 0;
       return Thresholds.SLOT_COUNT;
     }
     boolean isRateKnown = sampleCount >= MIN_SAMPLE_COUNT || nanosPerByte == 0;
-return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
+    return isRateKnown ? 1 : Thresholds.MATCHING_COPIES; // A hedge needs a known rate.
   }
 
   /** Returns the size from which only the primary sends a reply or event whole. */

@@ -1,8 +1,8 @@
 package io.gridcast.client;
 
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.TokenBucket;
 import java.util.concurrent.TimeUnit;
@@ -82,8 +82,13 @@ final class RequestSender {
   long pollRequest(InFlightRequest request, long nowNanos) {
     if (request.ballot.lacksWholeCopy()) {
       if (request.fetcher == null) {
-// The digests' arrival measures the link, perhaps for the first time.
-estimate.addSample(request.getFrameBytes(), request.copyCount, Digest.BYTES, nowNanos - request.sentAtNanos, nowNanos);
+        // The digests' arrival measures the link, perhaps for the first time.
+        estimate.addSample(
+            request.getFrameBytes(),
+            request.copyCount,
+            Digest.BYTES,
+            nowNanos - request.sentAtNanos,
+            nowNanos);
         request.fetcher = new CopyFetcher(links, estimate, request.primarySlot);
       }
       int slot = request.fetcher.pollSource(request.ballot, nowNanos);

@@ -1,7 +1,5 @@
 package io.gridcast.client;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large frames cross the link once, to or from the primary, which may be hostile. */
 class PrimaryTest {
@@ -83,23 +83,24 @@ class PrimaryTest {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {0, 4})
-void fallsBackInTimeBeforeLinkIsMeasured(int countDuringOutage) {
-CoreFixture fresh = CoreFixture.createConnected();
-fresh.group.commitNanos = () -> SECOND;
-fresh.submitSpaced(countDuringOutage, MILLI);
-fresh.runFor(2 * SECOND);
-fresh.group.commitNanos = () -> 2 * MILLI;
-fresh.getReplica(primarySlot).becomeSilent();
+  @ValueSource(ints = {0, 4})
+  void fallsBackInTimeBeforeLinkIsMeasured(int countDuringOutage) {
+    CoreFixture fresh = CoreFixture.createConnected();
+    fresh.group.commitNanos = () -> SECOND;
+    fresh.submitSpaced(countDuringOutage, MILLI);
+    fresh.runFor(2 * SECOND);
+    fresh.group.commitNanos = () -> 2 * MILLI;
+    fresh.getReplica(primarySlot).becomeSilent();
 
-CoreFixture.Call call = fresh.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
-fresh.runFor(10 * SECOND);
+    CoreFixture.Call call =
+        fresh.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
+    fresh.runFor(10 * SECOND);
 
-assertThat(call.result.value()).isEqualTo(PAYLOAD);
-assertThat(call.latencyNanos).isLessThan(200 * MILLI);
-}
+    assertThat(call.result.value()).isEqualTo(PAYLOAD);
+    assertThat(call.latencyNanos).isLessThan(200 * MILLI);
+  }
 
-@Test
+  @Test
   void fetchesLargeEventsThatTwoMembersWithhold() {
     EventRecorder recorder = new EventRecorder();
     fixture.core.subscribe(StreamId.OUTBOX, StreamStart.at(1), recorder, failure -> {});

@@ -1,0 +1,70 @@
+# Thin links
+
+## The problem
+
+Every benchmark gave clients a LAN. At 64 kbit/s with a round trip of 50 ms, `bbc4acf` collapsed at one message a second.
+Seven copies took longer than the resend timer, each resend was answered with the whole reply, and lease retries added
+7 certificates. The lease then lapsed, the client discarded what arrived, and asked for all of it again.
+
+Real TCP (`experiments/thin-link/run`, CUBIC, a queue of 64 KiB), one or two runs each on a busy machine:
+
+| case | `bbc4acf` | now | now, with BBR, a burst of 3 KB and a queue of 16 KB |
+| --- | --- | --- | --- |
+| gateway, 1,000 points, 64 kbit/s | 440 valid after 60 s, 5 connections, 0 of 20 alarms, 0 of 30 commands | 10 and 12 s, 1 connection, 20 alarms, all commands | 8 s, likewise |
+| 6 updates/s, 64 kbit/s | 144 of 180 fail | p99 174 and 186 ms | p99 386 ms |
+| read of 64 KiB, 256 kbit/s | fails after 937 KB, and so do all 8 commands | 2.4 s, 103 KB | 2.2 s, 126 KB |
+| store of 16 KiB, 64 kbit/s | 19 of 40 updates fail | 2.4 s, none fails | 1.8 s, none fails |
+| one update, 64 kbit/s | 6.6 KB with its resends | 1.7 KB | 2.5 KB |
+| idle | 24 kbit/s | 2.6 kbit/s | |
+
+## The gateway's wrong answers
+
+Three faults needed only one failed update, on any link. `GatewayBacklogTest` has each.
+
+- Invalidation published each point's last *received* value without its alarm flag. If that alarm had expired, the next
+  interrogation found no change: an alarm lost.
+- A report whose alarm an interrogated value had raised was published without the flag, even if that value then expired: lost.
+- The record of inferred alarms ended with the connection, so a replayed report raised its alarm again.
+
+"Claims go first" cannot be done in the client, which promises the order of calls. The gateway queues its own
+telemetry instead, with one second in flight.
+
+## What each change gained
+
+Simulated, at 64 kbit/s unless stated.
+
+| change | gain |
+| --- | --- |
+| heartbeats every 10 s; a lease from one member, not 3 | 14 and 3 kbit/s when idle, by count of packets |
+| compact requests and replies | about 135 of 250 bytes, and 36 of 85. Not enough: IP, TCP and TLS add 94 bytes to a frame and 52 for its acknowledgement, so 7 copies still cost 2.8 KB |
+| a small request to one member | 2.8 to 1.7 KB (real TCP) |
+| no second reply on a link, even after it became the primary | a read of 64 KiB: 145 to 80 KB |
+| a view's number from 6 members, not its certificate | the worst update while 2 silent members are excluded: 2.5 to 1.3 s |
+| answer timeouts that include the shared queue | a store beside 2 silent members: 5 copies and 8 failures, to 3 and none |
+| a subscription window in bytes | ten events of 30 KB at 256 kbit/s: 467 KB to under 400; they had not arrived in 15 s beside silent members |
+| up to 8 threads for dials | 600 clients of one runtime: 80 to 404 first messages expired, now none (real TCP) |
+
+## Estimating the rate
+
+Java cannot read a socket's send queue, and a hostile member can fake its receipts. The spacing of the 7 replies is
+exact on a plain link, but a shaper's burst hides it. A padded probe costs a second at 64 kbit/s. These were rejected
+on paper. The client attributes the latency above 3 hedge delays and 10 ms to the bytes, and keeps the minimum.
+That confuses distance with a low rate, and errs toward long timeouts.
+
+## Wrong guesses
+
+- **One recipient whenever the other copies take over 23 ms.** At 256 kbit/s the mean fell from 90 to 71 ms, but a primary that
+  fell silent made messages take 439 ms, and still 212 ms at 2 Mbit/s. A request that all members get cannot be delayed: 117 ms.
+  So all get it unless that would itself be late.
+- **A hedge timeout of the larger of latency and transfer time,** not their sum. One needless hedge delays the next
+  request, which then hedges too: an interrogation sent 107 KB instead of 59.
+- **Assuming 64 kbit/s until measured.** A new client on a LAN waited 0.5 s for a withheld reply. Random simulation found it.
+- **Holding messages for 100 ms at 3 times a client's usual rate.** It cut 900 requests to under 400, but the hold alone breaks the
+  p99 of 20 and 30 ms that `cell.toml` and `storm.toml` expect during bursts. It was removed before it was committed. The latency rule
+  halves the requests of such a storm once they take 50 ms, and costs nothing before.
+
+## Frames besides messages
+
+For a substation with 3 messages a second: heartbeats fell from up to 14 a second to at most 1.4, lease frames from 1.3 to 0.4, and
+the acknowledgement of a command shares the next request 3 times in 4. A follower of the group stream cost each replica one write an
+update, and now at most 20 a second, or one for 128 updates. The client's remaining CPU is flat in a profile: TLS records, the signature and system calls lead.
