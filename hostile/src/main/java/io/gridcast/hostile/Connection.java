@@ -66,6 +66,15 @@ final class Connection implements Link {
   }
 
   @Override
+  public void sendBuffer(byte[] buffer, int length, Runnable onReleased) {
+    if (interceptor.isTransparent()) {
+      wire.sendBuffer(buffer, length, onReleased);
+    } else {
+      Link.super.sendBuffer(buffer, length, onReleased);
+    }
+  }
+
+  @Override
   public int getQueuedBytes() {
     return wire.getQueuedBytes();
   }

@@ -68,6 +68,11 @@ final class HostileTransfer implements Interceptor.Filter {
   }
 
   @Override
+  public boolean isTransparent() {
+    return order.attacks().isEmpty();
+  }
+
+  @Override
   public boolean allowInput(Connection connection, byte[] frame, long nowNanos) {
     return true;
   }

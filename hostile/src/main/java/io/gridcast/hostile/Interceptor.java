@@ -4,6 +4,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.wormhole.api.Thresholds;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,11 @@ final class Interceptor {
 
     /** Sends the product's frame, something else, or nothing. */
     void handleOutput(Connection connection, byte[] frame);
+
+    /** Returns whether it ignores all frames now, so that the product may reuse their buffers. */
+    default boolean isTransparent() {
+      return false;
+    }
   }
 
   private final Filter filter;
@@ -75,6 +81,24 @@ final class Interceptor {
       }
 
       @Override
+      public byte[] allocateBuffer(int frameBytes) {
+        return isTransparent() ? listener.allocateBuffer(frameBytes) : new byte[frameBytes];
+      }
+
+      @Override
+      public void onBuffer(Link link, byte[] buffer, int frameBytes, long nowNanos) {
+        Connection connection = isTransparent() ? connections.get(link) : null;
+        if (connection != null) {
+          listener.onBuffer(connection, buffer, frameBytes, nowNanos);
+        } else {
+          onFrame(
+              link,
+              buffer.length == frameBytes ? buffer : Arrays.copyOf(buffer, frameBytes),
+              nowNanos);
+        }
+      }
+
+      @Override
       public void onClose(Link link, long nowNanos) {
         Connection connection = connections.remove(link);
         if (connection != null) {
@@ -97,6 +121,10 @@ final class Interceptor {
         }
       }
     }
+  }
+
+  boolean isTransparent() {
+    return !isPartitioned && filter.isTransparent();
   }
 
   boolean isPartitioned() {

@@ -11,7 +11,6 @@ import java.util.function.LongSupplier;
  * then written would stay resident. See journal/state-transfer.md.
  */
 final class HeapGovernor {
-  private static final long JOINER_ALLOWANCE_BYTES = 16L << 20;
   private static final long SOFT_ALLOWANCE_BYTES = 24L << 20;
   private static final long HARD_ALLOWANCE_BYTES = 192L << 20;
 
@@ -29,7 +28,6 @@ final class HeapGovernor {
   private final double scale;
   private long liveBytes;
   private long collectedAtNanos;
-  private boolean isMember;
   private boolean hasJoiner;
   private long postponedUntilNanos;
 
@@ -56,8 +54,7 @@ final class HeapGovernor {
         BootClock.getNanos());
   }
 
-  void updateView(View view, boolean isAdmitted) {
-    isMember = isAdmitted;
+  void updateView(View view) {
     hasJoiner = !view.listJoiners().isEmpty();
   }
 
@@ -74,10 +71,6 @@ final class HeapGovernor {
   }
 
   private long getAllowanceBytes(long nowNanos) {
-    if (!isMember) {
-      // The pause delays no client, and enlarges the young generation for the state transfer.
-      return JOINER_ALLOWANCE_BYTES;
-    }
     if (nowNanos - postponedUntilNanos < 0) {
       return REBUILD_ALLOWANCE_BYTES;
     }

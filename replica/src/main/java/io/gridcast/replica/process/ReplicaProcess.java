@@ -158,7 +158,7 @@ public final class ReplicaProcess {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
       Objects.requireNonNull(callMonitor).startMonitoring();
     } else if (notice instanceof LogEntry.ViewCommitted change) {
-      heapGovernor.updateView(change.view(), admissionSignal.isAdmitted());
+      heapGovernor.updateView(change.view());
     }
 
     if (admissionSignal.isAdmitted()) {

@@ -51,16 +51,9 @@ class HeapGovernorTest {
     assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 395);
   }
 
-  @Test
-  void collectsEarlyWhileItIsItselfJoining() {
-    view = view.replaceSlot(0, new Member(Member.State.JOINING, 2, VerificationKey.NONE));
-    promoteFor300Seconds(5);
-    assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 30);
-  }
-
   private void promoteFor300Seconds(int mibPerSecond) {
     HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, scale, 0);
-    governor.updateView(view, view.isMember(0));
+    governor.updateView(view);
     for (int second = 1; second <= 300; second++) {
       usedMib += mibPerSecond;
       maxUsedMib = Math.max(maxUsedMib, usedMib);
