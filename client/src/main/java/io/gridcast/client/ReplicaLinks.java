@@ -361,7 +361,9 @@ final class ReplicaLinks implements LinkListener {
       openMask |= key != null ? 1 << slot : 0;
       if (key != null && lease.getView().hasKey(slot, key)) {
         knownKeyMask |= 1 << slot;
-        memberMask |= lease.getView().isMember(slot) ? 1 << slot : 0;
+        // A successor's copies would outlast it: its removal leaves the slot's member unchanged.
+        Member member = lease.getView().slots().get(slot);
+        memberMask |= member.state() == Member.State.MEMBER && member.hasKey(key) ? 1 << slot : 0;
       }
     }
     activeMask &= memberMask;

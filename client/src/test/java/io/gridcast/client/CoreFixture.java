@@ -155,7 +155,7 @@ final class CoreFixture implements Network {
   public Link connect(int addressIndex, LinkListener listener) {
     int slot = addressIndex % Thresholds.SLOT_COUNT;
     boolean isListening = addressIndex == Member.getAddressIndex(slot, group.endpoint);
-    dialCounts[slot] += isListening ? 1 : 0;
+    dialCounts[slot]++;
     ScriptedReplica replica = router.apply(slot);
     MemoryLink clientEnd = new MemoryLink(scheduler, listener, replica.identity.getKey());
     MemoryLink replicaEnd = new MemoryLink(scheduler, replica, group.clientIdentity.getKey());

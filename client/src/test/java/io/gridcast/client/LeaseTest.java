@@ -10,6 +10,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
@@ -64,6 +65,40 @@ class LeaseTest {
     assertThat(call.failure)
         .isInstanceOf(RequestTimeoutException.class)
         .hasMessageContaining("lease");
+    assertThat(recorder.calls).containsExactly("start 1");
+  }
+
+  @Test
+  void doesNotCountTheEventOfASuccessorThatWasRemovedOneLeaseAgo() {
+    CoreFixture fixture = CoreFixture.createConnected();
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.ROLE, StreamStart.at(1), recorder, recorder::recordFailure);
+    ScriptedGroup group = fixture.group;
+    ScriptedReplica successor = new ScriptedReplica(group, 3);
+    fixture.router = slot -> slot == 3 ? successor : group.replicas[slot];
+    group.endpoint = 1;
+    group.view =
+        group.view.replaceSuccessor(
+            3, new Member(Member.State.JOINING, 2, successor.identity.getKey(), 1));
+    group.announceView();
+    fixture.runFor(SECOND);
+    fixture.getReplica(3).disconnect();
+    fixture.runFor(MILLI);
+    successor.injectFrame(Forgeries.createDelivery(StreamId.ROLE, 1));
+    fixture.runFor(MILLI);
+
+    // Slot 3 no longer counts as hostile after this, so two other slots may be.
+    group.view = group.view.replaceSuccessor(3, Member.NONE);
+    group.announceView();
+    group.endpoint = 0;
+    fixture.router = slot -> group.replicas[slot];
+    fixture.runFor(Budgets.LEASE_NANOS + SECOND);
+    for (int slot : List.of(4, 5)) {
+      fixture.getReplica(slot).injectFrame(Forgeries.createDelivery(StreamId.ROLE, 1));
+    }
+    fixture.runFor(SECOND);
+
+    assertThat(successor.connectionCount).isPositive();
     assertThat(recorder.calls).containsExactly("start 1");
   }
 
