@@ -42,7 +42,18 @@ Simulated, at 64 kbit/s unless stated.
 | a view's number from 6 members, not its certificate | the worst update while 2 silent members are excluded: 2.5 to 1.3 s |
 | answer timeouts that include the shared queue | a store beside 2 silent members: 5 copies and 8 failures, to 3 and none |
 | a subscription window in bytes | ten events of 30 KB at 256 kbit/s: 467 KB to under 400; they had not arrived in 15 s beside silent members |
-| up to 8 threads for dials | 600 clients of one runtime: 80 to 404 first messages expired, now none (real TCP) |
+| up to 8 threads for dials | 600 clients of one runtime: 404, 80, 140 and 0 first messages expired; now none in 4 runs, whose slowest took 1.6 to 9.2 s (real TCP, busy machine) |
+
+## The cost on a fast link
+
+A request of 4 KiB or more takes one more hop and a signature check at each member. Real processes on loopback and tmpfs,
+side by side: the median store of 16 KiB took 3, 3 and 5 ms before, and 4, 4 and 6 ms now. Reads and small updates
+were within 1 ms. On the shared disk the runs differed by more than the versions: 5 to 14 ms before, 7 to 47 now.
+
+| simulated | 3.8 KB to all | 4.2 KB to the primary | the one request during which 2 members fall silent |
+| --- | --- | --- | --- |
+| LAN | 1.6 ms | 1.8 ms | 28 ms |
+| round trips of 20 ms | 43 ms | 50 ms | 169 ms; 181 for 60 KB |
 
 ## Estimating the rate
 
