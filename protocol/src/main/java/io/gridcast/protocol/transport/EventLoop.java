@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   private @Nullable LinkScheduler linkScheduler;
   private volatile @Nullable Thread thread;
   private volatile boolean closed;
+  private long pausedUntilNanos = Long.MIN_VALUE;
 
   /** Set after a task is added, so that a round without tasks does not touch their queue. */
   private volatile boolean hasTasks;
@@ -106,6 +108,14 @@ public final class EventLoop implements Executor, AutoCloseable {
   public SelectionKey register(SelectableChannel channel, int interestOps, ChannelHandler handler)
       throws ClosedChannelException {
     return channel.register(selector, interestOps, handler);
+  }
+
+  /**
+   * Lets events and deadlines gather until {@code untilNanos}, once the work at hand is done. Loop
+   * thread only.
+   */
+  public void pauseUntil(long untilNanos) {
+    pausedUntilNanos = untilNanos;
   }
 
   public boolean isLoopThread() {
@@ -188,6 +198,10 @@ public final class EventLoop implements Executor, AutoCloseable {
       long deadlineNanos = timers.getFirstDeadline();
       if (deadlineNanos <= nowNanos || hasTasks || !readyCores.isEmpty()) {
         selector.selectNow(keyDispatcher);
+      } else if (nowNanos < pausedUntilNanos) {
+        LockSupport.parkNanos(pausedUntilNanos - nowNanos);
+        pausedUntilNanos = Long.MIN_VALUE;
+        serveChannels();
       } else if (deadlineNanos == Long.MAX_VALUE) {
         selector.select(keyDispatcher);
       } else {

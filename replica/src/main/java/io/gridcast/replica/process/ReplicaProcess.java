@@ -124,8 +124,10 @@ public final class ReplicaProcess {
     handler = core;
     network.listen(addresses.get(addressIndex), core);
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
+    RoundPacer pacer = new RoundPacer(CoreWaitMeter.openForThisThread(), BootClock.getNanos());
     orderingHandle.start(
         nowNanos -> {
+          orderingLoop.pauseUntil(pacer.countRound(nowNanos));
           long deadlineNanos = core.poll(nowNanos);
           runPeriodicTasks(counters, stateStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.

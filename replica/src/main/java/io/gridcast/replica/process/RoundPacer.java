@@ -1,0 +1,52 @@
+package io.gridcast.replica.process;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Spaces the ordering thread's rounds while its host is short of cores. Most of a round's cost is
+ * cache misses, so a round that serves several messages costs little more than one that serves one.
+ * See journal/round-pacing.md.
+ */
+final class RoundPacer {
+  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** A round waits about this long for a core also on a host that has some to spare. */
+  private static final long TOLERATED_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** The interval for each further unit of waiting. */
+  private static final long GAIN = 10;
+
+  /** A message waits for two rounds, and a proposed one for three. */
+  private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final LongSupplier coreWaitSource;
+  private long sampleStartNanos;
+  private long coreWaitNanos;
+  private int roundCount;
+  private long intervalNanos;
+
+  /** {@code coreWaitSource} returns the thread's total wait for a core, in nanoseconds. */
+  RoundPacer(LongSupplier coreWaitSource, long nowNanos) {
+    this.coreWaitSource = coreWaitSource;
+    sampleStartNanos = nowNanos;
+    coreWaitNanos = coreWaitSource.getAsLong();
+  }
+
+  /** Counts a round that began at {@code nowNanos}, and returns when the next one may begin. */
+  long countRound(long nowNanos) {
+    roundCount++;
+    if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
+      long totalNanos = coreWaitSource.getAsLong();
+      long excessNanos = (totalNanos - coreWaitNanos) / roundCount - TOLERATED_WAIT_NANOS;
+      long targetNanos = Math.max(0, Math.min(2 * MAX_INTERVAL_NANOS, GAIN * excessNanos));
+      // The pacing itself ends the waits, so it falls more slowly than it rises.
+      intervalNanos += (targetNanos - intervalNanos) / (targetNanos > intervalNanos ? 3 : 6);
+      intervalNanos = Math.min(MAX_INTERVAL_NANOS, intervalNanos);
+      sampleStartNanos = nowNanos;
+      coreWaitNanos = totalNanos;
+      roundCount = 0;
+    }
+    return nowNanos + intervalNanos;
+  }
+}

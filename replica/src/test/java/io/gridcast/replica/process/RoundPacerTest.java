@@ -1,0 +1,32 @@
+package io.gridcast.replica.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RoundPacerTest {
+  private static final long MILLISECOND = 1_000_000;
+
+  private long nowNanos;
+  private long coreWaitNanos;
+  private final RoundPacer pacer = new RoundPacer(() -> coreWaitNanos, 0);
+
+  @Test
+  void spacesRoundsOnlyWhileTheyWaitForACore() {
+    assertThat(runRounds(500, MILLISECOND / 4)).isZero();
+    assertThat(runRounds(500, MILLISECOND)).isBetween(4 * MILLISECOND, 5 * MILLISECOND);
+    assertThat(runRounds(50, 50 * MILLISECOND)).isEqualTo(20 * MILLISECOND);
+    assertThat(runRounds(1000, 0)).isLessThan(MILLISECOND / 100);
+  }
+
+  /** Returns the last interval. */
+  private long runRounds(int roundCount, long waitNanos) {
+    long intervalNanos = 0;
+    for (int round = 0; round < roundCount; round++) {
+      nowNanos += 10 * MILLISECOND;
+      coreWaitNanos += waitNanos;
+      intervalNanos = pacer.countRound(nowNanos) - nowNanos;
+    }
+    return intervalNanos;
+  }
+}
