@@ -1,103 +1,120 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.TokenBucket;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
+import io.gridcast.wormhole.api.Budgets;
+import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import io.gridcast.wormhole.api.TokenBucket;
 import java.util.Map;
-
+import java.util.Deque;
+import java.util.ArrayList;
+import io.gridcast.wormhole.api.Digest;
 /** One incarnation's newest votes, which its host repeats until they commit or are voided. */
 final class OpenVotes {
-  private static final int MAX_BACKOFF_SHIFT = 6;
+  /** The wait after each send, in retransmission times. A vote that outlasts two rarely commits. */
+  private static final int[] BACKOFF_FACTORS = {1, 2, 16, 128};
+
+  /** Under overload every commit is late, and unlimited repetitions would multiply the load. */
+  private static final int REPEATS_PER_SECOND = 50;
+
+  private static final int REPEAT_BURST = 32;
 
   private static final class OpenVote {
-    final Command.Batch vote;
-    long dueAtNanos;
-    int sendCount;
+    final Command.Batch batch;
+    long dueAtNanos = Long.MIN_VALUE;
+    boolean removed;
 
-    OpenVote(Command.Batch vote) {
-      this.vote = vote;
+    OpenVote(Command.Batch batch) {
+      this.batch = batch;
     }
   }
 
   private final ReportOutbox outbox;
-  private final TokenBucket budget;
+  private final TokenBucket voteBudget;
+  private final TokenBucket repeatBudget;
   private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
 
-  /** These go before any repetition, so that votes which never commit delay no others. */
-  private final Deque<OpenVote> unsentVotes = new ArrayDeque<>();
+  /** By the number of sends, and each in the order of its due times.  */
+  private final List<Deque<OpenVote>> queues = new ArrayList<>();
 
-  private long repeatAtNanos = Long.MIN_VALUE;
+  private long repeatAtNanos = Long.MAX_VALUE;
 
   OpenVotes(ReportOutbox outbox, long nowNanos) {
     this.outbox = outbox;
-    budget = new TokenBucket(outbox.votesPerSecond, Budgets.VOTE_BURST, nowNanos);
+    voteBudget = new TokenBucket(outbox.votesPerSecond, Budgets.VOTE_BURST, nowNanos);
+    repeatBudget = new TokenBucket(REPEATS_PER_SECOND, REPEAT_BURST, nowNanos);
+    for (int sendCount = 0; sendCount <= BACKOFF_FACTORS.length; sendCount++) {
+      queues.add(new ArrayDeque<>());
+    }
   }
 
-  /** Takes an open vote. A second one for a digest replaces the first. */
-  void addVote(Command.Batch vote) {
-    removeVote(vote.digest());
+  /** Takes an open vote. A second one for a digest is sent at once, like the first. */
+  void addVote(Command.Batch batch) {
+    OpenVote previous = votes.get(batch.digest());
+    if (previous != null && previous.dueAtNanos == Long.MIN_VALUE && previous.batch.equals(batch)) {
+      return;
+    }
+    removeVote(batch.digest());
     if (votes.size() == Budgets.MAX_OPEN_VOTES) {
       removeVote(votes.keySet().iterator().next());
     }
-    OpenVote open = new OpenVote(vote);
-    votes.put(vote.digest(), open);
-    unsentVotes.add(open);
+    OpenVote vote = new OpenVote(batch);
+    votes.put(batch.digest(), vote);
+    queues.get(0).add(vote);
   }
 
   void removeVote(Digest digest) {
-    OpenVote open = votes.remove(digest);
-    if (open != null && open.sendCount == 0) {
-      unsentVotes.remove(open);
+    OpenVote vote = votes.remove(digest);
+    if (vote != null) {
+      vote.removed = true;
     }
   }
 
   void resendAll() {
-    unsentVotes.clear();
-    for (OpenVote open : votes.values()) {
-      open.sendCount = 0;
-      unsentVotes.add(open);
-    }
+    queues.forEach(Deque::clear);
+    queues.get(0).addAll(votes.values());
+    votes.values().forEach(vote -> vote.dueAtNanos = Long.MIN_VALUE);
   }
 
   /** Returns when to call again. */
   long sendDueVotes(GroupState group, long nowNanos) {
-    while (!unsentVotes.isEmpty()) {
-      if (!trySendVote(group, unsentVotes.getFirst(), nowNanos)) {
-        return nowNanos + outbox.retransmitNanos / 8;
+    long deadlineNanos = sendQueue(0, group, nowNanos);
+    if (nowNanos >= repeatAtNanos) {
+      repeatAtNanos = Long.MAX_VALUE;
+      for (int sendCount = 1; sendCount < queues.size(); sendCount++) {
+        long dueAtNanos = sendQueue(sendCount, group, nowNanos);
+        repeatAtNanos = Math.min(repeatAtNanos, dueAtNanos);
       }
     }
-    if (nowNanos >= repeatAtNanos && !votes.isEmpty()) {
-      repeatAtNanos = nowNanos + outbox.retransmitNanos;
-      for (OpenVote open : List.copyOf(votes.values())) {
-        // Repetitions leave enough of the budget to vote for every open batch after a void.
-        if (nowNanos >= open.dueAtNanos
-            && budget.getWaitNanos(Budgets.MAX_OPEN_VOTES, nowNanos) == 0) {
-          trySendVote(group, open, nowNanos);
-        }
-        repeatAtNanos = Math.min(repeatAtNanos, open.dueAtNanos);
-      }
-      repeatAtNanos = Math.max(repeatAtNanos, nowNanos + outbox.retransmitNanos / 8);
-    }
-    return votes.isEmpty() ? Long.MAX_VALUE : repeatAtNanos;
+    return votes.isEmpty() ? Long.MAX_VALUE : Math.min(deadlineNanos, repeatAtNanos);
   }
 
-  /** Sends the vote, or removes it if it is no longer open. Returns false if it has to wait. */
-  private boolean trySendVote(GroupState group, OpenVote open, long nowNanos) {
-    if (!group.history.isOpen(open.vote)) {
-      removeVote(open.vote.digest());
-      return true;
+  /** Returns when the queue's next vote can be sent. */
+  private long sendQueue(int sendCount, GroupState group, long nowNanos) {
+    Deque<OpenVote> queue = queues.get(sendCount);
+    TokenBucket budget = sendCount == 0 ? voteBudget : repeatBudget;
+    int backoffIndex = Math.min(sendCount, BACKOFF_FACTORS.length - 1);
+    boolean isLastQueue = sendCount == BACKOFF_FACTORS.length;
+// Old votes leave half of the burst to first repetitions.
+int requiredTokens = sendCount > 1 ? REPEAT_BURST / 2 : 1; for (; !queue.isEmpty(); queue.removeFirst()) {
+      OpenVote vote = queue.getFirst();
+      if (vote.removed) {
+        continue;
+      }
+      if (!group.history.isOpen(vote.batch)) {
+        removeVote(vote.batch.digest());
+      } else if (nowNanos < vote.dueAtNanos) {
+        return vote.dueAtNanos;
+      } else {
+boolean sent = budget.getWaitNanos(requiredTokens, nowNanos) == 0 && outbox.trySend(vote.batch);
+if (!sent && (sendCount == 0 || isLastQueue)) { return nowNanos + (isLastQueue ? outbox.retransmitNanos * 8 : outbox.retransmitNanos / 8); }
+// An early repetition over budget loses its turn, so that no backlog delays a newer vote's.
+budget.take(sent ? 1 : 0, nowNanos);
+        vote.dueAtNanos = nowNanos + outbox.retransmitNanos * BACKOFF_FACTORS[backoffIndex];
+        queues.get(backoffIndex + 1).add(vote);
+        repeatAtNanos = Math.min(repeatAtNanos, vote.dueAtNanos);
+      }
     }
-    if (budget.getWaitNanos(1, nowNanos) > 0 || !outbox.trySend(open.vote)) {
-      return false;
-    }
-    budget.take(1, nowNanos);
-    unsentVotes.remove(open);
-    open.dueAtNanos =
-        nowNanos + (outbox.retransmitNanos << Math.min(open.sendCount++, MAX_BACKOFF_SHIFT));
-    return true;
+    return Long.MAX_VALUE;
   }
 }
