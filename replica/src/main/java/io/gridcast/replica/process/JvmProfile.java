@@ -97,9 +97,9 @@ flags.addAll(List.of("-XX:TieredStopAtLevel=4", "-XX:CICompilerCount=2", "-XX:-U
             "-XX:G1ConcRefinementThreads=0",
             "-XX:-ClassUnloadingWithConcurrentMark"));
     // The heap grows only for live data, since touching new pages lengthens a pause.
-    flags.addAll(List.of("-Xms128m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
+    flags.addAll(List.of("-Xms160m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
     // Log records outlive several young collections, so copying them more than once is wasted.
-    flags.addAll(List.of("-Xmn8m", "-XX:MaxTenuringThreshold=1"));
+    flags.addAll(List.of("-Xmn32m", "-XX:MaxTenuringThreshold=1"));
     // By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK
     // refuses the running JVM. FORK copies the page tables, for 26 ms, but JDK 25 deprecates VFORK.
     flags.add(
