@@ -416,6 +416,6 @@ public final class CellLog {
       return false;
     }
     return current.isDiskStalled()
-        || nowNanos - current.getQuorumHeardAtNanos() > 2 * node.timeoutNanos;
+        || nowNanos - current.getQuorumHeardAtNanos() > 2 * node.links.electionTimeoutNanos;
   }
 }

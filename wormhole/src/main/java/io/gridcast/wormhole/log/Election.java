@@ -62,7 +62,7 @@ final class Election {
   void onCoordinatorHeard(int coordinatorHost, long nowNanos) {
     int rank = Math.floorMod(node.host - coordinatorHost - 1, Thresholds.SLOT_COUNT);
     coordinatorHeardAtNanos = nowNanos;
-    campaignAtNanos = nowNanos + node.timeoutNanos + rank * node.timeoutNanos / 12;
+    campaignAtNanos = nowNanos + node.links.electionTimeoutNanos * (12 + rank) / 12;
     forcedUntilNanos = nowNanos;
     coldCandidateSinceNanos = NEVER;
     campaigns.clear();
@@ -280,6 +280,6 @@ final class Election {
   private boolean hasCoordinator(long nowNanos) {
     return node.coordinatorHost != LogNode.NO_HOST
         && (node.coordinatorHost == node.host
-            || nowNanos - coordinatorHeardAtNanos < node.timeoutNanos * 4 / 5);
+            || nowNanos - coordinatorHeardAtNanos < node.links.electionTimeoutNanos * 4 / 5);
   }
 }

@@ -51,14 +51,17 @@ final class LinkMonitor {
   /** The peers with which pings pass in both directions. */
   int linkCount;
 
-  private final LogNode node;
+  /** The configured timeout, or more while the links are slow: an election would not cure that. */
+long electionTimeoutNanos;
+
+private final LogNode node;
   private final Link[] links = new Link[Thresholds.SLOT_COUNT];
   private long pingAtNanos;
 
   LinkMonitor(LogNode node, long nowNanos) {
     this.node = node;
     intervalNanos = 4 * node.timeoutNanos;
-    pingAtNanos = nowNanos;
+    pingAtNanos = nowNanos; electionTimeoutNanos = node.timeoutNanos;
     Arrays.setAll(links, host -> new Link());
   }
 
@@ -150,7 +153,9 @@ final class LinkMonitor {
     // A quorum needs 3 peers, and the votes need more while some members withhold theirs.
     Arrays.sort(roundTrips);
     long medianNanos = (roundTrips[Thresholds.QUORUM - 2] + roundTrips[Thresholds.QUORUM - 1]) / 2;
-    double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
+    long roundTripNanos = linkCount < Thresholds.QUORUM - 1 ? 0 : roundTrips[Thresholds.QUORUM - 2];
+electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(Math.min(3 * roundTripNanos, node.timeoutNanos * 5 / 2), electionTimeoutNanos * 15 / 16));
+double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
     double lossNanos =
         Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;
     quorumDelayNanos =
