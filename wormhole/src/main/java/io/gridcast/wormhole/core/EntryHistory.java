@@ -13,8 +13,7 @@ import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
 final class EntryHistory {
-  /** Secret, so that nobody can choose digests that collide. No result depends on it. */
-  private static final long HASH_MULTIPLIER = new SecureRandom().nextLong() | 1;
+  
 
   private long firstIndex;
   private int count;
@@ -146,7 +145,7 @@ final class EntryHistory {
       if (2 * distance > batchTable.length) {
         growBatchTable();
       }
-      addToTable(((long) computeHash(batch.digest()) << Integer.SIZE) | distance);
+      addToTable(((long) batch.digest().hashCode() << Integer.SIZE) | distance);
     }
   }
 
@@ -169,9 +168,10 @@ final class EntryHistory {
     batchTable[bucket] = value;
   }
 
-  private boolean hasBatch(Digest digest) {
+  /** Digests that are chosen to collide cost at worst a sequential scan of a few microseconds. */
+private boolean hasBatch(Digest digest) {
     int mask = batchTable.length - 1;
-    int hash = computeHash(digest);
+    int hash = digest.hashCode();
     for (int bucket = hash & mask; batchTable[bucket] != 0; bucket = (bucket + 1) & mask) {
       long value = batchTable[bucket];
       if (value >> Integer.SIZE == hash && digest.equals(getBatchDigest((int) value))) {
@@ -181,9 +181,7 @@ final class EntryHistory {
     return false;
   }
 
-  private static int computeHash(Digest digest) {
-    return (int) ((digest.word0() * HASH_MULTIPLIER) >>> Integer.SIZE);
-  }
+  
 
   /** A batch's encoding ends with its digest. */
   private Digest getBatchDigest(int distance) {

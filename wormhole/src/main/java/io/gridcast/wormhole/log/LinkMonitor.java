@@ -138,13 +138,13 @@ private final LogNode node;
     long[] roundTrips = new long[links.length];
     double inboundLoss = 0;
     double outboundLoss = 0;
-    double commonLoss = 0;
+    double commonLoss = 0; long peerDelayNanos = 0;
     linkCount = 0;
     for (int host = 0; host < links.length; host++) {
       Ping ping = findRecentPing(host, nowNanos);
       roundTrips[host] = ping == null ? 2 * node.timeoutNanos : links[host].roundTripNanos;
       if (ping != null) {
-        linkCount++;
+        linkCount++; peerDelayNanos += ping.linkCount() < Thresholds.QUORUM ? 0 : ping.quorumDelayNanos();
         inboundLoss += links[host].getLossFraction();
         outboundLoss += ping.linkLoss();
         commonLoss += ping.inboundLoss();
@@ -153,8 +153,9 @@ private final LogNode node;
     // A quorum needs 3 peers, and the votes need more while some members withhold theirs.
     Arrays.sort(roundTrips);
     long medianNanos = (roundTrips[Thresholds.QUORUM - 2] + roundTrips[Thresholds.QUORUM - 1]) / 2;
-    long roundTripNanos = linkCount < Thresholds.QUORUM - 1 ? 0 : roundTrips[Thresholds.QUORUM - 2];
-electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(Math.min(3 * roundTripNanos, node.timeoutNanos * 5 / 2), electionTimeoutNanos * 15 / 16));
+    // The peers' delays tell a slow cell from a pause of this host.
+long roundTripNanos = Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
+electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, electionTimeoutNanos * 15 / 16));
 double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
     double lossNanos =
         Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;
