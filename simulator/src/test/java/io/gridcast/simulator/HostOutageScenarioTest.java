@@ -12,7 +12,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** One host fails or slows down under load, and no client notices. */
 class HostOutageScenarioTest {
-  enum Outage { SHORT_PAUSE, PAUSE, PARTITION, POWER_LOSS, POWER_AND_DISK_LOSS }
+  enum Outage {
+    SHORT_PAUSE,
+    PAUSE,
+    PARTITION,
+    POWER_LOSS,
+    POWER_AND_DISK_LOSS
+  }
 
   private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
 
@@ -58,14 +64,23 @@ class HostOutageScenarioTest {
     assertThat(scenario.getCoverage("HANDOVER_WON")).isLessThanOrEqualTo(1);
   }
 
-  private int getCoordinatorHost() { return scenario.getStatus().log().coordinatorHost(); }
+  private int getCoordinatorHost() {
+    return scenario.getStatus().log().coordinatorHost();
+  }
 
   private List<Fault> beginOutage(Outage outage, int host) {
     return switch (outage) {
       case SHORT_PAUSE, PAUSE -> List.of(scenario.faults.pauseHost(host));
-      case PARTITION -> List.of(scenario.faults.partitionLinks(List.of(host)), scenario.faults.partitionControlChannel(List.of(host)));
+      case PARTITION ->
+          List.of(
+              scenario.faults.partitionLinks(List.of(host)),
+              scenario.faults.partitionControlChannel(List.of(host)));
       case POWER_LOSS -> List.of(scenario.faults.cutPower(host, 0.5));
-      case POWER_AND_DISK_LOSS -> { Fault powerLoss = scenario.faults.cutPower(host, 0); scenario.faults.loseHostDisk(host, false); yield List.of(powerLoss); }
+      case POWER_AND_DISK_LOSS -> {
+        Fault powerLoss = scenario.faults.cutPower(host, 0);
+        scenario.faults.loseHostDisk(host, false);
+        yield List.of(powerLoss);
+      }
     };
   }
 }

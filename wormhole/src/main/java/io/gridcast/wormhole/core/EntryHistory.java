@@ -8,12 +8,10 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
 import java.util.Arrays;
 
 /** A group's retained entries, encoded back to back so that they cost the collector nothing. */
 final class EntryHistory {
-  
 
   private long firstIndex;
   private int count;
@@ -169,7 +167,7 @@ final class EntryHistory {
   }
 
   /** Digests that are chosen to collide cost at worst a sequential scan of a few microseconds. */
-private boolean hasBatch(Digest digest) {
+  private boolean hasBatch(Digest digest) {
     int mask = batchTable.length - 1;
     int hash = digest.hashCode();
     for (int bucket = hash & mask; batchTable[bucket] != 0; bucket = (bucket + 1) & mask) {
@@ -180,8 +178,6 @@ private boolean hasBatch(Digest digest) {
     }
     return false;
   }
-
-  
 
   /** A batch's encoding ends with its digest. */
   private Digest getBatchDigest(int distance) {

@@ -1,14 +1,15 @@
 package io.gridcast.wormhole.core;
 
-import java.util.List;
 import io.gridcast.wormhole.api.Budgets;
-import java.util.LinkedHashMap;
-import java.util.ArrayDeque;
-import io.gridcast.wormhole.api.TokenBucket;
-import java.util.Map;
-import java.util.Deque;
-import java.util.ArrayList;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.TokenBucket;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
 /** One incarnation's newest votes, which its host repeats until they commit or are voided. */
 final class OpenVotes {
   /** The wait after each send, in retransmission times. A vote that outlasts two rarely commits. */
@@ -34,7 +35,7 @@ final class OpenVotes {
   private final TokenBucket repeatBudget;
   private final Map<Digest, OpenVote> votes = new LinkedHashMap<>();
 
-  /** By the number of sends, and each in the order of its due times.  */
+  /** By the number of sends, and each in the order of its due times. */
   private final List<Deque<OpenVote>> queues = new ArrayList<>();
 
   private long repeatAtNanos = Long.MAX_VALUE;
@@ -95,8 +96,9 @@ final class OpenVotes {
     TokenBucket budget = sendCount == 0 ? voteBudget : repeatBudget;
     int backoffIndex = Math.min(sendCount, BACKOFF_FACTORS.length - 1);
     boolean isLastQueue = sendCount == BACKOFF_FACTORS.length;
-// Old votes leave half of the burst to first repetitions.
-int requiredTokens = sendCount > 1 ? REPEAT_BURST / 2 : 1; for (; !queue.isEmpty(); queue.removeFirst()) {
+    // Old votes leave half of the burst to first repetitions.
+    int requiredTokens = sendCount > 1 ? REPEAT_BURST / 2 : 1;
+    for (; !queue.isEmpty(); queue.removeFirst()) {
       OpenVote vote = queue.getFirst();
       if (vote.removed) {
         continue;
@@ -106,10 +108,13 @@ int requiredTokens = sendCount > 1 ? REPEAT_BURST / 2 : 1; for (; !queue.isEmpty
       } else if (nowNanos < vote.dueAtNanos) {
         return vote.dueAtNanos;
       } else {
-boolean sent = budget.getWaitNanos(requiredTokens, nowNanos) == 0 && outbox.trySend(vote.batch);
-if (!sent && (sendCount == 0 || isLastQueue)) { return nowNanos + (isLastQueue ? outbox.retransmitNanos * 8 : outbox.retransmitNanos / 8); }
-// An early repetition over budget loses its turn, so that no backlog delays a newer vote's.
-budget.take(sent ? 1 : 0, nowNanos);
+        boolean sent =
+            budget.getWaitNanos(requiredTokens, nowNanos) == 0 && outbox.trySend(vote.batch);
+        if (!sent && (sendCount == 0 || isLastQueue)) {
+          return nowNanos + (isLastQueue ? outbox.retransmitNanos * 8 : outbox.retransmitNanos / 8);
+        }
+        // An early repetition over budget loses its turn, so that no backlog delays a newer vote's.
+        budget.take(sent ? 1 : 0, nowNanos);
         vote.dueAtNanos = nowNanos + outbox.retransmitNanos * BACKOFF_FACTORS[backoffIndex];
         queues.get(backoffIndex + 1).add(vote);
         repeatAtNanos = Math.min(repeatAtNanos, vote.dueAtNanos);

@@ -319,9 +319,7 @@ public final class CellLog {
     } else if (message instanceof ControlMessage.Ping ping) {
       node.links.onPing(sender, ping, nowNanos);
 
-    } else if (message instanceof Ack ack && ack.matched() && coordinator == null) {
-if (follower != null && frame.senderTerm() == follower.term && frame.senderBranchId() == node.store.getLast().getBranchId()) { follower.onAck(sender, ack); }
-} else if (message instanceof Reports reports) {
+    } else if (message instanceof Reports reports) {
       node.application.onReports(sender, reports.bytes());
     } else {
       if (frame.senderTerm() > node.store.getTerm()) {

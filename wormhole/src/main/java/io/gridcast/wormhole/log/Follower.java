@@ -1,7 +1,5 @@
 package io.gridcast.wormhole.log;
 
-import java.util.Arrays;
-import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
@@ -14,13 +12,10 @@ import java.nio.ByteBuffer;
 final class Follower {
   private static final long NO_GAP = -1;
 
-  /** Below this payload the log is idle enough for every follower to acknowledge to all hosts. */
-private static final int LONE_ROUND_BYTES = 100;
-
-final long term;
+  final long term;
 
   private final LogNode node;
-  private final int coordinatorHost; private final long[] ackedIndexes = new long[Thresholds.SLOT_COUNT];
+  private final int coordinatorHost;
 
   /** The local log is known to equal the coordinator's through this index. */
   private long matchIndex;
@@ -33,7 +28,7 @@ final long term;
   private long admitIndex;
   private long gapIndex = NO_GAP;
   private boolean admitted;
-  private boolean ackDue; private boolean loneRound;
+  private boolean ackDue;
   private boolean snapshotAckDue;
   private long snapshotIndex;
   private ByteBuffer snapshotBuffer = ByteBuffer.allocate(0);
@@ -76,7 +71,7 @@ final long term;
         if (record.index() <= store.getLastIndex()) {
           node.countEvent(Event.LOG_TRUNCATED);
         }
-        store.appendRecord(record); loneRound = record.payload().length < LONE_ROUND_BYTES;
+        store.appendRecord(record);
       }
     }
     matchIndex = Math.max(matchIndex, append.previousIndex() + append.records().size());
@@ -87,10 +82,7 @@ final long term;
     node.commitThrough(Math.min(append.commitIndex(), matchIndex));
   }
 
-  /** Applies the coordinator's rule for a commit, one hop before its notice arrives. */
-void onAck(int host, Ack ack) { if (ack.voter()) { ackedIndexes[host] = Math.max(ackedIndexes[host], ack.index()); long[] indexes = ackedIndexes.clone(); Arrays.sort(indexes); long quorumIndex = indexes[indexes.length - Thresholds.QUORUM]; if (quorumIndex >= termStartIndex) { node.commitThrough(Math.min(quorumIndex, matchIndex)); } } }
-
-void onSnapshotChunk(SnapshotChunk chunk) {
+  void onSnapshotChunk(SnapshotChunk chunk) {
     if (checkPosition(chunk.index(), chunk.hash()) || chunk.index() <= node.commitIndex) {
       gapIndex = Math.max(chunk.index(), node.commitIndex);
       return;
@@ -125,8 +117,7 @@ void onSnapshotChunk(SnapshotChunk chunk) {
           });
     }
     if (ackDue) {
-      Ack ack = new Ack(true, syncedIndex, node.voter);
-if (loneRound && syncedIndex > node.commitIndex) { node.broadcastMessage(ack); onAck(node.host, ack); } else { node.sendMessage(coordinatorHost, ack); }
+      node.sendMessage(coordinatorHost, new Ack(true, syncedIndex, node.voter));
       ackDue = false;
     }
     if (gapIndex != NO_GAP) {

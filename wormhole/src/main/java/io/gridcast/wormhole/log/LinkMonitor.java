@@ -52,16 +52,17 @@ final class LinkMonitor {
   int linkCount;
 
   /** The configured timeout, or more while the links are slow: an election would not cure that. */
-long electionTimeoutNanos;
+  long electionTimeoutNanos;
 
-private final LogNode node;
+  private final LogNode node;
   private final Link[] links = new Link[Thresholds.SLOT_COUNT];
   private long pingAtNanos;
 
   LinkMonitor(LogNode node, long nowNanos) {
     this.node = node;
     intervalNanos = 4 * node.timeoutNanos;
-    pingAtNanos = nowNanos; electionTimeoutNanos = node.timeoutNanos;
+    pingAtNanos = nowNanos;
+    electionTimeoutNanos = node.timeoutNanos;
     Arrays.setAll(links, host -> new Link());
   }
 
@@ -138,13 +139,15 @@ private final LogNode node;
     long[] roundTrips = new long[links.length];
     double inboundLoss = 0;
     double outboundLoss = 0;
-    double commonLoss = 0; long peerDelayNanos = 0;
+    double commonLoss = 0;
+    long peerDelayNanos = 0;
     linkCount = 0;
     for (int host = 0; host < links.length; host++) {
       Ping ping = findRecentPing(host, nowNanos);
       roundTrips[host] = ping == null ? 2 * node.timeoutNanos : links[host].roundTripNanos;
       if (ping != null) {
-        linkCount++; peerDelayNanos += ping.linkCount() < Thresholds.QUORUM ? 0 : ping.quorumDelayNanos();
+        linkCount++;
+        peerDelayNanos += ping.linkCount() < Thresholds.QUORUM ? 0 : ping.quorumDelayNanos();
         inboundLoss += links[host].getLossFraction();
         outboundLoss += ping.linkLoss();
         commonLoss += ping.inboundLoss();
@@ -154,9 +157,11 @@ private final LogNode node;
     Arrays.sort(roundTrips);
     long medianNanos = (roundTrips[Thresholds.QUORUM - 2] + roundTrips[Thresholds.QUORUM - 1]) / 2;
     // The peers' delays tell a slow cell from a pause of this host.
-long roundTripNanos = Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
-electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, electionTimeoutNanos * 15 / 16));
-double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
+    long roundTripNanos =
+        Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
+    electionTimeoutNanos =
+        Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, electionTimeoutNanos * 15 / 16));
+    double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
     double lossNanos =
         Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;
     quorumDelayNanos =

@@ -117,21 +117,28 @@ class VotingTest {
     assertThat(getCommittedDigests()).hasSize(301).doesNotHaveDuplicates().endsWith(DIGEST_A);
   }
 
-  @Test void votesThatNeverCommitAddLittleTrafficAndDelayNoRepetition() {
-SimulatedHost voter = cell.getFollower(1);
-for (int count = 0; count < Budgets.MAX_OPEN_VOTES; count++) { voter.replicas.get(0).sendVote(new Digest(count, 9, 9, 9)); }
-cell.runFor(1);
-long sentBytes = voter.sentBytes;
-cell.runFor(1000);
-assertThat(voter.sentBytes - sentBytes).isLessThan(15_000);
+  @Test
+  void votesThatNeverCommitAddLittleTrafficAndDelayNoRepetition() {
+    SimulatedHost voter = cell.getFollower(1);
+    for (int count = 0; count < Budgets.MAX_OPEN_VOTES; count++) {
+      voter.replicas.get(0).sendVote(new Digest(count, 9, 9, 9));
+    }
+    cell.runFor(1);
+    long sentBytes = voter.sentBytes;
+    cell.runFor(1000);
+    assertThat(voter.sentBytes - sentBytes).isLessThan(15_000);
 
-cell.lossFraction = 1;
-for (int offset = 0; offset < 4; offset++) { cell.getFollower(offset).replicas.get(0).sendVote(DIGEST_A); }
-cell.runFor(2);
-cell.lossFraction = 0;
-cell.waitUntil(60, () -> cell.countBatches(0) == 1); }
+    cell.lossFraction = 1;
+    for (int offset = 0; offset < 4; offset++) {
+      cell.getFollower(offset).replicas.get(0).sendVote(DIGEST_A);
+    }
+    cell.runFor(2);
+    cell.lossFraction = 0;
+    cell.waitUntil(60, () -> cell.countBatches(0) == 1);
+  }
 
-@Test void retransmitsLostVotes() {
+  @Test
+  void retransmitsLostVotes() {
     cell.lossFraction = 1;
     for (int slot = 0; slot < 4; slot++) {
       cell.getReplica(0, slot).sendCall(createVote(0, DIGEST_A));
