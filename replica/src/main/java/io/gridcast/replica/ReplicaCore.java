@@ -126,6 +126,8 @@ public final class ReplicaCore implements ReplicaHandler {
     if (notice instanceof LogEntry entry) {
       handleEntry(
           Objects.requireNonNull(delivery, "an entry came before the welcome"), entry, nowNanos);
+    } else if (notice instanceof WormholeNotice.Flushed flushed) {
+      ports.batchLog().onFlushed(flushed.writeNumber());
     } else if (notice instanceof WormholeNotice.Certificate signed) {
       clients.onCertificate(signed.certificate());
     } else if (notice instanceof WormholeNotice.Welcome welcome) {

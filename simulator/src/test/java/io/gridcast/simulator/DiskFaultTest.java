@@ -1,5 +1,11 @@
 package io.gridcast.simulator;
 
+import io.gridcast.replica.storage.DiskFile;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +23,6 @@ import io.gridcast.wormhole.api.Digest;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The batch log and the node file on a disk that tears blocks, fails syncs or is full. */
@@ -30,8 +35,7 @@ class DiskFaultTest {
   private final DiskDevice device = new DiskDevice(machine, 0, random);
   private final SimulatedDirectory disk = new SimulatedDirectory(device);
 
-  @BeforeEach
-  void startProcess() {
+  DiskFaultTest() {
     System.out.println("seed=" + SEED);
     machine.setRunningProcess(new SimulatedProcess(new Scheduler(), machine, "replica"));
   }
@@ -51,10 +55,73 @@ class DiskFaultTest {
       log.sync();
       for (int count = 0; count < 3; count++) {
         appendBatch(log);
-        log.writeBatches();
+        log.writeBeforeVotes();
       }
       disk.losePower(1, random);
     }
+  }
+
+  /** Flushes finish late, and power fails between any two steps, over reused segments. */
+  @Test
+  void powerFailureLosesNoBatchOfAFinishedSharedFlush() {
+    Set<Digest> durableDigests = new HashSet<>();
+    int flushCount = 0;
+    for (int round = 0; round < 300; round++) {
+      BatchLog log = openLog();
+      assertThat(durableDigests).as("durable batches").allMatch(log::contains);
+      Set<Digest> neededDigests = new HashSet<>(durableDigests);
+      Queue<Runnable> flushes = new ArrayDeque<>();
+      for (int step = random.nextInt(60); step > 0; step--) {
+        if (random.nextBoolean(0.005)) {
+          neededDigests.removeAll(durableDigests);
+          durableDigests.clear();
+          log.truncate(neededDigests::contains);
+        } else if (!flushes.isEmpty() && random.nextBoolean(0.45)) {
+          flushes.remove().run();
+          flushCount++;
+        } else {
+          byte[] batch = random.nextBytes(16 + (int) random.nextLogUniform(1, 8000));
+          Digest digest = Digest.compute(batch);
+          neededDigests.add(digest);
+          log.append(digest, batch);
+          startVote(log, () -> durableDigests.add(digest), flushes);
+        }
+      }
+      disk.losePower(0.5, random);
+    }
+    assertThat(flushCount).isGreaterThan(1000);
+  }
+
+  @Test
+  void answeredFlushRequestsLetSmallBatchesShareBlocks() {
+    BatchLog log = openLog();
+    Queue<Runnable> flushes = new ArrayDeque<>();
+    for (int count = 0; count < 800; count++) {
+      byte[] batch = random.nextBytes(400);
+      log.append(Digest.compute(batch), batch);
+      startVote(log, () -> {}, flushes);
+      while (flushes.size() > 2) {
+        flushes.remove().run();
+      }
+    }
+
+    assertThat(disk.getTotalBytes()).isLessThan(800L * DiskFile.BLOCK_BYTES / 4);
+  }
+
+  /** Runs {@code onCounted} when a wormhole may count a vote: now, or at the end of a flush. */
+  private void startVote(BatchLog log, Runnable onCounted, Queue<Runnable> flushes) {
+    WormholeCall.FlushRequest request = log.writeBeforeVotes();
+    if (request == null) {
+      onCounted.run();
+      return;
+    }
+    Runnable finishFlush = device.startFlush();
+    flushes.add(
+        () -> {
+          finishFlush.run();
+          log.onFlushed(request.writeNumber());
+          onCounted.run();
+        });
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.gridcast.simulator;
 
+import io.gridcast.simulator.cluster.CellSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.fault.Fault;
@@ -21,6 +22,36 @@ class PowerFailureScenarioTest {
     scenario.waitForConvergence();
 
     assertThat(scenario.getCoverage("COLD_START_WITH_EMPTY_DISKS")).isOne();
+  }
+
+  @Test
+  void acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+    scenario.cell.getHosts().forEach(host -> host.delayFlushes(20 * Nanos.MILLISECOND));
+
+    for (int round = 0; round < 4; round++) {
+      scenario.runTraffic(200, (300 + 5L * round) * Nanos.MILLISECOND);
+      cutPower(scenario, Faults.ALL_HOSTS).forEach(Fault::end);
+      scenario.sendMessages(10);
+      scenario.waitForConvergence();
+    }
+
+    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100);
+  }
+
+  @Test
+  void failedSharedFlushReleasesNoVote() {
+    Scenario scenario = new Scenario();
+    scenario.sendMessages(5);
+    scenario.cell.getHosts().forEach(host -> host.getDevice().setFlushFailing(true));
+
+    scenario.runTraffic(200, 200 * Nanos.MILLISECOND);
+
+    assertThat(scenario.cell.getHosts()).filteredOn(host -> host.getWormhole().isEmpty()).hasSizeGreaterThan(3);
+    scenario.cell.getHosts().forEach(host -> host.getDevice().setFlushFailing(false));
+    cutPower(scenario, Faults.ALL_HOSTS).forEach(Fault::end);
+    scenario.sendMessages(10);
+    scenario.waitForConvergence();
   }
 
   @Test

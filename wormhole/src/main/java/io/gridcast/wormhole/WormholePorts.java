@@ -38,6 +38,12 @@ public interface WormholePorts {
    */
   void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned);
 
+  /**
+   * Flushes the volatile cache of the replicas' device in the background, and then runs {@code
+   * onFlushed} as an event of the core. A failure ends the wormhole.
+   */
+  void flushReplicaDevice(Runnable onFlushed);
+
   /** Returns the image that a new cell pins. */
   Image getConfiguredImage();
 

@@ -1,5 +1,7 @@
 package io.gridcast.deployment.host;
 
+import java.util.Optional;
+import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.config.Inventory;
@@ -106,7 +108,22 @@ final class HostConfigurator {
     }
     command.addAll(
         JavaCommands.createReplicaCommand(options, getSizingFlags(bundle), replicaConfigs));
+    command.addAll(listSharedFlushOptions(bundle, options));
     return command;
+  }
+
+  private static List<String> listSharedFlushOptions(HostBundle bundle, LaunchOptions options)
+      throws IOException {
+    Path directory = FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
+    Optional<String> failure =
+        bundle.inventory().recovery().replicaWrapper().isEmpty()
+            ? SharedFlushProbe.findFailure(directory)
+            : Optional.of("replica_wrapper may put a cache between a replica and the device");
+    if (failure.isPresent()) {
+      options.log().accept("each replica syncs for itself, which costs more CPU: " + failure.get());
+      return List.of();
+    }
+    return List.of("--flushed-device", Long.toString(FileSystemDisk.getDeviceNumber(directory)));
   }
 
   private static List<String> getSizingFlags(HostBundle bundle) {

@@ -6,10 +6,8 @@ import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.replica.storage.file.SequentialReader;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +16,11 @@ import org.jspecify.annotations.Nullable;
  * One file of the batch log. A record is a header (magic and version, length, digest) and a batch,
  * and starts on a sector boundary. A record proves itself by its digest, so what remains of a
  * reused file's old content is either a true batch or ignored.
- *
- * <p>A write covers whole blocks, and never one that holds the only synced copy of a record. To add
- * records to a partly filled block, it is copied: two blocks alternate until one is full.
  */
 final class Segment {
   private static final int MAGIC = 0x47434201; // "GCB", then version 1.
   private static final int HEADER_BYTES = 2 * Integer.BYTES + Digest.BYTES;
-  private static final int SECTOR_BYTES = 512;
+  static final int SECTOR_BYTES = 512;
 
   private static final long NO_POSITION = -1;
   private static final byte[] ZERO_BLOCK = new byte[DiskFile.BLOCK_BYTES];
@@ -49,30 +44,27 @@ final class Segment {
     }
   }
 
-  private record EncodedRecord(Location location, byte[] bytes) {}
-
   final String name;
   final DiskFile file;
 
   /** The batches that are indexed in this file. */
   final List<Digest> digests = new ArrayList<>();
 
-  /** The records of the last block if that is partly filled, and then the unwritten ones. */
-  private final List<EncodedRecord> tailRecords = new ArrayList<>();
-
-  /** A block whose records have been copied to another. It is free once that copy is synced. */
-  private long vacatedPosition = NO_POSITION;
-
-  private boolean isSynced;
-  private int tailBytes;
   private long usedBytes;
   private long writePosition;
+
+  /** From {@code writePosition} up to here, every block has been written by this process. */
   private long allocatedBytes;
+
+  /** Blocks that another process left may be holes, as after a sparse copy or a power failure. */
+  private boolean mayHaveHoles;
+
+  private boolean needsFileSync = true;
 
   Segment(Disk disk, String name) {
     this.name = name;
     this.file = disk.openFile(name);
-    this.allocatedBytes = file.getSize();
+    this.mayHaveHoles = file.getSize() > 0;
   }
 
   /**
@@ -101,7 +93,7 @@ final class Segment {
         digests.add(digest);
       }
       position += getRecordBytes(length);
-      writePosition = position + countPaddingBytes(position);
+      writePosition = position + Math.floorMod(-position, DiskFile.BLOCK_BYTES);
       usedBytes = position;
     }
     return readBytes + reader.getRepeatedBytes();
@@ -117,63 +109,45 @@ final class Segment {
     return isComplete && Digest.compute(batch).equals(digest) ? batch : null;
   }
 
-  /** Adds the batch in memory, for the next {@link #writeRecords}. */
-  Location appendBatch(Digest digest, byte[] batch) {
-    int recordBytes = getRecordBytes(batch.length);
-    byte[] record =
-        Arrays.copyOf(
-            new Encoder(HEADER_BYTES).putInt(MAGIC).putInt(batch.length).put(digest).toBytes(),
-            recordBytes);
-    System.arraycopy(batch, 0, record, HEADER_BYTES, batch.length);
+  /** Puts the batch's record, without padding, into {@code target}. */
+  Location addRecord(Digest digest, byte[] batch, ByteBuffer target) {
+    target.putInt(MAGIC).putInt(batch.length);
+    target.putLong(digest.word0()).putLong(digest.word1());
+    target.putLong(digest.word2()).putLong(digest.word3());
+    target.put(batch);
+    usedBytes += getRecordBytes(batch.length);
+    digests.add(digest);
     Location location = new Location(this, batch.length);
     location.cachedBatch = batch;
-    tailRecords.add(new EncodedRecord(location, record));
-    tailBytes += recordBytes;
-    usedBytes += recordBytes;
-    digests.add(digest);
     return location;
   }
 
+  /** Returns the position of {@code byteCount} bytes that hold no needed record. */
+  long allocateBlocks(int byteCount) {
+    writePosition += byteCount;
+    return writePosition - byteCount;
+  }
+
+  void writeBlocks(long position, ByteBuffer blocks) {
+    long end = position + blocks.remaining();
+    needsFileSync |= !file.writeDirect(position, List.of(blocks)) || end > allocatedBytes;
+    allocatedBytes = Math.max(allocatedBytes, end);
+  }
+
   /**
-   * Writes the appended records with one call. Returns the bytes that it wrote, without padding.
+   * Returns false if a flush of the device makes every write durable: since the last sync, each has
+   * bypassed the page cache and has allocated no block.
    */
-  int writeRecords() {
-    if (tailRecords.isEmpty() || tailRecords.get(tailRecords.size() - 1).location.isWritten()) {
-      return 0;
-    }
-    if (!isSynced || tailBytes > DiskFile.BLOCK_BYTES) {
-      while (tailRecords.get(0).location.isWritten()) {
-        tailBytes -= tailRecords.remove(0).bytes.length;
-      }
-    }
-    long startPosition = allocateTail();
-    if (tailRecords.get(0).location.isWritten()) {
-      vacatedPosition = tailRecords.get(0).location.position;
-    }
-    List<ByteBuffer> pieces = new ArrayList<>();
-    int byteCount = 0;
-    for (EncodedRecord record : tailRecords) {
-      record.location.position = startPosition + byteCount;
-      pieces.add(ByteBuffer.wrap(record.bytes));
-      byteCount += record.bytes.length;
-    }
-    pieces.add(ByteBuffer.wrap(ZERO_BLOCK, 0, countPaddingBytes(byteCount)));
-    isSynced = false;
-    file.writeDirect(startPosition, pieces);
-    if (tailBytes >= DiskFile.BLOCK_BYTES) {
-      clearTail();
-    }
-    return byteCount;
+  boolean needsFileSync() {
+    return needsFileSync;
   }
 
   void syncFile() {
     file.sync();
-    isSynced = true;
+    needsFileSync = false;
   }
 
-  /**
-   * Writes zeros ahead, since a sync that extends a file also waits for the file system's journal.
-   */
+  /** Writes zeros ahead, so that the next writes change no metadata of the file system. */
   void preallocate(int byteCount) {
     if (writePosition >= allocatedBytes) {
       List<ByteBuffer> blocks = new ArrayList<>();
@@ -183,6 +157,7 @@ final class Segment {
         blocks.add(ByteBuffer.wrap(ZERO_BLOCK));
       }
       file.writeDirect(writePosition, blocks);
+      needsFileSync = true; // The allocation is not durable yet.
     }
   }
 
@@ -193,27 +168,10 @@ final class Segment {
 
   void rewind() {
     digests.clear();
-    allocatedBytes = Math.max(allocatedBytes, writePosition);
+    allocatedBytes = mayHaveHoles ? 0 : allocatedBytes;
+    mayHaveHoles = false;
     writePosition = 0;
     usedBytes = 0;
-    vacatedPosition = NO_POSITION;
-    clearTail();
-  }
-
-  private long allocateTail() {
-    long position = writePosition;
-    if (isSynced && vacatedPosition != NO_POSITION && tailBytes <= DiskFile.BLOCK_BYTES) {
-      position = vacatedPosition;
-      vacatedPosition = NO_POSITION;
-    } else {
-      writePosition += tailBytes + countPaddingBytes(tailBytes);
-    }
-    return position;
-  }
-
-  private void clearTail() {
-    tailRecords.clear();
-    tailBytes = 0;
   }
 
   private static boolean hasBatch(
@@ -223,11 +181,7 @@ final class Segment {
         && Digest.compute(batch).equals(digest);
   }
 
-  private static int countPaddingBytes(long byteCount) {
-    return Math.floorMod(-byteCount, DiskFile.BLOCK_BYTES);
-  }
-
-  private static int getRecordBytes(int batchLength) {
+  static int getRecordBytes(int batchLength) {
     return (HEADER_BYTES + batchLength + SECTOR_BYTES - 1) / SECTOR_BYTES * SECTOR_BYTES;
   }
 }

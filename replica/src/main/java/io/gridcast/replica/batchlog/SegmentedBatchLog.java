@@ -1,5 +1,7 @@
 package io.gridcast.replica.batchlog;
 
+import io.gridcast.replica.storage.DiskFile;
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.Disk;
 import io.gridcast.wormhole.api.Digest;
@@ -8,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,14 +33,18 @@ public final class SegmentedBatchLog implements BatchLog {
   private final Map<Digest, Segment.Location> index = new HashMap<>();
   private final List<Segment> fullSegments;
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
-  private final Set<Segment> unsyncedSegments = new LinkedHashSet<>();
+  private final List<Segment> unsyncedSegments = new ArrayList<>();
 
   /** Writes bypass the page cache, so the batches that a peer is likely to fetch stay in memory. */
   private final ArrayDeque<Segment.Location> cachedLocations = new ArrayDeque<>();
 
   private final int maxCachedBytes;
   private int cachedBytes;
-  private Segment activeSegment;
+  private final SegmentWriter writer;
+
+  /** The last write that a sync or a flush request covers. */
+  private long coveredWriteNumber;
+
   private boolean isDirectorySynced;
   private @Nullable Map<Digest, Segment.Location> predecessorIndex;
 
@@ -48,19 +53,20 @@ public final class SegmentedBatchLog implements BatchLog {
     this.disk = disk;
     this.predecessorDisk = predecessorDisk;
     this.segmentBytes = segmentBytes;
-    this.preallocationBytes = segmentBytes / 16;
+    this.preallocationBytes = Math.max(segmentBytes / 16, 4 * DiskFile.BLOCK_BYTES);
     this.maxCachedBytes = segmentBytes / 32;
     fullSegments = loadSegments(disk, index, Long.MAX_VALUE);
     // What a killed process wrote may still be in a volatile cache.
     unsyncedSegments.addAll(fullSegments);
-    activeSegment =
+    Segment activeSegment =
         fullSegments.stream()
             .filter(segment -> segment.getUsedBytes() < segmentBytes)
             .findFirst()
             .orElseGet(this::createSegment);
     fullSegments.remove(activeSegment);
     activeSegment.preallocate(preallocationBytes);
-    unsyncedSegments.add(activeSegment);
+    markUnsynced(activeSegment);
+    writer = new SegmentWriter(activeSegment);
   }
 
   @Override
@@ -99,13 +105,13 @@ public final class SegmentedBatchLog implements BatchLog {
     if (contains(digest)) {
       return;
     }
-    if (activeSegment.getUsedBytes() >= segmentBytes) {
+    if (writer.getSegment().getUsedBytes() >= segmentBytes) {
       writeBatches();
-      fullSegments.add(activeSegment);
+      fullSegments.add(writer.getSegment());
       isDirectorySynced &= !spareSegments.isEmpty();
-      activeSegment = spareSegments.isEmpty() ? createSegment() : spareSegments.remove();
+      writer.switchSegment(spareSegments.isEmpty() ? createSegment() : spareSegments.remove());
     }
-    Segment.Location location = activeSegment.appendBatch(digest, batch);
+    Segment.Location location = writer.appendBatch(digest, batch);
     index.put(digest, location);
     cachedLocations.add(location);
     cachedBytes += batch.length;
@@ -120,16 +126,20 @@ public final class SegmentedBatchLog implements BatchLog {
   }
 
   @Override
-  public void writeBatches() {
-    int writtenBytes = activeSegment.writeRecords();
-    if (writtenBytes == 0) {
-      return;
+  public WormholeCall.@Nullable FlushRequest writeBeforeVotes() {
+    writeBatches();
+    if (needsOwnSync()) {
+      sync();
+    } else if (coveredWriteNumber < writer.getWriteNumber()) {
+      coveredWriteNumber = writer.getWriteNumber();
+      return new WormholeCall.FlushRequest(coveredWriteNumber);
     }
-    unsyncedSegments.add(activeSegment);
-    // The blocks of larger writes would be written twice for little gain.
-    if (writtenBytes < preallocationBytes / 4 && activeSegment.getUsedBytes() < segmentBytes) {
-      activeSegment.preallocate(preallocationBytes);
-    }
+ return null;
+  }
+
+  @Override
+  public void onFlushed(long writeNumber) {
+    writer.markDurableThrough(writeNumber);
   }
 
   @Override
@@ -143,6 +153,8 @@ public final class SegmentedBatchLog implements BatchLog {
       disk.syncDirectory();
       isDirectorySynced = true;
     }
+    coveredWriteNumber = writer.getWriteNumber();
+    writer.markDurableThrough(coveredWriteNumber);
   }
 
   @Override
@@ -162,6 +174,34 @@ public final class SegmentedBatchLog implements BatchLog {
       surplus.file.close();
       disk.deleteFile(surplus.name);
     }
+  }
+
+  private void writeBatches() {
+    int writtenBytes = writer.writeRecords();
+    if (writtenBytes == 0) {
+      return;
+    }
+    Segment segment = writer.getSegment();
+    markUnsynced(segment);
+    // The blocks of larger writes would be written twice for little gain.
+    if (writtenBytes < preallocationBytes / 4 && segment.getUsedBytes() < segmentBytes) {
+      segment.preallocate(preallocationBytes);
+    }
+  }
+
+  private void markUnsynced(Segment segment) {
+    if (!unsyncedSegments.contains(segment)) {
+      unsyncedSegments.add(segment);
+    }
+  }
+
+  private boolean needsOwnSync() {
+    for (Segment segment : unsyncedSegments) {
+      if (segment.needsFileSync()) {
+        return true;
+      }
+    }
+    return !isDirectorySynced || !disk.hasSharedFlush();
   }
 
   private static byte @Nullable [] readBatch(

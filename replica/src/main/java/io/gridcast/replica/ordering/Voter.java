@@ -57,7 +57,10 @@ final class Voter {
       return;
     }
     ports.network().flush(); // Proposals and replies do not wait for the disk.
-    ports.batchLog().sync();
+    WormholeCall.FlushRequest flushRequest = ports.batchLog().writeBeforeVotes();
+    if (flushRequest != null) {
+      ports.wormhole().send(flushRequest);
+    }
     for (WormholeCall.Vote vote : unsentVotes) {
       ports.wormhole().send(vote);
     }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param config a {@link ReplicaConfig} file, or a directory with one for each group
  * @param endpoint selects the ports on which the replica listens
  * @param socket the Unix socket of the wormhole
+ * @param flushedDevice the number of the device on which the shared flush is valid
  * @param previousDirectory the read-only data directory that a rebuild replaced, if any
  */
 public record ReplicaLaunch(
@@ -28,6 +30,7 @@ public record ReplicaLaunch(
     Path socket,
     Path directory,
     Path image,
+    long flushedDevice,
     @Nullable Path previousDirectory) {
   /**
    * Parses pairs of an option and its value. An empty {@code --previous-directory} means none.
@@ -46,6 +49,7 @@ public record ReplicaLaunch(
     }
     NamedValues options = new NamedValues(values);
     String previousDirectory = options.takeOptional("--previous-directory");
+    String flushedDevice = options.takeOptional("--flushed-device");
     ReplicaLaunch launch =
         new ReplicaLaunch(
             options.take("--config", Path::of),
@@ -56,6 +60,7 @@ public record ReplicaLaunch(
             options.take("--socket", Path::of),
             options.take("--directory", Path::of),
             options.take("--image", Path::of),
+ flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;

@@ -1,5 +1,6 @@
 package io.gridcast.replica.storage;
 
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.Digest;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,14 @@ public interface BatchLog {
   /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
 
-  /** Passes the stored batches to the device, and does not flush its cache. */
-  void writeBatches();
+  /**
+   * Writes all stored batches. Where the host's shared flush covers those writes, it returns the
+   * request that must precede any later vote. Otherwise it syncs. Returns null if no request is needed.
+   */
+  WormholeCall.@Nullable FlushRequest writeBeforeVotes();
+
+  /** Takes the wormhole's answer to a flush request. */
+  void onFlushed(long writeNumber);
 
   /** Blocks until all stored batches are durable. It costs nothing if they are. */
   void sync();

@@ -61,7 +61,9 @@ final class DirectFile implements AutoCloseable {
     permits.acquireUninterruptibly();
     try {
       ByteBuffer buffer = takeBuffer(length);
-      pieces.forEach(buffer::put);
+      for (int index = 0; index < pieces.size(); index++) {
+ buffer.put(pieces.get(index));
+}
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }

@@ -23,9 +23,11 @@ public interface DiskFile extends AutoCloseable {
 
   /**
    * Writes whole blocks like {@link #writePieces}, past the page cache wherever that is possible.
+   * Returns whether it was.
    */
-  default void writeDirect(long position, List<ByteBuffer> pieces) {
+  default boolean writeDirect(long position, List<ByteBuffer> pieces) {
     writePieces(position, pieces);
+    return false;
   }
 
   /** Writes the array-backed {@code pieces} back to back. */

@@ -19,12 +19,18 @@ import org.jspecify.annotations.Nullable;
  * symbolic links are never followed and special files are never opened.
  */
 public final class FileSystemDisk implements Disk {
+  /** No file system has this device number. */
+  public static final long NO_DEVICE = 0;
+
   private final Path directory;
 
   /** Null for a read-only disk. */
   private final @Nullable DataFileWatcher watcher;
 
-  private FileSystemDisk(Path directory, @Nullable DataFileWatcher watcher) {
+  private final boolean hasSharedFlush;
+
+  private FileSystemDisk(Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
+ this.hasSharedFlush = hasSharedFlush;
     this.directory = directory;
     this.watcher = watcher;
   }
@@ -36,18 +42,32 @@ public final class FileSystemDisk implements Disk {
 
   /** Like {@link #openWritable(Path)}, and adds each open file to {@code watcher}. */
   public static Disk openWritable(Path directory, DataFileWatcher watcher) {
+    return openWritable(directory, watcher, NO_DEVICE);
+  }
+
+  /** The same on a host whose wormhole flushes the device with number {@code flushedDevice}. */
+  public static Disk openWritable(Path directory, DataFileWatcher watcher, long flushedDevice) {
     Path absolutePath = directory.toAbsolutePath();
     try {
       Files.createDirectories(absolutePath);
+      return new FileSystemDisk(absolutePath, watcher, getDeviceNumber(absolutePath) == flushedDevice);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create directory=" + directory, e);
     }
-    return new FileSystemDisk(absolutePath, watcher);
   }
 
   /** Opens {@code directory} for reading. If it does not exist, it has no files. */
   public static Disk openReadOnly(Path directory) {
-    return new FileSystemDisk(directory, null);
+    return new FileSystemDisk(directory, null, false);
+  }
+
+  public static long getDeviceNumber(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:dev");
+  }
+
+  @Override
+  public boolean hasSharedFlush() {
+    return hasSharedFlush;
   }
 
   @Override

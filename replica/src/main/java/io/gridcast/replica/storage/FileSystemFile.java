@@ -90,18 +90,21 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
-  public void writeDirect(long position, List<ByteBuffer> pieces) {
+  public boolean writeDirect(long position, List<ByteBuffer> pieces) {
     int length = countBytes(pieces);
-    applyChange(
-        "write",
-        channel -> {
-          DirectFile direct = DirectFile.isAligned(position, length) ? getDirectFile() : null;
-          if (direct == null) {
-            writePieces(position, pieces);
-          } else {
-            direct.writePieces(position, pieces, length);
-          }
-        });
+    getDataFile().beginChange();
+    try {
+      DirectFile direct = DirectFile.isAligned(position, length) ? getDirectFile() : null;
+      if (direct == null) {
+        return DiskFile.super.writeDirect(position, pieces);
+      }
+      direct.writePieces(position, pieces, length);
+      return true;
+    } catch (IOException e) {
+      throw wrapFailure("write", e);
+    } finally {
+      getDataFile().endChange();
+    }
   }
 
   @Override
@@ -231,8 +234,8 @@ final class FileSystemFile implements DiskFile {
 
   private static int countBytes(List<ByteBuffer> pieces) {
     int byteCount = 0;
-    for (ByteBuffer piece : pieces) {
-      byteCount += piece.remaining();
+    for (int index = 0; index < pieces.size(); index++) {
+      byteCount += pieces.get(index).remaining();
     }
     return byteCount;
   }

@@ -32,9 +32,10 @@ final class DiskAuditor {
   private final SimulatedReplica replica;
   private final Disk disk;
 
-  DiskAuditor(SimulatedReplica replica) {
+  /** Assumes a flush of the first {@code writeCount} writes in the device's cache. */
+  DiskAuditor(SimulatedReplica replica, long writeCount) {
     this.replica = replica;
-    disk = replica.getDirectory().getFiles().copySyncedContent(DiskDevice.createFaultless());
+    disk = replica.getDirectory().getFiles().copyDurableContent(DiskDevice.createFaultless(), writeCount);
   }
 
   /** Returns whether {@code call} claims that something is synced. */

@@ -206,8 +206,9 @@ public final class SimulatedGroup {
     startListener.accept(replica);
   }
 
-  void checkCall(SimulatedReplica replica, WormholeCall call) {
-    log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call);
+  /** The call may count once the first {@code writeCount} writes in the device's cache are durable. */
+  void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
+    replica.getDevice().getCache().runWhenDurable(writeCount, () -> log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call));
     if (call instanceof WormholeCall.Synced synced) {
       log.recordSync(replica.getKey(), synced.index());
     } else if (call instanceof WormholeCall.Vote
@@ -227,7 +228,7 @@ public final class SimulatedGroup {
                 call instanceof WormholeCall.Vote
                     ? VOTE_AUDIT_PROBABILITY
                     : REPORT_AUDIT_PROBABILITY)) {
-      new DiskAuditor(replica).checkClaim(call, log);
+      new DiskAuditor(replica, writeCount).checkClaim(call, log);
     }
   }
 

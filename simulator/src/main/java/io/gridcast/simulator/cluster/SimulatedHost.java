@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedHost {
   private static final int MAX_LOST_WORMHOLE_DISKS = 2;
 
+  /** Every run thus covers both ways to make a batch durable. */
+  private static final int HOST_WITHOUT_SHARED_FLUSH = 6;
+
   private final Environment environment;
   private final Cell cell;
   private final Machine machine;
@@ -35,6 +38,7 @@ public final class SimulatedHost {
   private boolean isWormholeDiskLost;
   private int outageCount;
   private long extraLogSyncNanos;
+  private long extraFlushNanos;
   private boolean isStartForced;
   private boolean mayHoldReplacedHistory;
   private boolean backupMayHoldReplacedHistory;
@@ -49,6 +53,9 @@ public final class SimulatedHost {
     device =
         new DiskDevice(
             machine, environment.getSettings().syncNanos(), environment.getRandom().split());
+    if (index == HOST_WITHOUT_SHARED_FLUSH) {
+      device.disableSharedFlush();
+    }
     signer = environment.getKeys().createSigner();
     for (int group = 0; group < environment.getSettings().groupCount(); group++) {
       replicaDirectories.add(List.of(new ReplicaDirectory(device), new ReplicaDirectory(device)));
@@ -184,6 +191,15 @@ public final class SimulatedHost {
 
   public void delayLogSyncs(long extraNanos) {
     extraLogSyncNanos = extraNanos;
+  }
+
+  /** Slows the shared flushes alone, as if the cell log had a faster disk than the replicas. */
+  public void delayFlushes(long extraNanos) {
+    extraFlushNanos = extraNanos;
+  }
+
+  long drawFlushNanos() {
+    return device.drawSyncNanos() + extraFlushNanos;
   }
 
   long drawLogSyncNanos() {

@@ -117,6 +117,10 @@ public final class SimulatedReplica {
     return host.getReplicaDirectories(group.getId()).get(launch.endpoint());
   }
 
+  DiskDevice getDevice() {
+    return host.getDevice();
+  }
+
   public boolean isStarted() {
     return handler != null;
   }

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -140,6 +141,20 @@ public final class SimulatedWormhole implements WormholePorts {
     if (socket != null && socket.getReplica().getIncarnation() == incarnation) {
       socket.sendNotice(new WormholeNotice.Certificate(unsigned.signWith(host.getSigner())));
     }
+  }
+
+  @Override
+  public void flushReplicaDevice(Runnable onFlushed) {
+    process.chargeCpu(CpuCost.DISK_REQUEST, 0);
+    Runnable finishFlush = host.getDevice().startFlush();
+    process.sendEvent(
+        process,
+        host.drawFlushNanos(),
+        () -> {
+          finishFlush.run();
+          environment.addCoverage("SHARED_FLUSH", 1);
+          onFlushed.run();
+        });
   }
 
   @Override

@@ -24,6 +24,10 @@ final class WormholeSocket implements WormholePort {
   private final SimulatedReplica replica;
   private int unreadCount;
   private long nextIndex;
+
+  /** The writes that had reached the device at the last flush request. */
+  private long flushWriteCount;
+
   private boolean isBlocked;
   private boolean isConnected = true;
 
@@ -60,7 +64,10 @@ final class WormholeSocket implements WormholePort {
   public void send(WormholeCall call) {
     if (replica.getProcess().isAlive()) {
       environment.getTrace().recordMessage(replica, call);
-      group.checkCall(replica, call);
+      if (call instanceof WormholeCall.FlushRequest) {
+        flushWriteCount = replica.getDevice().getCache().getWriteCount();
+      }
+      group.checkCall(replica, call, call instanceof WormholeCall.Vote ? flushWriteCount : 0);
       byte[] frame = call.encodeFrame();
       replica.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
       replica.getProcess().sendEvent(wormhole.getProcess(), DELAY_NANOS, () -> receiveCall(frame));

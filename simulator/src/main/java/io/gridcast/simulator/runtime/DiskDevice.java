@@ -12,6 +12,9 @@ public final class DiskDevice {
   private final Machine machine;
   private final SeededRandom random;
   private final long baseSyncNanos;
+  private final DeviceCache cache = new DeviceCache();
+  private boolean hasSharedFlush = true;
+  private boolean isFlushFailing;
   private long extraSyncNanos;
   private @Nullable Runnable armedFault;
   private int operationsUntilFault;
@@ -31,6 +34,37 @@ public final class DiskDevice {
     this.machine = machine;
     this.baseSyncNanos = baseSyncNanos;
     this.random = random;
+  }
+
+  public DeviceCache getCache() {
+    return cache;
+  }
+
+  /** Makes replicas sync for themselves, as on a file system that fails the host's check. */
+  public void disableSharedFlush() {
+    hasSharedFlush = false;
+  }
+
+  /** Fails the shared flushes alone. */
+  public void setFlushFailing(boolean isFlushFailing) {
+ this.isFlushFailing = isFlushFailing;
+}
+
+  boolean hasSharedFlush() {
+    return hasSharedFlush;
+  }
+
+  /** Starts a flush of the cache. The returned action finishes it, unless a fault strikes first. */
+  public Runnable startFlush() {
+    long writeCount = cache.getWriteCount();
+    return () -> {
+      beginOperation();
+      checkWriteBack();
+      if (isFlushFailing) {
+ throw new InjectedIoException("Input/output error");
+}
+      cache.persistWrites(writeCount);
+    };
   }
 
   /** Changes the bound on the random extra duration of a sync. */
@@ -106,5 +140,10 @@ public final class DiskDevice {
   /** Blocks the calling process for one sync. */
   public void blockForSync() {
     machine.getRunningProcess().blockForDiskRequest(drawSyncNanos());
+  }
+
+  /** Charges the CPU time of a direct write. The duration of the next sync includes the device time. */
+  void blockForDirectWrite() {
+    machine.getRunningProcess().blockForDiskRequest(0);
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.runtime;
 
+import java.util.Objects;
 import io.gridcast.replica.storage.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedFile implements DiskFile {
   private static final int MIN_TORN_BYTES = 64;
+  private static final long NEEDS_FILE_SYNC = Long.MAX_VALUE;
 
   private final DiskDevice device;
   private final int blockBytes;
@@ -20,8 +22,19 @@ final class SimulatedFile implements DiskFile {
   private final Content durable = new Content();
   private Content cached;
 
-  /** A write, or a truncation to {@code position} if {@code data} is null. */
-  private record Change(int position, byte @Nullable [] data) {}
+  /** A write, or a truncation to {@code position} if {@code data} is null.
+   *
+   * @param cacheIndex its index in the {@link DeviceCache}, if a flush makes it durable
+   */
+  private record Change(int position, byte @Nullable [] data, long cacheIndex) {
+    Change(int position, byte @Nullable [] data) {
+      this(position, data, NEEDS_FILE_SYNC);
+    }
+
+    boolean overlapsRange(long start, long end) {
+      return position < end && (data == null || start < position + data.length);
+    }
+  }
 
   private static final class Content {
     private byte[] bytes = new byte[0];
@@ -101,6 +114,29 @@ final class SimulatedFile implements DiskFile {
         new Change(blockStart, Arrays.copyOfRange(cached.bytes, blockStart, blockEnd)));
   }
 
+  /** A flush of the device covers the write only if the allocation of its blocks is durable. */
+  @Override
+  public boolean writeDirect(long position, List<ByteBuffer> pieces) {
+    writePieces(position, pieces);
+    device.blockForDirectWrite();
+    Change change = unsyncedChanges.remove(unsyncedChanges.size() - 1);
+    long end = position + Objects.requireNonNull(change.data).length;
+    boolean isOverwrite =
+        end <= durable.size
+            && unsyncedChanges.stream()
+                .noneMatch(earlier -> earlier.cacheIndex == NEEDS_FILE_SYNC && earlier.overlapsRange(position, end));
+    unsyncedChanges.add(
+        isOverwrite && device.hasSharedFlush()
+            ? new Change(change.position, change.data, device.getCache().addWrite(this::persistCachedWrite))
+            : change);
+    return true;
+  }
+
+  private void persistCachedWrite(long cacheIndex) {
+    unsyncedChanges.stream().filter(change -> change.cacheIndex == cacheIndex).forEach(durable::applyChange);
+    unsyncedChanges.removeIf(change -> change.cacheIndex == cacheIndex);
+  }
+
   @Override
   public void truncate(long size) {
     device.beginOperation();
@@ -116,13 +152,14 @@ final class SimulatedFile implements DiskFile {
     persistChanges();
   }
 
-  /** A failure leaves the changes in the cache, and no later sync writes them. */
+  /** A failure leaves the buffered changes in the page cache, and no later sync writes them. */
   void persistChanges() {
     List<Change> changes = List.copyOf(unsyncedChanges);
-    unsyncedChanges.clear();
+    unsyncedChanges.removeIf(change -> change.cacheIndex == NEEDS_FILE_SYNC);
     if (!changes.isEmpty()) {
       device.checkWriteBack();
     }
+    unsyncedChanges.clear();
     changes.forEach(durable::applyChange);
   }
 
@@ -131,9 +168,11 @@ final class SimulatedFile implements DiskFile {
     // Closing makes nothing durable.
   }
 
-  /** Returns a file that holds what this one has synced. */
-  SimulatedFile copySyncedContent(DiskDevice targetDevice) {
-    return new SimulatedFile(targetDevice, blockBytes, Arrays.copyOf(durable.bytes, durable.size));
+  /** Returns a file with what is durable once the device's first {@code writeCount} writes are. */
+  SimulatedFile copyDurableContent(DiskDevice targetDevice, long writeCount) {
+    Content content = durable.createCopy();
+    unsyncedChanges.stream().filter(change -> change.cacheIndex < writeCount).forEach(content::applyChange);
+    return new SimulatedFile(targetDevice, blockBytes, content.bytes);
   }
 
   void losePower(double survivalProbability, SeededRandom random) {

@@ -62,13 +62,22 @@ public final class DataFile implements Closeable {
   }
 
   public void applyChange(Change change) throws IOException {
-    lock.readLock().lock();
+    beginChange();
     try {
       change.applyTo(channel);
     } finally {
-      wasChanged.set(true);
-      lock.readLock().unlock();
+      endChange();
     }
+  }
+
+  /** Keeps the file from being replaced until {@link #endChange}. */
+  public void beginChange() {
+    lock.readLock().lock();
+  }
+
+  public void endChange() {
+    wasChanged.set(true);
+    lock.readLock().unlock();
   }
 
   public synchronized void truncate(long size) throws IOException {

@@ -127,6 +127,19 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
+  /**
+   * States that the batches of the following votes have reached the device, but perhaps only its
+   * volatile cache. Those votes wait for a flush of the device that starts after this call.
+   *
+   * @param writeNumber opaque to the wormhole, which returns it in {@link WormholeNotice.Flushed}
+   */
+  record FlushRequest(long writeNumber) implements WormholeCall {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(12).putLong(writeNumber);
+    }
+  }
+
   default byte[] encodeFrame() {
     return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
   }
@@ -152,6 +165,7 @@ public sealed interface WormholeCall extends Encodable {
               decoder.getBoundedInt("counter", CounterReport.MAX_COUNTERS - 1), decoder.getLong());
       case 8 -> new Heartbeat(decoder.getBoolean(), decoder.getCounter());
       case 9 -> FailureReport.readFields(decoder);
+      case 12 -> new FlushRequest(decoder.getCounter());
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }

@@ -4,7 +4,7 @@ package io.gridcast.wormhole.api;
  * Everything that a wormhole tells its replica. On the socket, each follows its length as an int.
  */
 public sealed interface WormholeNotice extends Encodable
-    permits WormholeNotice.Welcome, WormholeNotice.Certificate, LogEntry {
+    permits WormholeNotice.Welcome, WormholeNotice.Certificate, WormholeNotice.Flushed, LogEntry {
   /**
    * The first notice. Every entry after {@code checkpoint} follows, in order. A replica that falls
    * behind the entries that the wormhole retains is restarted.
@@ -37,6 +37,17 @@ public sealed interface WormholeNotice extends Encodable
     }
   }
 
+  /**
+   * Answers a {@link WormholeCall.FlushRequest} and all earlier ones. It is sent with the next log
+   * entry, so it causes no wake-up.
+   */
+  record Flushed(long writeNumber) implements WormholeNotice {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(9).putLong(writeNumber);
+    }
+  }
+
   static WormholeNotice readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -66,6 +77,7 @@ public sealed interface WormholeNotice extends Encodable
       case 6 ->
           new LogEntry.ApplicationActivated(
               decoder.getCounter(), decoder.getCounter(), Digest.readFrom(decoder));
+      case 9 -> new Flushed(decoder.getCounter());
       default -> throw new MalformedDataException("unknown notice type=" + type);
     };
   }

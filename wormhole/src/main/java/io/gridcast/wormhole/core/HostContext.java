@@ -13,4 +13,5 @@ record HostContext(
     WormholePorts ports,
     CellState state,
     ReportOutbox outbox,
-    Barriers barriers) {}
+    Barriers barriers,
+    SharedFlush sharedFlush) {}

@@ -47,6 +47,7 @@ final class ReplicaSession {
   private final HostContext context;
   private final OpenVotes votes;
   private final MemberReporter reporter;
+  private final HeldVotes heldVotes;
   private final RepeatedCommand joinCommand;
   private final TokenBucket certificateBudget;
   private final Deque<WaitingCertificate> certificates = new ArrayDeque<>();
@@ -71,6 +72,7 @@ final class ReplicaSession {
     historyId = context.historyId().get();
     votes = new OpenVotes(context.outbox(), nowNanos);
     reporter = new MemberReporter(context.outbox(), incarnation, nowNanos);
+    heldVotes = new HeldVotes(context.sharedFlush());
     joinCommand = new RepeatedCommand(context.outbox());
     certificateBudget =
         new TokenBucket(Budgets.CERTIFICATES_PER_SECOND, Budgets.CERTIFICATE_BURST, nowNanos);
@@ -81,7 +83,9 @@ final class ReplicaSession {
    */
   boolean onCall(GroupState group, WormholeCall call, long nowNanos) {
     if (call instanceof Vote vote) {
-      return onVote(group, vote);
+      return heldVotes.tryHoldVote(vote) || onVote(group, vote);
+    } else if (call instanceof WormholeCall.FlushRequest request) {
+      heldVotes.requestFlush(group.id, request.writeNumber());
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
       stateBytes = heartbeat.stateBytes();
@@ -153,6 +157,9 @@ final class ReplicaSession {
           : joinCommand.sendIfDue(
               new Command.Join(group.id, context.host(), incarnation, key, settings), nowNanos);
     }
+    for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
+      onVote(group, vote);
+    }
     deliverNotices(group, occupant);
     sendCertificates(group, occupant.endpoint);
     long deadlineNanos = admitCertificateRequest(nowNanos);
@@ -213,6 +220,11 @@ final class ReplicaSession {
                       occupant.joinCheckpoint,
                       group.getApplicationAfter(occupant.joinCheckpoint.index())));
       nextIndex = writable ? occupant.joinCheckpoint.index() + 1 : 0;
+    }
+    if (writable && nextIndex <= group.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
+      WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);
+      writable = context.ports().trySendNotice(group.id, occupant.endpoint, notice);
+      heldVotes.flushedWriteNumber = 0;
     }
     deliverEntries(group, occupant);
   }

@@ -40,6 +40,7 @@ public final class WormholeCore {
   private final CellLog log;
   private final ReportOutbox outbox;
   private final Barriers barriers;
+  private final SharedFlush sharedFlush;
   private final OperatorOrders orders;
   private final Map<Integer, LocalReplica> replicas = new LinkedHashMap<>();
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
@@ -58,6 +59,7 @@ public final class WormholeCore {
     log = new CellLog(settings, cellId, ports, storage, new Application());
     outbox = new ReportOutbox(settings, log);
     barriers = new Barriers(outbox, log.getBootId());
+    sharedFlush = new SharedFlush(ports, group -> requestPoll(getReplica(group)));
     HostContext context =
         new HostContext(
             settings.host(),
@@ -67,7 +69,7 @@ public final class WormholeCore {
             ports,
             state,
             outbox,
-            barriers);
+            barriers, sharedFlush);
     orders = new OperatorOrders(context);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
@@ -134,6 +136,7 @@ public final class WormholeCore {
     long deadlineNanos = orders.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
     long replicaDeadlineNanos = pollReplicas(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, sharedFlush.startIfDue(nowNanos));
     if (nowNanos >= progressCheckAtNanos) { // The log's timers drive it.
       progressCheckAtNanos = nowNanos + PROGRESS_CHECK_INTERVAL_NANOS;
       replicas.values().forEach(replica -> replica.reportProgress(nowNanos));

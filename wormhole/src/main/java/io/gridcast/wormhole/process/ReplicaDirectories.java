@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.process;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
@@ -22,6 +25,7 @@ final class ReplicaDirectories {
   private final Executor eraser;
 
   private final Path trashDirectory;
+  private final FileChannel flushFile;
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
@@ -31,6 +35,16 @@ final class ReplicaDirectories {
     trashDirectory = config.replicasDirectory().resolve("trash");
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
       startErasure(path);
+    }
+    flushFile = FileChannel.open(config.replicasDirectory().resolve("flush"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  /** Replicas rely on this only where their host has checked that it flushes the whole device. */
+  void flushDevice() {
+    try {
+      flushFile.force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot flush directory=" + config.replicasDirectory(), e);
     }
   }
 

@@ -44,6 +44,7 @@ final class SystemPorts implements WormholePorts {
   private final Signer signer;
   private final long machineBootId;
   private final Executor signingWorker;
+  private final Executor flushWorker = EventLoop.startWorker("flush");
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
   private final Map<ReplicaEndpoint, ReplicaSocket> sockets = new HashMap<>();
@@ -141,6 +142,15 @@ final class SystemPorts implements WormholePorts {
             loop.execute(() -> deliverCertificate(endpoint, incarnation, certificate));
           });
     }
+  }
+
+  @Override
+  public void flushReplicaDevice(Runnable onFlushed) {
+    flushWorker.execute(
+        () -> {
+          supervisor.directories.flushDevice();
+          loop.execute(onFlushed);
+        });
   }
 
   @Override

@@ -43,6 +43,8 @@ final class SimulatedHost implements WormholePorts {
   boolean isPollDeferred;
 
   long syncNanos = 100_000;
+  long flushNanos = 100_000;
+  int flushCount;
   long sentBytes;
   int erasedCount;
   String imageError = "";
@@ -159,6 +161,12 @@ final class SimulatedHost implements WormholePorts {
   @Override
   public void sendCertificate(int endpoint, long incarnation, ViewCertificate unsigned) {
     findReplica(unsigned.group(), endpoint).certificates.add(unsigned);
+  }
+
+  @Override
+  public void flushReplicaDevice(Runnable onFlushed) {
+    flushCount++;
+    scheduleEvent(flushNanos, onFlushed);
   }
 
   @Override
