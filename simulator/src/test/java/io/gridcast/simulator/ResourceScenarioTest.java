@@ -1,5 +1,10 @@
 package io.gridcast.simulator;
 
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.simulator.cluster.RawClient;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.replica.ReplicaHandler;
@@ -32,6 +37,23 @@ class ResourceScenarioTest {
 
     assertThat(scenario.getReplica(3).estimateHeapBytes()).isLessThan(heapBytes * 3 / 2);
     assertThat(getBatchLogBytes(scenario)).isPositive().isLessThan(batchLogBytes * 3 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replyIsNotMultipliedByTheLinksOfItsClient(boolean linksClaimTheSession) {
+    Scenario scenario = new Scenario();
+    RawClient sender = scenario.createRawClient();
+    List<RawClient> siblings = Stream.generate(sender::createSibling).limit(10).toList();
+    byte[] frame = new ClientFrame.OpenSession(linksClaimTheSession ? 1 : 2, 0).encode();
+    siblings.forEach(sibling -> sibling.sendFrame(6, frame));
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+
+    sender.sendRequest(List.of(0, 1, 2, 3), scenario.signUpdate(sender, 1, 0));
+    scenario.cell.runFor(Nanos.SECOND);
+
+    assertThat(sender.getReplies()).hasSize(4);
+    assertThat(siblings).flatMap(RawClient::getReplies).hasSize(linksClaimTheSession ? 1 : 0);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.protocol.Request;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.TokenBucket;
@@ -46,6 +47,18 @@ final class ClientAccount {
     return links.isEmpty()
         && frameBudget.getWaitNanos(FRAME_BURST, nowNanos) == 0
         && byteBudget.getWaitNanos(BYTE_BURST, nowNanos) == 0;
+  }
+
+  /** Returns the newest link of the request's session, or else the client's only link. */
+  @Nullable ClientLink findReplyLink(Request request) {
+    for (int index = links.size() - 1; index >= 0; index--) {
+      ClientLink link = links.get(index);
+      if ((link.session == request.session() || links.size() == 1)
+          && link.credential.equals(request.credential())) {
+        return link;
+      }
+    }
+    return null;
   }
 
   void setReading(boolean reading) {

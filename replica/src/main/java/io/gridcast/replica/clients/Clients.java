@@ -138,29 +138,16 @@ public final class Clients {
     }
   }
 
-  /** Sends {@code reply} to the links that may belong to the request's session. */
+  /** Sends {@code reply} to one link, since its client has paid for one copy. */
   public void sendReply(SignedRequest signed, byte[] reply) {
     roster.exportUpdates(signed, reply); // First, so that the host can find a confirmed update.
     Request request = signed.request();
     subscriptions.onRequestApplied(request);
     ClientAccount account = accounts.get(request.getClient());
-    if (account == null) {
-      return;
-    }
-    boolean isSessionKnown = false;
-    for (int index = 0; index < account.links.size(); index++) {
-      isSessionKnown |= account.links.get(index).session == request.session();
-    }
-    // Sending may close a link.
-    List<ClientLink> recipients =
-        account.links.size() == 1 ? account.links : List.copyOf(account.links);
-    for (int index = 0; index < recipients.size(); index++) {
-      ClientLink link = recipients.get(index);
-      // If the request has not arrived yet, it is answered from the session when it does.
-      if ((link.session == request.session() || !isSessionKnown)
-          && link.credential.equals(request.credential())) {
-        send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
-      }
+    ClientLink link = account == null ? null : account.findReplyLink(request);
+    // Without a link, the request is answered from the session when it arrives.
+    if (link != null) {
+      send(link, link.prepareReply(request.sequence(), signed.getId(), reply, false));
     }
   }
 

@@ -54,6 +54,11 @@ public final class RawClient {
     return new RawClient(environment, group, group.issueCredential(id, signer.getKey()), signer);
   }
 
+  /** Returns a client with the same key and links of its own. */
+  public RawClient createSibling() {
+    return new RawClient(environment, group, credential, signer);
+  }
+
   public ClientId getId() {
     return credential.client();
   }
