@@ -1,13 +1,13 @@
 package io.gridcast.simulator;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Shows that the simulator catches the removal of each safety mechanism. */
 class BrokenVariantTest {
@@ -27,29 +27,48 @@ class BrokenVariantTest {
   @Test
   void randomSeedsCatchVoteWithoutSync() throws IOException {
     assertSeedsCatch(
-        "DURABILITY", "io.gridcast.replica.ordering.Voter", "ports.batchLog().writeBeforeVotes();", "null;");
+        "DURABILITY",
+        "io.gridcast.replica.ordering.Voter",
+        "ports.batchLog().writeBeforeVotes();",
+        "null;");
   }
 
   @Test
   void scenarioCatchesVoteReleasedByAFlushThatStartedEarlier() throws IOException {
     BrokenVariant variant =
-        new BrokenVariant(outputDirectory, "io.gridcast.wormhole.core.SharedFlush", "return startedNumber + 1;", "return finishedNumber + 1;");
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.core.SharedFlush",
+            "return startedNumber + 1;",
+            "return finishedNumber + 1;");
 
-    assertThatThrownBy(() -> variant.runTest(PowerFailureScenarioTest.class, "acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes"))
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    PowerFailureScenarioTest.class,
+                    "acknowledgedMessagesSurvivePowerFailuresWhileVotesWaitForSharedFlushes"))
         .hasMessageStartingWith("QUORUM");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = ';', value = {
-    "SegmentWriter; oldest.writeNumber <= durableWriteNumber; true",
-    "Segment; end > allocatedBytes; false",
-    "Segment; return needsFileSync; return false",
-    "SegmentedBatchLog; isDirectorySynced &= !spareSegments.isEmpty(); isDirectorySynced &= true"})
-  void powerFailuresCatchUnsafeUseOfTheSharedFlush(String className, String original, String replacement) throws IOException {
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SegmentWriter; oldest.writeNumber <= durableWriteNumber; true",
+        "Segment; end > allocatedBytes; false",
+        "Segment; return needsFileSync; return false",
+        "SegmentedBatchLog; isDirectorySynced &= !spareSegments.isEmpty(); isDirectorySynced &= true"
+      })
+  void powerFailuresCatchUnsafeUseOfTheSharedFlush(
+      String className, String original, String replacement) throws IOException {
     BrokenVariant variant =
-        new BrokenVariant(outputDirectory, "io.gridcast.replica.batchlog." + className, original, replacement);
+        new BrokenVariant(
+            outputDirectory, "io.gridcast.replica.batchlog." + className, original, replacement);
 
-    assertThatThrownBy(() -> variant.runTest(DiskFaultTest.class, "powerFailureLosesNoBatchOfAFinishedSharedFlush"))
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    DiskFaultTest.class, "powerFailureLosesNoBatchOfAFinishedSharedFlush"))
         .hasMessageContaining("durable batches");
   }
 

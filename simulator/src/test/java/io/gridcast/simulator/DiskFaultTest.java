@@ -1,16 +1,11 @@
 package io.gridcast.simulator;
 
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.wormhole.api.WormholeCall;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.storage.BatchLog;
+import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.simulator.runtime.DiskDevice;
@@ -20,9 +15,14 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The batch log and the node file on a disk that tears blocks, fails syncs or is full. */

@@ -1,8 +1,8 @@
 package io.gridcast.simulator;
 
-import io.gridcast.simulator.cluster.CellSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
@@ -47,7 +47,9 @@ class PowerFailureScenarioTest {
 
     scenario.runTraffic(200, 200 * Nanos.MILLISECOND);
 
-    assertThat(scenario.cell.getHosts()).filteredOn(host -> host.getWormhole().isEmpty()).hasSizeGreaterThan(3);
+    assertThat(scenario.cell.getHosts())
+        .filteredOn(host -> host.getWormhole().isEmpty())
+        .hasSizeGreaterThan(3);
     scenario.cell.getHosts().forEach(host -> host.getDevice().setFlushFailing(false));
     cutPower(scenario, Faults.ALL_HOSTS).forEach(Fault::end);
     scenario.sendMessages(10);

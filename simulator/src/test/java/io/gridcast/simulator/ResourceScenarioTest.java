@@ -1,17 +1,14 @@
 package io.gridcast.simulator;
 
-import io.gridcast.protocol.ClientFrame;
-import io.gridcast.simulator.cluster.RawClient;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.storage.Disk;
+import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.runtime.Nanos;
@@ -23,7 +20,10 @@ import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResourceScenarioTest {
   @Test

@@ -1,7 +1,5 @@
 package io.gridcast.deployment.host;
 
-import java.util.Optional;
-import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.config.Inventory;
@@ -12,6 +10,7 @@ import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.RosterFile;
+import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -19,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Generates the configuration of a host's wormhole and replicas from its bundle. */

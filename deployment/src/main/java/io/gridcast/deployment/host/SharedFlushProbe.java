@@ -60,7 +60,8 @@ final class SharedFlushProbe {
       }
       return countRequests(device) - initialCount >= SYNC_COUNT || isWriteThrough(device)
           ? Optional.empty()
-          : Optional.of("fdatasync of an unchanged file does not flush device=" + device.getFileName());
+          : Optional.of(
+              "fdatasync of an unchanged file does not flush device=" + device.getFileName());
     }
   }
 

@@ -1,10 +1,10 @@
 package io.gridcast.replica.batchlog;
 
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.Disk;
+import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -134,7 +134,7 @@ public final class SegmentedBatchLog implements BatchLog {
       coveredWriteNumber = writer.getWriteNumber();
       return new WormholeCall.FlushRequest(coveredWriteNumber);
     }
- return null;
+    return null;
   }
 
   @Override

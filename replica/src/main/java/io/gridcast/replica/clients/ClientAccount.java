@@ -1,8 +1,8 @@
 package io.gridcast.replica.clients;
 
-import io.gridcast.protocol.Request;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.api.TokenBucket;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -51,7 +51,7 @@ final class Voter {
     unsentVotes.add(new WormholeCall.Vote(context.getView().number(), checkpointIndex, digest));
   }
 
-  /** Syncs once for all batches of this poll, and then votes for them. */
+  /** Writes once for all batches of this poll, and then votes for them. */
   void sendVotes() {
     if (unsentVotes.isEmpty()) {
       return;

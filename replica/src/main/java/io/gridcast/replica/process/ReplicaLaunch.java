@@ -1,7 +1,7 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
@@ -60,7 +60,7 @@ public record ReplicaLaunch(
             options.take("--socket", Path::of),
             options.take("--directory", Path::of),
             options.take("--image", Path::of),
- flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
+            flushedDevice == null ? FileSystemDisk.NO_DEVICE : Long.parseLong(flushedDevice),
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;

@@ -77,7 +77,8 @@ public final class ReplicaProcess {
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
     Applications applications = new ImageApplications(launch.image());
-    Disk disk = FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
+    Disk disk =
+        FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
     Thread watcherThread = new Thread(fileWatcher, "data-files");
     watcherThread.setDaemon(true);
     watcherThread.start();

@@ -1,7 +1,7 @@
 package io.gridcast.replica.storage;
 
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,8 @@ public interface BatchLog {
 
   /**
    * Writes all stored batches. Where the host's shared flush covers those writes, it returns the
-   * request that must precede any later vote. Otherwise it syncs. Returns null if no request is needed.
+   * request that must precede any later vote. Otherwise it syncs. Returns null if no request is
+   * needed.
    */
   WormholeCall.@Nullable FlushRequest writeBeforeVotes();
 

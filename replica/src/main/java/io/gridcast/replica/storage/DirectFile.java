@@ -62,8 +62,8 @@ final class DirectFile implements AutoCloseable {
     try {
       ByteBuffer buffer = takeBuffer(length);
       for (int index = 0; index < pieces.size(); index++) {
- buffer.put(pieces.get(index));
-}
+        buffer.put(pieces.get(index));
+      }
       for (buffer.flip(); buffer.hasRemaining(); ) {
         channel.write(buffer, position + buffer.position());
       }

@@ -29,8 +29,9 @@ public final class FileSystemDisk implements Disk {
 
   private final boolean hasSharedFlush;
 
-  private FileSystemDisk(Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
- this.hasSharedFlush = hasSharedFlush;
+  private FileSystemDisk(
+      Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
+    this.hasSharedFlush = hasSharedFlush;
     this.directory = directory;
     this.watcher = watcher;
   }
@@ -50,7 +51,8 @@ public final class FileSystemDisk implements Disk {
     Path absolutePath = directory.toAbsolutePath();
     try {
       Files.createDirectories(absolutePath);
-      return new FileSystemDisk(absolutePath, watcher, getDeviceNumber(absolutePath) == flushedDevice);
+      return new FileSystemDisk(
+          absolutePath, watcher, getDeviceNumber(absolutePath) == flushedDevice);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create directory=" + directory, e);
     }

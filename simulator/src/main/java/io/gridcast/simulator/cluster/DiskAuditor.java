@@ -35,7 +35,11 @@ final class DiskAuditor {
   /** Assumes a flush of the first {@code writeCount} writes in the device's cache. */
   DiskAuditor(SimulatedReplica replica, long writeCount) {
     this.replica = replica;
-    disk = replica.getDirectory().getFiles().copyDurableContent(DiskDevice.createFaultless(), writeCount);
+    disk =
+        replica
+            .getDirectory()
+            .getFiles()
+            .copyDurableContent(DiskDevice.createFaultless(), writeCount);
   }
 
   /** Returns whether {@code call} claims that something is synced. */

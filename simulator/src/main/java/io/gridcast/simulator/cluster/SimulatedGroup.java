@@ -206,9 +206,16 @@ public final class SimulatedGroup {
     startListener.accept(replica);
   }
 
-  /** The call may count once the first {@code writeCount} writes in the device's cache are durable. */
+  /**
+   * The call may count once the first {@code writeCount} writes in the device's cache are durable.
+   */
   void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
-    replica.getDevice().getCache().runWhenDurable(writeCount, () -> log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call));
+    replica
+        .getDevice()
+        .getCache()
+        .runWhenDurable(
+            writeCount,
+            () -> log.recordCall(replica.getSlot(), replica.getKey(), !replica.isHostile(), call));
     if (call instanceof WormholeCall.Synced synced) {
       log.recordSync(replica.getKey(), synced.index());
     } else if (call instanceof WormholeCall.Vote

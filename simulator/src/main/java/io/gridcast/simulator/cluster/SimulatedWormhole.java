@@ -1,7 +1,7 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.check.Invariant;
+import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;

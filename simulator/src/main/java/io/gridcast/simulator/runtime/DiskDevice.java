@@ -47,8 +47,8 @@ public final class DiskDevice {
 
   /** Fails the shared flushes alone. */
   public void setFlushFailing(boolean isFlushFailing) {
- this.isFlushFailing = isFlushFailing;
-}
+    this.isFlushFailing = isFlushFailing;
+  }
 
   boolean hasSharedFlush() {
     return hasSharedFlush;
@@ -61,8 +61,8 @@ public final class DiskDevice {
       beginOperation();
       checkWriteBack();
       if (isFlushFailing) {
- throw new InjectedIoException("Input/output error");
-}
+        throw new InjectedIoException("Input/output error");
+      }
       cache.persistWrites(writeCount);
     };
   }
@@ -142,7 +142,9 @@ public final class DiskDevice {
     machine.getRunningProcess().blockForDiskRequest(drawSyncNanos());
   }
 
-  /** Charges the CPU time of a direct write. The duration of the next sync includes the device time. */
+  /**
+   * Charges the CPU time of a direct write. The duration of the next sync includes the device time.
+   */
   void blockForDirectWrite() {
     machine.getRunningProcess().blockForDiskRequest(0);
   }

@@ -92,7 +92,9 @@ public final class SimulatedDirectory implements Disk {
     return copyDurableContent(targetDevice, 0);
   }
 
-  /** The same after a flush that covers the first {@code writeCount} writes in the device's cache. */
+  /**
+   * The same after a flush that covers the first {@code writeCount} writes in the device's cache.
+   */
   public SimulatedDirectory copyDurableContent(DiskDevice targetDevice, long writeCount) {
     SimulatedDirectory copy = new SimulatedDirectory(targetDevice);
     durableFiles.forEach(

@@ -1,11 +1,11 @@
 package io.gridcast.simulator.runtime;
 
-import java.util.Objects;
 import io.gridcast.replica.storage.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,8 @@ final class SimulatedFile implements DiskFile {
   private final Content durable = new Content();
   private Content cached;
 
-  /** A write, or a truncation to {@code position} if {@code data} is null.
+  /**
+   * A write, or a truncation to {@code position} if {@code data} is null.
    *
    * @param cacheIndex its index in the {@link DeviceCache}, if a flush makes it durable
    */
@@ -124,16 +125,22 @@ final class SimulatedFile implements DiskFile {
     boolean isOverwrite =
         end <= durable.size
             && unsyncedChanges.stream()
-                .noneMatch(earlier -> earlier.cacheIndex == NEEDS_FILE_SYNC && earlier.overlapsRange(position, end));
+                .noneMatch(
+                    earlier ->
+                        earlier.cacheIndex == NEEDS_FILE_SYNC
+                            && earlier.overlapsRange(position, end));
     unsyncedChanges.add(
         isOverwrite && device.hasSharedFlush()
-            ? new Change(change.position, change.data, device.getCache().addWrite(this::persistCachedWrite))
+            ? new Change(
+                change.position, change.data, device.getCache().addWrite(this::persistCachedWrite))
             : change);
     return true;
   }
 
   private void persistCachedWrite(long cacheIndex) {
-    unsyncedChanges.stream().filter(change -> change.cacheIndex == cacheIndex).forEach(durable::applyChange);
+    unsyncedChanges.stream()
+        .filter(change -> change.cacheIndex == cacheIndex)
+        .forEach(durable::applyChange);
     unsyncedChanges.removeIf(change -> change.cacheIndex == cacheIndex);
   }
 
@@ -171,7 +178,9 @@ final class SimulatedFile implements DiskFile {
   /** Returns a file with what is durable once the device's first {@code writeCount} writes are. */
   SimulatedFile copyDurableContent(DiskDevice targetDevice, long writeCount) {
     Content content = durable.createCopy();
-    unsyncedChanges.stream().filter(change -> change.cacheIndex < writeCount).forEach(content::applyChange);
+    unsyncedChanges.stream()
+        .filter(change -> change.cacheIndex < writeCount)
+        .forEach(content::applyChange);
     return new SimulatedFile(targetDevice, blockBytes, content.bytes);
   }
 

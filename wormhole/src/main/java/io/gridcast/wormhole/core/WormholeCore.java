@@ -69,7 +69,8 @@ public final class WormholeCore {
             ports,
             state,
             outbox,
-            barriers, sharedFlush);
+            barriers,
+            sharedFlush);
     orders = new OperatorOrders(context);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
@@ -136,7 +137,7 @@ public final class WormholeCore {
     long deadlineNanos = orders.sendIfDue(nowNanos); // A new cell's pin precedes its launches.
     long replicaDeadlineNanos = pollReplicas(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, barriers.sendIfDue(nowNanos));
-    deadlineNanos = Math.min(deadlineNanos, sharedFlush.startIfDue(nowNanos));
+    sharedFlush.startIfRequested();
     if (nowNanos >= progressCheckAtNanos) { // The log's timers drive it.
       progressCheckAtNanos = nowNanos + PROGRESS_CHECK_INTERVAL_NANOS;
       replicas.values().forEach(replica -> replica.reportProgress(nowNanos));

@@ -1,16 +1,16 @@
 package io.gridcast.wormhole.process;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
-import java.io.UncheckedIOException;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +36,11 @@ final class ReplicaDirectories {
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
       startErasure(path);
     }
-    flushFile = FileChannel.open(config.replicasDirectory().resolve("flush"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    flushFile =
+        FileChannel.open(
+            config.replicasDirectory().resolve("flush"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
   }
 
   /** Replicas rely on this only where their host has checked that it flushes the whole device. */

@@ -44,7 +44,6 @@ final class SystemPorts implements WormholePorts {
   private final Signer signer;
   private final long machineBootId;
   private final Executor signingWorker;
-  private final Executor flushWorker = EventLoop.startWorker("flush");
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
   private final Map<ReplicaEndpoint, ReplicaSocket> sockets = new HashMap<>();
@@ -146,11 +145,7 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void flushReplicaDevice(Runnable onFlushed) {
-    flushWorker.execute(
-        () -> {
-          supervisor.directories.flushDevice();
-          loop.execute(onFlushed);
-        });
+    loop.submitSync(supervisor.directories::flushDevice, onFlushed);
   }
 
   @Override
