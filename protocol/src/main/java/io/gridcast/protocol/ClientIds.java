@@ -7,6 +7,8 @@ import io.gridcast.wormhole.api.Encoder;
 
 /** The encoding of a {@link ClientId}. */
 public final class ClientIds {
+  static final int BYTES = 1 + Integer.BYTES;
+
   private static final Role[] ROLES = Role.values();
 
   private ClientIds() {}

@@ -24,6 +24,7 @@ public record Event(
     @Nullable ClientId sender,
     byte[] payload)
     implements Encodable {
+  private static final int FIXED_BYTES = 4 * Long.BYTES + 3 + Integer.BYTES;
   private static final Kind[] KINDS = Kind.values();
 
   /** The source of the payload. */
@@ -36,6 +37,10 @@ public record Event(
     MULTICAST,
     /** It is an encoded {@code View}. */
     VIEW
+  }
+
+  public int getEncodedSize() {
+    return FIXED_BYTES + (sender == null ? 0 : ClientIds.BYTES) + topic.length() + payload.length;
   }
 
   public static Event readFrom(Decoder decoder) {

@@ -88,6 +88,11 @@ public sealed interface ReplicaFrame extends Encodable {
   /** The next event of a subscription. */
   record Delivery(StreamId stream, Event event) implements ReplicaFrame {
     @Override
+    public byte[] encode() {
+      return new Encoder(2 + event.getEncodedSize()).put(this).toBytes();
+    }
+
+    @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(3).putEnum(stream).put(event);
     }

@@ -29,6 +29,9 @@ public record Request(
   /** An upper bound on the encoded size of a signed request without its operations. */
   public static final int OVERHEAD_BYTES = 256;
 
+  /** The fields before the operations. An encoder of the exact size makes no copy. */
+  private static final int HEADER_BYTES = 146;
+
   public ClientId getClient() {
     return credential.client();
   }
@@ -60,11 +63,13 @@ public record Request(
 
   @Override
   public byte[] encode() {
-    int maxBytes = OVERHEAD_BYTES;
-    for (Operation operation : operations) {
-      maxBytes += Operation.OVERHEAD_BYTES + operation.payload().length;
+    int count = operations.size();
+    int byteCount = HEADER_BYTES + Varint.getEncodedSize(count);
+    for (int index = 0; index < count; index++) {
+      int length = operations.get(index).payload().length;
+      byteCount += 1 + Varint.getEncodedSize(length) + length;
     }
-    return new Encoder(maxBytes).put(this).toBytes();
+    return new Encoder(byteCount).put(this).toBytes();
   }
 
   @Override

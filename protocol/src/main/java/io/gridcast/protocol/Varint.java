@@ -26,10 +26,15 @@ final class Varint {
     return encoder.putByte((int) rest);
   }
 
+  static int getEncodedSize(long value) {
+    return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+  }
+
   static void writeList(Encoder encoder, List<? extends Encodable> values) {
-    write(encoder, values.size());
-    for (Encodable value : values) {
-      value.writeTo(encoder);
+    int count = values.size();
+    write(encoder, count);
+    for (int index = 0; index < count; index++) {
+      values.get(index).writeTo(encoder);
     }
   }
 
