@@ -8,6 +8,7 @@ import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +29,7 @@ final class GroupStreamChecker {
   private final ViolationLog violations;
 
   /** The applied updates, by log index. */
-  private final List<Call> updates;
+  private final NavigableMap<Long, List<Call>> updatesByIndex = new TreeMap<>();
 
   /** Equal commands can be in one batch, so one content can have several calls. */
   private final Map<EventContent, Deque<Call>> missingUpdates = new LinkedHashMap<>();
@@ -42,8 +43,9 @@ final class GroupStreamChecker {
       Set<Integer> unrecordedSubstations, List<Call> appliedCalls, ViolationLog violations) {
     this.unrecordedSubstations = unrecordedSubstations;
     this.violations = violations;
-    updates = appliedCalls.stream().filter(call -> call.getKind().isStreamed()).toList();
+    List<Call> updates = appliedCalls.stream().filter(call -> call.getKind().isStreamed()).toList();
     for (Call call : updates) {
+      updatesByIndex.computeIfAbsent(call.logIndex(), unused -> new ArrayList<>(1)).add(call);
       EventContent content =
           EventContent.createForUpdate(
               call.invocation().client(), call.logIndex(), call.invocation().checksum());
@@ -78,11 +80,10 @@ final class GroupStreamChecker {
 
   private void checkGap(Delivery gap, long previousLogIndex) {
     long backlogCount =
-        updates.stream()
-            .filter(
-                call ->
-                    call.logIndex() >= previousLogIndex
-                        && call.invocation().sentMicros() < gap.receivedMicros())
+        updatesByIndex.tailMap(previousLogIndex).values().stream()
+            .flatMap(List::stream)
+            .filter(call -> call.invocation().sentMicros() < gap.receivedMicros())
+            .limit(MIN_RETAINED_UPDATE_COUNT + 1L)
             .count();
     if (backlogCount > MIN_RETAINED_UPDATE_COUNT) {
       gapRanges.put(previousLogIndex, Long.MAX_VALUE);
