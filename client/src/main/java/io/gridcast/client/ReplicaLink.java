@@ -17,6 +17,8 @@ final class ReplicaLink {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int MAX_PENALTY_DOUBLINGS = 3;
+
   /** A link that lasted this long resets the backoff. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -33,6 +35,7 @@ final class ReplicaLink {
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long answerDueNanos = Long.MAX_VALUE;
   private long maxSilenceNanos = MIN_SILENCE_NANOS;
+  private int penaltyCount;
   private int digestThreshold;
   private boolean isTimeoutExtended;
 
@@ -139,6 +142,7 @@ final class ReplicaLink {
 
   /**
    * Closes the link, and dials again after the backoff or {@code minDelayNanos}, if that is longer.
+   * Each use of {@code minDelayNanos} doubles the next.
    */
   void close(long minDelayNanos, long nowNanos) {
     if (remoteKey != null && nowNanos - openedAtNanos >= STABLE_NANOS) {
@@ -157,12 +161,17 @@ final class ReplicaLink {
     isTimeoutExtended = false;
     answerDueNanos = Long.MAX_VALUE;
     dialAtNanos =
-        nowNanos + Math.max(minDelayNanos, backoffNanos / 2 + random.nextLong(backoffNanos / 2));
+        nowNanos
+            + Math.max(
+                minDelayNanos << penaltyCount,
+                backoffNanos / 2 + random.nextLong(backoffNanos / 2));
     backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+    penaltyCount = Math.min(penaltyCount + (minDelayNanos > 0 ? 1 : 0), MAX_PENALTY_DOUBLINGS);
   }
 
   /** Forgets the slot's failures and dials at once, since a view has changed its occupant. */
   void resetBackoff(long nowNanos) {
+    penaltyCount = 0;
     backoffNanos = MIN_BACKOFF_NANOS;
     maxSilenceNanos = MIN_SILENCE_NANOS;
     answerDueNanos = Long.MAX_VALUE;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * if they accept it, and too few to exclude it if they do not.
  */
 final class Forge implements Behaviour {
-  /** The rate at which a proposer's needless batches get votes. */
+  /** Too low a rate to be accused of flooding. */
   private static final long REPLAY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int REPLAYS_PER_FORGERY = 60;

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class HostileProposer {
   private static final int MAX_PENDING_BYTES = 4 * Limits.MAX_BATCH_BYTES;
   private static final int MAX_REPLAYS = 64;
 
+  /** After this long, the voters have probably closed a batch as obsolete. */
+  private static final long OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final Attacker attacker;
   private final ArrayDeque<SignedRequest> pendingRequests = new ArrayDeque<>();
   private final ArrayDeque<SignedRequest> pastRequests = new ArrayDeque<>();
@@ -33,8 +37,9 @@ final class HostileProposer {
   private boolean isActive;
   private long lastIndex;
 
-  /** For each batch that has neither committed nor been voided, its recipients. */
-  private final Map<Digest, Integer> recipientMasks = new HashMap<>();
+  private record OpenBatch(int recipientMask, List<SignedRequest> requests, long sentNanos) {}
+
+  private final Map<Digest, OpenBatch> openBatches = new HashMap<>();
 
   HostileProposer(Attacker attacker) {
     this.attacker = attacker;
@@ -51,10 +56,15 @@ final class HostileProposer {
   void onEntry(LogEntry entry) {
     lastIndex = entry.index();
     if (entry instanceof LogEntry.BatchCommitted commit) {
-      recipientMasks.remove(commit.digest());
+      openBatches.remove(commit.digest());
+      openBatches
+          .values()
+          .removeIf(
+              batch ->
+                  batch.requests.get(batch.requests.size() - 1).digest().equals(commit.digest()));
     } else if (entry instanceof LogEntry.ViewCommitted
         || entry instanceof LogEntry.CheckpointCommitted) {
-      recipientMasks.clear();
+      openBatches.clear();
     }
   }
 
@@ -71,9 +81,12 @@ final class HostileProposer {
 
   /** Returns whether the members in {@code recipientMask} would vote for another batch. */
   boolean hasWindow(int recipientMask) {
+    openBatches.values().removeIf(batch -> attacker.getNowNanos() - batch.sentNanos > OPEN_NANOS);
     int correctMask = recipientMask & ~attacker.coalition.slotMask();
     return attacker.view.isMember(attacker.getSlot())
-        && recipientMasks.values().stream().filter(mask -> (mask & correctMask) != 0).count()
+        && openBatches.values().stream()
+                .filter(batch -> (batch.recipientMask & correctMask) != 0)
+                .count()
             < OrderingLimits.MAX_OPEN_BATCHES;
   }
 
@@ -120,15 +133,14 @@ final class HostileProposer {
   Digest sendBatch(AttackKind kind, List<SignedRequest> requests, int recipientMask) {
     // Nobody can check the index, and a higher one makes a batch of the same requests differ.
     EncodedBatch batch =
-        EncodedBatch.createProposal(
-            attacker.getSlot(), lastIndex + recipientMasks.size(), requests);
+        EncodedBatch.createProposal(attacker.getSlot(), lastIndex + openBatches.size(), requests);
     byte[] frame = new PeerFrame.Proposal(batch.bytes()).encode();
     attacker.listPeers(recipientMask).forEach(peer -> attacker.injectFrame(kind, peer, frame));
     attacker
         .ports
         .batchLog()
         .append(batch.digest(), batch.bytes()); // The product applies it from there.
-    recipientMasks.put(batch.digest(), recipientMask);
+    openBatches.put(batch.digest(), new OpenBatch(recipientMask, requests, attacker.getNowNanos()));
     return batch.digest();
   }
 

@@ -8,6 +8,7 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.InvariantViolation;
+import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
@@ -67,6 +68,8 @@ class AttackEffectTest {
     long[] initialCounts =
         IntStream.range(0, Thresholds.SLOT_COUNT).mapToLong(this::countFetches).toArray();
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.EQUIVOCATE));
+    RawClient accomplice = scenario.createRawClient();
+    accomplice.sendRequest(List.of(0), scenario.signUpdate(accomplice, 1, 0));
     group.measureLatencies(300 * Nanos.MILLISECOND);
 
     assertThat(
@@ -85,14 +88,15 @@ class AttackEffectTest {
   }
 
   @Test
-  void membersThatProposeOutOfTurnGetOnlyTheirBudgets() {
+  void membersThatProposeOutOfTurnGetAlmostNoVotes() {
     List<Integer> lastRanks = List.of(5, 6);
     lastRanks.forEach(scenario::rebuildSlot);
     long initialBatchCount = countHostileBatches();
     group.startAttack(lastRanks, Attack.createDefault(AttackKind.FLOOD));
     group.measureLatencies(3 * Nanos.SECOND);
 
-    assertThat(countHostileBatches() - initialBatchCount).isBetween(100L, 2L * (32 + 3 * 20 + 2));
+    assertThat(countHostileBatches() - initialBatchCount).isLessThan(10);
+    assertThat(group.countActions(AttackKind.FLOOD)).isGreaterThan(100);
   }
 
   @Test

@@ -165,7 +165,7 @@ class BrokenVariantTest {
   void scenarioCatchesTruncationOfBatchesWithOpenDirectVotes() throws IOException {
     assertScenarioDoesNotConverge(
         "votersKeepABatchWhoseDirectVoteFollowsAnUnappliedCheckpoint",
-        "io.gridcast.replica.ordering.DirectVoter",
+        "io.gridcast.replica.ordering.Voter",
         "return closedVotes.contains(digest);",
         "return false;");
   }

@@ -103,7 +103,9 @@ class KnownFailureScenarioTest {
     client.sendRequest(List.of(0), request);
     scenario.waitUntil("the first commit", () -> !client.getReplies().isEmpty());
 
-    Digest digest = scenario.injectProposal(6, Faults.ALL_HOSTS, request);
+    Digest digest =
+        scenario.injectProposal(
+            6, Faults.ALL_HOSTS, request, scenario.signUpdate(scenario.createRawClient(6), 1, 0));
     scenario.waitUntil("the second commit", () -> scenario.countCommits(digest) == 1);
     scenario.sendMessages(10);
 

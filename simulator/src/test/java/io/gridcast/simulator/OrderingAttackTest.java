@@ -17,12 +17,15 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Attacks on single rules of the ordering, in simulated time with seed 1. */
 class OrderingAttackTest {
@@ -135,6 +138,26 @@ class OrderingAttackTest {
     // Three members fetch each: 250 a second, and the burst.
     assertThat((group.scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES) - initialFetchCount) / 3)
         .isBetween(100L, 2 * 250L + 180);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"EQUIVOCATE,LIE,1.2", "FORGE,GARBAGE,1.3", "FLOOD,SILENT,2.2"})
+  void attackAddsLittleToTheCpuOfACorrectHost(
+      AttackKind first, AttackKind second, double maxRatio) {
+    AttackedGroup group = new AttackedGroup(true);
+    group.scenario.cell.limitCpu(8, 0);
+    long normalNanos = measureCpuNanos(group);
+    group.startAttack(
+        AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
+
+    assertThat((double) measureCpuNanos(group) / normalNanos).isLessThan(maxRatio);
+  }
+
+  private static long measureCpuNanos(AttackedGroup group) {
+    Machine host = group.scenario.environment.getMachine(4);
+    long initialNanos = host.getCpu().getUsedNanos();
+    group.measureBurst(83, 6 * Nanos.SECOND);
+    return host.getCpu().getUsedNanos() - initialNanos;
   }
 
   @Test

@@ -93,10 +93,7 @@ final class FaultAnalysis {
         fault.kind().isAttack()
             ? struckCount == targetCount && affectedCount > 0
             : affectedCount == targetCount;
-    boolean tookEffect =
-        hasStruck
-            && interruptions.isEmpty()
-            && (fault.kind() != FaultKind.EQUIVOCATE || hasForcedFetch(fault));
+    boolean tookEffect = hasStruck && interruptions.isEmpty();
     List<String> evidence =
         Stream.concat(
                 interruptions.stream(),
@@ -132,15 +129,6 @@ final class FaultAnalysis {
         isAttack || fault.kind() == FaultKind.HOSTILE_CLIENT ? countRejections(fault) : null,
         isAttack ? Double.valueOf(sumMemberSeconds(own)) : null,
         isAttack ? measureExclusionDelays(own).computePercentiles() : null);
-  }
-
-  /** Batches that are shown to different members make the other correct ones fetch. */
-  private boolean hasForcedFetch(Fault fault) {
-    return counters.stream()
-        .filter(
-            replica ->
-                fault.groups().contains(replica.replica().group()) && !isVictim(replica.replica()))
-        .anyMatch(replica -> replica.getValue(ReplicaCounter.FETCHED_BATCHES) > 0);
   }
 
   private long countTargets(Fault fault) {

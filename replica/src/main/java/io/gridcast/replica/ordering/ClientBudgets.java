@@ -44,11 +44,17 @@ final class ClientBudgets {
   private long previousLightNanos = Allowance.NEVER;
 
   void chargeClient(SignedRequest signed, long nowNanos) {
-    chargeRequest(getBudget(signed.request().getClient()).requests, signed, nowNanos);
+    chargeRequest(getBudget(signed.request().getClient()).requests, signed, 1, nowNanos);
   }
 
   void chargeProposer(int slot, SignedRequest signed, long nowNanos) {
-    chargeRequest(getBudget(signed.request().getClient()).proposers[slot], signed, nowNanos);
+    Budget budget = getBudget(signed.request().getClient());
+    boolean isDebtor = budget.requests.getReadyNanos() > nowNanos + OrderingLimits.BURST_NANOS;
+    chargeRequest(
+        budget.proposers[slot],
+        signed,
+        isDebtor ? OrderingLimits.DEBTOR_PRICE_FACTOR : 1,
+        nowNanos);
   }
 
   /** Charges {@code client} for the work of applying and answering one of its requests. */
@@ -108,12 +114,13 @@ final class ClientBudgets {
         > nowNanos - OrderingLimits.CONTENTION_NANOS;
   }
 
-  private void chargeRequest(Allowance allowance, SignedRequest signed, long nowNanos) {
+  private void chargeRequest(Allowance allowance, SignedRequest signed, int factor, long nowNanos) {
     boolean isContended = isContended(signed.request().getClient(), nowNanos);
     allowance.charge(
-        isContended && allowance.isPenalized(nowNanos)
-            ? RequestCosts.getPenalizedCostNanos(signed)
-            : RequestCosts.getCostNanos(signed, isContended),
+        factor
+            * (isContended && allowance.isPenalized(nowNanos)
+                ? RequestCosts.getPenalizedCostNanos(signed)
+                : RequestCosts.getCostNanos(signed, isContended)),
         nowNanos);
   }
 

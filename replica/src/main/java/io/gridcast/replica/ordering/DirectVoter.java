@@ -4,9 +4,6 @@ import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
-import io.gridcast.wormhole.api.Digest;
-import java.util.HashSet;
-import java.util.Set;
 
 /**
  * Votes for a request as a batch of its own. No proposer can delay it, and its signature needs no
@@ -16,9 +13,6 @@ final class DirectVoter {
   private final ReplicaContext context;
   private final Sessions sessions;
   private final Voter voter;
-
-  /** Votes for requests that are no longer pending. They may commit until they are voided. */
-  private final Set<Digest> closedVotes = new HashSet<>();
 
   private int closedVoteBytes;
   private int openVoteCount;
@@ -58,18 +52,14 @@ final class DirectVoter {
   /** Frees the room of a request that leaves the pool. */
   void closeVote(PendingRequest pending) {
     if (pending.vote == Vote.OPEN) {
-      closedVotes.add(pending.signed.digest());
+      voter.closeVote(pending.signed.digest());
       closedVoteBytes += pending.getByteCount();
       setVote(pending, Vote.NONE);
     }
   }
 
-  boolean hasClosedVote(Digest digest) {
-    return closedVotes.contains(digest);
-  }
-
   void handleVoid() {
-    closedVotes.clear();
+
     closedVoteBytes = 0;
   }
 

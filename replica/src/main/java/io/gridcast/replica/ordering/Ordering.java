@@ -66,9 +66,10 @@ public final class Ordering {
             pool,
             budgets,
             new ProposalValidator(pool, sessions, authenticator),
+            schedule,
             voter);
     selector = new BatchSelector(context, pool, budgets, sessions);
-    proposer = new Proposer(context, peers, schedule, selector, voter);
+    proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
   }
 
   /** Returns whether more requests may be read from the {@code linkCount} links of a client. */
@@ -152,7 +153,8 @@ public final class Ordering {
       budgets.chargeClient(unchargedRequests.remove(), commitNanos);
     }
     if (!batch.isDirect()) {
-      proposalVoter.chargeProposal(batch, answeredCount == 0, commitNanos);
+      proposalVoter.addLateCredit(batch.proposer());
+      proposalVoter.chargeProposal(batch, commitNanos);
     }
     if (answeredCount < batch.requests().size()) {
       batch.requests().forEach(signed -> retryIfUnanswered(signed, batch, nowNanos));
@@ -201,7 +203,7 @@ public final class Ordering {
   /** Returns whether a vote for {@code digest} may still commit, so that its batch must be kept. */
   public boolean hasOpenVote(Digest digest) {
     return pool.findRequest(digest) != null
-        || directVoter.hasClosedVote(digest)
+        || voter.hasClosedVote(digest)
         || proposalVoter.isOpen(digest)
         || proposer.isOpen(digest);
   }
@@ -266,7 +268,7 @@ public final class Ordering {
 
   /** Queues {@code pending} for a proposal if it is this member's turn by the current delays. */
   private void takeTurn(PendingRequest pending, long backlogStartNanos, long nowNanos) {
-    long turnNanos = schedule.getTurnNanos(pending, schedule.getRank(pending, nowNanos));
+    long turnNanos = schedule.getOwnTurnNanos(pending, nowNanos);
     if (turnNanos > nowNanos) {
       pool.setState(pending, State.SCHEDULED, turnNanos);
     } else if (turnNanos > Math.max(pending.startNanos, backlogStartNanos)) {

@@ -33,9 +33,6 @@ public final class OrderingLimits {
   /** At this pace 7 proposers use about a third of a voter's budget at its wormhole. */
   static final long BATCH_INTERVAL_NANOS = 5 * MILLISECOND;
 
-  /** Each batch costs every host a sync, so those that apply nothing get this slower pace. */
-  static final long NEEDLESS_BATCH_INTERVAL_NANOS = 50 * MILLISECOND;
-
   /** One proposer's batches at a voter, which may read them before the commits of a full window. */
   static final int MAX_BUFFERED_BATCHES = 2 * MAX_OPEN_BATCHES;
 
@@ -49,6 +46,9 @@ public final class OrderingLimits {
 
   /** What one client's requests may cost in one batch. It bounds how long they hold up others. */
   static final long MAX_BATCH_SHARE_NANOS = 20 * MILLISECOND;
+
+  /** Multiplies a proposer's price for a client that is deep in debt, as accomplices become. */
+  static final int DEBTOR_PRICE_FACTOR = 8;
 
   /** How long one light request raises the prices for other clients. */
   static final long CONTENTION_NANOS = 2000 * MILLISECOND;

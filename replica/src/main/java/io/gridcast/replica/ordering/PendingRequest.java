@@ -66,6 +66,7 @@ final class PendingRequest {
     this.queue = queue;
     this.number = number;
     this.arrivalNanos = nowNanos;
+    this.startNanos = nowNanos;
     this.isSoleRecipient = isSoleRecipient;
     // The hosts keep a roster update with its signature, which a direct batch lacks.
     vote =

@@ -2,6 +2,7 @@ package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.peers.Peers;
@@ -13,11 +14,14 @@ import java.util.concurrent.TimeUnit;
  * this member's own commit times: a peer could inflate those of its proposals, and hide in them.
  */
 final class ProposalSchedule {
-  /** From a request's admission to the commit of its direct batch. */
-  final DelayEstimate directTime = new DelayEstimate();
+  /**
+   * From a request's admission to the commit of its direct batch. It falls slowly, since the
+   * requests of one sync commit together, the youngest last.
+   */
+  final DelayEstimate directTime = new DelayEstimate(32);
 
   /** From this member's turn to the commit of its proposal. */
-  final DelayEstimate proposalTime = new DelayEstimate();
+  final DelayEstimate proposalTime = new DelayEstimate(4);
 
   private final ReplicaContext context;
   private final Peers peers;
@@ -68,27 +72,36 @@ final class ProposalSchedule {
     return pending.startNanos + (isDirect(pending) ? getTimeoutNanos(directTime) : 0);
   }
 
-  /** Returns when the turn of the member that has {@code rank} starts. */
-  long getTurnNanos(PendingRequest pending, int rank) {
-    long turnNanos = Math.max(hedgeDelayNanos, 2 * getLocalNanos(proposalTime));
-    // At most f ranks withhold a request, so the later ones back off exponentially.
+  /** Returns when this member's turn starts. */
+  long getOwnTurnNanos(PendingRequest pending, long nowNanos) {
     return getFirstTurnNanos(pending)
-        + ((1L << rank) / 2) * turnNanos
+        + getHedgeNanos(pending, context.getSlot(), nowNanos)
         + (pending.isCarried ? proposalTime.getNanos() : 0);
   }
 
-  /** Returns how many members are expected to propose {@code pending} before this one. */
-  int getRank(PendingRequest pending, long nowNanos) {
+  /** Returns from when {@code slot} may propose {@code pending}, by half of this member's hedge. */
+  long getPeerTurnNanos(PendingRequest pending, int slot, long nowNanos) {
+    return getFirstTurnNanos(pending) + getHedgeNanos(pending, slot, nowNanos) / 2;
+  }
+
+  /** Returns how long a proposal waits for the client's own copy of {@code signed}. */
+  long getCopyWaitNanos(SignedRequest signed) {
+    return RequestCosts.isLight(signed) ? hedgeDelayNanos + getLocalNanos(directTime) : 0;
+  }
+
+  /** Returns how long {@code slot} leaves {@code pending} to the members that rank before it. */
+  long getHedgeNanos(PendingRequest pending, int slot, long nowNanos) {
     Request request = pending.signed.request();
-    if (pending.isSoleRecipient || ProposerOrder.getSlot(request, 0) == context.getSlot()) {
+    if (pending.isSoleRecipient || ProposerOrder.getSlot(request, 0) == slot) {
       return 0;
     }
-    int expectedSlots = getExpectedSlots(nowNanos);
+    int expectedSlots = getExpectedSlots(nowNanos) | 1 << context.getSlot();
     int rank = 0;
-    for (int index = 0; ProposerOrder.getSlot(request, index) != context.getSlot(); index++) {
+    for (int index = 0; ProposerOrder.getSlot(request, index) != slot; index++) {
       rank += (expectedSlots >> ProposerOrder.getSlot(request, index)) & 1;
     }
-    return rank;
+    // At most f ranks withhold a request, so the later ones back off exponentially.
+    return ((1L << rank) / 2) * Math.max(hedgeDelayNanos, 2 * getLocalNanos(proposalTime));
   }
 
   /**

@@ -56,22 +56,17 @@ final class ProposalValidator {
     return true;
   }
 
-  /** Returns from when {@code batch} holds a request that no other batch is about to apply. */
-  long getNeededNanos(Batch batch) {
-    long neededNanos = Long.MAX_VALUE;
+  /** Returns whether {@code batch} holds no request that can still apply. */
+  boolean isObsolete(Batch batch) {
     for (SignedRequest signed : batch.requests()) {
-      PendingRequest pending = pool.findRequest(signed.digest());
-      if (pending != null && (pending.isCarried || pending.vote == PendingRequest.Vote.OPEN)) {
-        neededNanos =
-            Math.min(neededNanos, pending.startNanos + OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS);
-      } else if (canApply(signed)) {
-        return Long.MIN_VALUE;
+      if (canApply(signed)) {
+        return false;
       }
     }
-    return neededNanos;
+    return true;
   }
 
-  private boolean canApply(SignedRequest signed) {
+  boolean canApply(SignedRequest signed) {
     return sessions.getSequenceStatus(signed.request()).canApply();
   }
 }

@@ -16,17 +16,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers the peers' proposals, and votes for the valid ones within each proposer's allowances.
- * Every member charges those when a proposal commits, so it gains a proposer nothing to show its
- * batches to different members.
+ * Buffers the peers' proposals, and votes for the valid ones in their proposer's turn and within
+ * its allowances. Every member charges those when a proposal commits, so it gains a proposer
+ * nothing to show its batches to different members.
  */
 final class ProposalVoter {
   /** A proposal that has neither committed nor been voided. */
   private static final class Proposal {
     final EncodedBatch encoded;
+    final long arrivalNanos;
     boolean isVoted;
 
-    Proposal(EncodedBatch encoded) {
+    Proposal(EncodedBatch encoded, long arrivalNanos) {
+      this.arrivalNanos = arrivalNanos;
       this.encoded = encoded;
     }
   }
@@ -35,13 +37,14 @@ final class ProposalVoter {
   private static final class Source {
     final List<Proposal> proposals = new ArrayList<>();
     final Allowance batches = new Allowance();
-    final Allowance needlessBatches = new Allowance();
 
     /** How many proposals may still arrive after their commit or their void without a charge. */
     long lateProposalCredit;
 
     /** The incarnation that sent {@code proposals}. */
     long incarnation;
+
+    long lastObsoleteNanos = Allowance.NEVER;
   }
 
   private final ReplicaContext context;
@@ -49,6 +52,7 @@ final class ProposalVoter {
   private final RequestPool pool;
   private final ClientBudgets budgets;
   private final ProposalValidator validator;
+  private final ProposalSchedule schedule;
   private final Voter voter;
   private final Source[] sources = new Source[Thresholds.SLOT_COUNT];
   private final Map<Digest, Proposal> proposals = new HashMap<>();
@@ -59,7 +63,9 @@ final class ProposalVoter {
       RequestPool pool,
       ClientBudgets budgets,
       ProposalValidator validator,
+      ProposalSchedule schedule,
       Voter voter) {
+    this.schedule = schedule;
     this.context = context;
     this.peers = peers;
     this.pool = pool;
@@ -77,7 +83,7 @@ final class ProposalVoter {
       if (batch == null) {
         peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
       } else if (!voter.isVoided(batch)) {
-        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest));
+        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest), nowNanos);
         proposals.put(digest, proposal);
         source.proposals.add(proposal);
         source.incarnation = getIncarnation(slot);
@@ -129,14 +135,18 @@ final class ProposalVoter {
     }
   }
 
-  /** Charges the proposer, which may be this member, for a batch that has been applied. */
-  void chargeProposal(Batch batch, boolean isNeedless, long commitNanos) {
+  /** Notes an applied batch of {@code slot}, whose proposal may still be on its way. */
+  void addLateCredit(int slot) {
+    sources[slot].lateProposalCredit++;
+  }
+
+  /** Charges the proposer, which may be this member, for a batch that is applied or obsolete. */
+  void chargeProposal(Batch batch, long commitNanos) {
     Source source = sources[batch.proposer()];
-    source.lateProposalCredit++;
+
     // Below a correct proposer's pace, so that it never accumulates a debt.
     source.batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS * 4 / 5, commitNanos);
-    source.needlessBatches.charge(
-        isNeedless ? OrderingLimits.NEEDLESS_BATCH_INTERVAL_NANOS : 0, commitNanos);
+
     for (SignedRequest signed : batch.requests()) {
       budgets.chargeProposer(batch.proposer(), signed, commitNanos);
     }
@@ -148,7 +158,7 @@ final class ProposalVoter {
       // Only the oldest get votes, which bounds the votes for batches that never commit.
       for (int index = 0; index < Math.min(buffered.size(), OrderingLimits.MAX_OPEN_BATCHES); ) {
         Proposal proposal = buffered.get(index);
-        if (proposal.isVoted || offerProposal(proposal, nowNanos)) {
+        if (offerProposal(proposal, nowNanos)) {
           index++;
         } else {
           removeProposal(proposal);
@@ -157,11 +167,22 @@ final class ProposalVoter {
     }
   }
 
-  /** Votes for {@code proposal} unless it must wait. Returns false if it never gets a vote. */
+  /** Votes for {@code proposal} unless it must wait. Returns false if it is closed. */
   private boolean offerProposal(Proposal proposal, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
-        || !context.isDue(getVoteNanos(proposal, nowNanos), nowNanos)) {
+        || (!proposal.isVoted && !context.isDue(getReadyNanos(proposal), nowNanos))) {
+      return true;
+    }
+    if (validator.isObsolete(batch)) {
+      if (proposal.isVoted) {
+        voter.closeVote(proposal.encoded.digest());
+      }
+      chargeProposal(batch, nowNanos);
+      sources[batch.proposer()].lastObsoleteNanos = nowNanos;
+      return false;
+    }
+    if (proposal.isVoted || !isInTurn(proposal, nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -184,7 +205,7 @@ final class ProposalVoter {
   }
 
   /** Returns when the proposer is within the allowances that {@code proposal} needs. */
-  private long getVoteNanos(Proposal proposal, long nowNanos) {
+  private long getReadyNanos(Proposal proposal) {
     Batch batch = proposal.encoded.batch();
     Source source = sources[batch.proposer()];
     long readyNanos = source.batches.getReadyNanos();
@@ -194,14 +215,33 @@ final class ProposalVoter {
               readyNanos,
               budgets.getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
     }
-    long needlessNanos = source.needlessBatches.getReadyNanos();
-    if (needlessNanos > nowNanos) {
-      needlessNanos = Math.min(needlessNanos, validator.getNeededNanos(batch));
-    }
+
     // A proposer in debt gets one batch at a time, and not a whole window.
     boolean isOldest = proposal.equals(source.proposals.get(0));
-    return Math.max(
-        readyNanos - (isOldest ? OrderingLimits.VOTER_TOLERANCE_NANOS : 0), needlessNanos);
+    return readyNanos - (isOldest ? OrderingLimits.VOTER_TOLERANCE_NANOS : 0);
+  }
+
+  /** A batch out of turn would cost a sync, and normally becomes obsolete while it waits. */
+  private boolean isInTurn(Proposal proposal, long nowNanos) {
+    Batch batch = proposal.encoded.batch();
+    // It may be outrunning the clients' own copies of their requests.
+    boolean isSuspect =
+        sources[batch.proposer()].lastObsoleteNanos > nowNanos - OrderingLimits.MAX_DELAY_NANOS;
+    long turnNanos = Long.MAX_VALUE;
+    for (int index = 0; index < batch.requests().size() && turnNanos > nowNanos; index++) {
+      SignedRequest signed = batch.requests().get(index);
+      PendingRequest pending = pool.findRequest(signed.digest());
+      if (pending != null) {
+        turnNanos =
+            Math.min(turnNanos, schedule.getPeerTurnNanos(pending, batch.proposer(), nowNanos));
+      } else if (validator.canApply(signed)) {
+        turnNanos =
+            Math.min(
+                turnNanos,
+                proposal.arrivalNanos + (isSuspect ? schedule.getCopyWaitNanos(signed) : 0));
+      }
+    }
+    return context.isDue(turnNanos, nowNanos);
   }
 
   private void removeProposal(Proposal proposal) {

@@ -8,12 +8,16 @@ import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.TokenBucket;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Puts the requests that are due in batches, and sends each until it commits or is voided. */
+/**
+ * Puts the requests that are due in batches, and sends each until it commits, is voided or is
+ * obsolete.
+ */
 final class Proposer {
   /** {@code dueNanos} is when its first request fell due. */
   private record OpenBatch(
@@ -28,6 +32,7 @@ final class Proposer {
   private final ProposalSchedule schedule;
   private final BatchSelector selector;
   private final Voter voter;
+  private final ProposalVoter proposalVoter;
   private final TokenBucket resendBudget;
   private final Map<Digest, OpenBatch> openBatches = new LinkedHashMap<>();
   private int openBytes;
@@ -40,7 +45,9 @@ final class Proposer {
       Peers peers,
       ProposalSchedule schedule,
       BatchSelector selector,
-      Voter voter) {
+      Voter voter,
+      ProposalVoter proposalVoter) {
+    this.proposalVoter = proposalVoter;
     this.context = context;
     this.peers = peers;
     this.schedule = schedule;
@@ -54,7 +61,7 @@ final class Proposer {
   }
 
   boolean awaitsCommit() {
-    return openBatches.values().stream().anyMatch(OpenBatch::hasPendingRequest);
+    return !openBatches.isEmpty();
   }
 
   /** Closes the batch that has committed, and returns it if it is this member's. */
@@ -65,9 +72,7 @@ final class Proposer {
     }
     openBytes -= batch.frame.length;
     restartResendTimer(nowNanos);
-    if (batch.hasPendingRequest()) { // Voters may hold back a needless batch, which is not load.
-      schedule.proposalTime.addSample(nowNanos - batch.dueNanos);
-    }
+    schedule.proposalTime.addSample(nowNanos - batch.dueNanos);
     return batch.encoded;
   }
 
@@ -80,6 +85,10 @@ final class Proposer {
   }
 
   void proposeBatches(long nowNanos) {
+    if (!openBatches.isEmpty()) {
+      closeObsoleteBatches(nowNanos);
+    }
+
     // The byte limit leaves a voter's buffer room for batches whose commits it has not read.
     while (selector.hasRequests()
         && openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
@@ -92,6 +101,18 @@ final class Proposer {
     }
     if (!openBatches.isEmpty()) {
       resendBatches(nowNanos);
+    }
+  }
+
+  private void closeObsoleteBatches(long nowNanos) {
+    for (Iterator<OpenBatch> batches = openBatches.values().iterator(); batches.hasNext(); ) {
+      OpenBatch batch = batches.next();
+      if (!batch.hasPendingRequest()) {
+        batches.remove();
+        openBytes -= batch.frame.length;
+        voter.closeVote(batch.encoded.digest());
+        proposalVoter.chargeProposal(batch.encoded.batch(), nowNanos); // As its peers do.
+      }
     }
   }
 
@@ -113,7 +134,7 @@ final class Proposer {
     voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
     if (selection.requests().stream()
-        .allMatch(pending -> schedule.getRank(pending, nowNanos) > 0)) {
+        .allMatch(pending -> schedule.getHedgeNanos(pending, context.getSlot(), nowNanos) > 0)) {
       context.getCounters().increment(ReplicaCounter.HEDGED_BATCHES);
     }
     // Slow commits space the batches, so that they grow under load. A full one cannot grow.

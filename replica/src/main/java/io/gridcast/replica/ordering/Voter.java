@@ -7,13 +7,19 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Casts this member's votes, for direct batches and proposals alike. */
 final class Voter {
   private final ReplicaContext context;
   private final ReplicaPorts ports;
   private final List<WormholeCall.Vote> unsentVotes = new ArrayList<>();
+
+  /** Votes for batches that can no longer apply. They may commit until they are voided. */
+  private final Set<Digest> closedVotes = new HashSet<>();
+
   private long checkpointIndex;
   private long lastIndex;
   private long voidIndex;
@@ -32,8 +38,17 @@ final class Voter {
       return false;
     }
     voidIndex = entry.index();
+    closedVotes.clear();
     unsentVotes.clear();
     return true;
+  }
+
+  void closeVote(Digest digest) {
+    closedVotes.add(digest);
+  }
+
+  boolean hasClosedVote(Digest digest) {
+    return closedVotes.contains(digest);
   }
 
   long getLastIndex() {

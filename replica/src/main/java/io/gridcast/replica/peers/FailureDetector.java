@@ -71,7 +71,7 @@ final class FailureDetector {
       }
       if (peer.faultReason != null) {
         accuse(peer, peer.faultReason);
-      } else if (peer.floodTickCount >= FLOOD_TICKS) {
+      } else if (isFlooding(peer)) {
         accuse(peer, AccusationReason.FLOODING);
       } else if (Math.min(peer.slowTickCount, peer.silentTickCount)
           >= Math.max(SILENT_TICKS, peer.extendedTimeoutTicks)) {
@@ -88,6 +88,10 @@ final class FailureDetector {
       }
       sendPing(peer, nowNanos);
     }
+  }
+
+  static boolean isFlooding(Peer peer) {
+    return peer.floodTickCount >= FLOOD_TICKS;
   }
 
   /** Returns whether {@code peer} has done more than fail to answer. */

@@ -25,9 +25,15 @@ public final class Peers implements LinkListener {
   /** A peer that reads slowly misses proposals beyond this, and fetches them later. */
   private static final int MAX_QUEUED_BYTES = 4 * Limits.MAX_BATCH_BYTES;
 
-  private static final int FRAME_COST_MICROS = 10;
-  private static final int READ_COST_MICROS = 30;
+  /** A lone frame costs a wake-up with cold caches. */
+  private static final int FRAME_COST_MICROS = 40;
+
+  private static final int FETCH_OVERHEAD_BYTES = 10_000;
   private static final int BYTES_PER_MICRO = 1000;
+
+  /** A peer that is accused of flooding pays this multiple, so it is hardly read until it stops. */
+  private static final int FLOODER_PRICE_FACTOR = 20;
+
   private static final long MIN_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_REDIAL_DOUBLINGS = 6;
 
@@ -93,7 +99,7 @@ public final class Peers implements LinkListener {
   /** Adopts an accepted link if its key is that of {@code slot} in the newest view. */
   public boolean adoptLink(Link link, int slot, long nowNanos) {
     Peer peer = findPeer(slot, link.getRemoteKey());
-    if (peer == null || slot < context.getSlot()) {
+    if (peer == null || peer.faultReason != null || slot < context.getSlot()) {
       return false;
     }
     peer.closeLink();
@@ -110,7 +116,9 @@ public final class Peers implements LinkListener {
   public void maintainLinks(long nowNanos) {
     for (Peer peer : peers) {
       if (peer.link == null) {
-        if (peer.slot < context.getSlot() && context.isDue(peer.nextDialNanos, nowNanos)) {
+        if (peer.slot < context.getSlot()
+            && peer.faultReason == null
+            && context.isDue(peer.nextDialNanos, nowNanos)) {
           peer.link =
               context
                   .getPorts()
@@ -133,6 +141,10 @@ public final class Peers implements LinkListener {
   }
 
   public void runTick(long nowNanos) {
+    for (Peer peer : peers) {
+      // A reachable member fetches a batch at its commit, so old credit would only serve a flood.
+      peer.fetchCredit /= detector.isResponsive(peer, nowNanos) ? 2 : 1;
+    }
     detector.runTick(peers, nowNanos);
     restrictHosts();
   }
@@ -166,7 +178,8 @@ public final class Peers implements LinkListener {
   }
 
   public boolean areAllConnected() {
-    return peers.stream().allMatch(peer -> peer.isOpen || peer.isSuccessor);
+    return peers.stream()
+        .allMatch(peer -> peer.isOpen || peer.isSuccessor || peer.faultReason != null);
   }
 
   public boolean isFaulty(int slot) {
@@ -174,19 +187,17 @@ public final class Peers implements LinkListener {
     return peer != null && peer.faultReason != null;
   }
 
-  /** Records that {@code slot} did what no correct replica does. It is accused until it is gone. */
+  /**
+   * Records that {@code slot} did what no correct replica does. It is accused, and has no link,
+   * until it is gone.
+   */
   public void markFaulty(int slot, AccusationReason reason, ReplicaCounter counter) {
     context.getCounters().increment(counter);
     Peer peer = findPeer(slot);
     if (peer != null && peer.faultReason == null) {
       peer.faultReason = reason;
-      detector.accuse(peer, reason);
-    }
-  }
-
-  public void accuse(int slot, AccusationReason reason) {
-    Peer peer = findPeer(slot);
-    if (peer != null) {
+      peer.closeLink();
+      restrictHosts();
       detector.accuse(peer, reason);
     }
   }
@@ -199,7 +210,9 @@ public final class Peers implements LinkListener {
     if (peer == null || peer.link == null) {
       return;
     }
-    peer.wasteBudget.take(getWasteMicros(byteCount), nowNanos);
+    peer.wasteBudget.take(
+        (FailureDetector.isFlooding(peer) ? FLOODER_PRICE_FACTOR : 1) * getWasteMicros(byteCount),
+        nowNanos);
     if (peer.wasteBudget.getWaitNanos(0, nowNanos) > 0 && !peer.isThrottled) {
       peer.isThrottled = true;
       peer.wasThrottledInTick = true;
@@ -221,10 +234,11 @@ public final class Peers implements LinkListener {
   public void chargeFetch(int slot, int byteCount, long nowNanos) {
     Peer peer = findPeer(slot);
     if (peer != null) {
-      peer.fetchBudget.take(byteCount + FRAME_COST_MICROS * BYTES_PER_MICRO, nowNanos);
-      if (peer.isMemberOf(context.getView()) && peer.fetchCredit-- <= 0) {
+      peer.fetchBudget.take(byteCount + FETCH_OVERHEAD_BYTES, nowNanos);
+      if (peer.isMemberOf(context.getView())
+          && (peer.fetchCredit-- <= 0 || FailureDetector.isFlooding(peer))) {
         peer.fetchCredit = 0;
-        chargeUnproductiveFrame(slot, READ_COST_MICROS * BYTES_PER_MICRO, nowNanos);
+        chargeUnproductiveFrame(slot, 0, nowNanos);
       }
     }
   }
