@@ -3,14 +3,21 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.storage.Disk;
+import io.gridcast.simulator.check.CheckingStateMachine;
+import io.gridcast.simulator.check.HistoryChecker;
+import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.AccusationReason;
@@ -54,6 +61,50 @@ class ResourceScenarioTest {
 
     assertThat(sender.getReplies()).hasSize(4);
     assertThat(siblings).flatMap(RawClient::getReplies).hasSize(linksClaimTheSession ? 1 : 0);
+  }
+
+  /** Each reply costs about 38 ms of an allowance whose burst is 400 ms. */
+  @Test
+  void manySessionsDoNotMultiplyTheBurstOfWorkOfTheirClient() {
+    Scenario scenario = new Scenario();
+    RawClient first = scenario.createRawClient();
+    scenario.group.getHistory().addHostileClient(first.getId());
+    List<RawClient> sessions = Stream.generate(first::createSibling).limit(30).toList();
+    byte[] frame = new ClientFrame.DigestThreshold(ClientFrame.DigestThreshold.NONE).encode();
+    sessions.forEach(client -> Faults.ALL_HOSTS.forEach(slot -> client.sendFrame(slot, frame)));
+    scenario.runTraffic(83, Nanos.SECOND);
+    Operation query =
+        scenario
+            .group
+            .getHistory()
+            .createSubmission(
+                new HistoryChecker.Sender(first.getId(), 1),
+                Operation.Kind.QUERY,
+                TestMessage.Action.PUT,
+                CheckingStateMachine.LARGE_RESULT_KEY,
+                new byte[0])
+            .getOperation();
+
+    for (int index = 0; index < sessions.size(); index++) {
+      for (int sequence = 1; sequence <= Limits.SESSION_WINDOW; sequence++) {
+        sessions
+            .get(index)
+            .sendRequest(Faults.ALL_HOSTS, first.signRequest(index + 1, sequence, query));
+      }
+    }
+    scenario.runTraffic(83, 200 * Nanos.MILLISECOND);
+
+    assertThat(countAnsweredRequests(sessions)).isBetween(10L, 32L);
+    scenario.runTraffic(83, 6 * Nanos.SECOND);
+    assertThat(countAnsweredRequests(sessions)).isEqualTo(120);
+  }
+
+  private static long countAnsweredRequests(List<RawClient> clients) {
+    return clients.stream()
+        .flatMap(client -> client.getReplies().stream())
+        .map(ReplicaFrame.Reply::requestId)
+        .distinct()
+        .count();
   }
 
   @Test

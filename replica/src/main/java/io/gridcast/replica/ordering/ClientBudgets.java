@@ -23,10 +23,15 @@ final class ClientBudgets {
     final Allowance work = new Allowance();
 
     final Allowance[] proposers = new Allowance[Thresholds.SLOT_COUNT];
-    long lastWorkCostNanos;
+    long maxWorkCostNanos;
 
     Budget() {
       Arrays.setAll(proposers, slot -> new Allowance());
+    }
+
+    /** While expensive work is not paid for, the same is expected again, also after cheap work. */
+    long estimateWorkCostNanos(long nowNanos) {
+      return Math.min(maxWorkCostNanos, work.getUnpaidNanos(nowNanos));
     }
 
     boolean isIdle(long nowNanos) {
@@ -57,12 +62,16 @@ final class ClientBudgets {
         nowNanos);
   }
 
-  /** Charges {@code client} for the work of applying and answering one of its requests. */
-  void chargeWork(ClientId client, long workNanos, long nowNanos) {
+  /**
+   * Charges the work of applying and answering one request. Returns the end of the debt for work.
+   */
+  long chargeWork(ClientId client, long workNanos, long nowNanos) {
     Budget budget = getBudget(client);
-    budget.lastWorkCostNanos =
+    long costNanos =
         RequestCosts.getWorkCostNanos(client, workNanos, isContended(client, nowNanos));
-    budget.work.charge(budget.lastWorkCostNanos, nowNanos);
+    budget.maxWorkCostNanos = Math.max(costNanos, budget.estimateWorkCostNanos(nowNanos));
+    budget.work.charge(costNanos, nowNanos);
+    return budget.work.getReadyNanos();
   }
 
   /** Suspends a client that has sent a wrong signature on its own link. No correct client does. */
@@ -83,16 +92,13 @@ final class ClientBudgets {
     return getBudget(client).proposers[slot].getReadyNanos();
   }
 
-  /**
-   * Returns what {@code signed} takes of its client's share of a batch. While the last work is not
-   * paid for, the same is expected again.
-   */
+  /** Returns what {@code signed} takes of its client's share of a batch. */
   long estimateShareNanos(SignedRequest signed, long nowNanos) {
     ClientId client = signed.request().getClient();
     Budget budget = getBudget(client);
     return Math.max(
         RequestCosts.getCostNanos(signed, isContended(client, nowNanos)),
-        Math.min(budget.lastWorkCostNanos, budget.work.getUnpaidNanos(nowNanos)));
+        budget.estimateWorkCostNanos(nowNanos));
   }
 
   void recordAnswered(SignedRequest signed, long nowNanos) {

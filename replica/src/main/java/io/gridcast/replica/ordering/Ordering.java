@@ -125,7 +125,17 @@ public final class Ordering {
 
   /** Delays {@code client}'s next requests by the work that applying its last one took. */
   public void chargeWork(ClientId client, long workNanos, long nowNanos) {
-    budgets.chargeWork(client, workNanos, nowNanos);
+    long readyNanos = budgets.chargeWork(client, workNanos, nowNanos);
+    if (readyNanos <= nowNanos) {
+      return;
+    }
+    // Work is known only afterwards, so all of its sessions' windows may be admitted already.
+    for (PendingRequest pending : pool.getRequests(client)) {
+      if (pending.state == State.SCHEDULED || pending.state == State.DUE) {
+        selector.removeRequest(pending);
+        pool.setState(pending, State.DELAYED, readyNanos);
+      }
+    }
   }
 
   /** Removes an answered request. Returns how long it was pending, or -1 if it was not. */
@@ -133,9 +143,7 @@ public final class Ordering {
     answeredCount++;
     budgets.recordAnswered(signed, nowNanos);
     PendingRequest pending = pool.findConflicting(signed);
-    if (pending == null
-        || pending.state == State.DELAYED
-        || !pending.signed.digest().equals(signed.digest())) {
+    if (pending == null || !pending.isCharged || !pending.signed.digest().equals(signed.digest())) {
       unchargedRequests.add(signed);
     }
     if (pending != null) {
@@ -239,7 +247,10 @@ public final class Ordering {
   private void admitRequest(PendingRequest pending, long nowNanos) {
     long readyNanos = budgets.getReadyNanos(pending.queue.client);
     if (readyNanos <= nowNanos) {
-      budgets.chargeClient(pending.signed, nowNanos);
+      if (!pending.isCharged) {
+        pending.isCharged = true;
+        budgets.chargeClient(pending.signed, nowNanos);
+      }
       scheduleRequest(pending, nowNanos);
     } else if (pending.timerNanos <= nowNanos || pending.timerNanos == Long.MAX_VALUE) {
       pool.setState(pending, State.DELAYED, readyNanos);

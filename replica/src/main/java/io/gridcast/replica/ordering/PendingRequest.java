@@ -56,6 +56,9 @@ final class PendingRequest {
   /** Whether this member has voted for a peer's proposal of it. */
   boolean isCarried;
 
+  /** Whether its client has paid for it. It may be DELAYED again afterwards. */
+  boolean isCharged;
+
   PendingRequest(
       SignedRequest signed,
       ClientQueue queue,
