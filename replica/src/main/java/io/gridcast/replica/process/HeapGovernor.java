@@ -14,6 +14,9 @@ final class HeapGovernor {
   private static final long SOFT_ALLOWANCE_BYTES = 24L << 20;
   private static final long HARD_ALLOWANCE_BYTES = 192L << 20;
 
+  /** Added unscaled. A member that promotes the usual 40 KB/s is rebuilt before it collects. */
+  private static final long BASE_ALLOWANCE_BYTES = 48L << 20;
+
   /** A full collection pauses ordering, so frequent ones would reach the 99th percentile. */
   private static final long SOFT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -63,18 +66,20 @@ final class HeapGovernor {
     if (hasJoiner) {
       postponedUntilNanos = nowNanos + (long) (scale * REBUILD_DELAY_NANOS);
     }
-    if (usedBytes.getAsLong() > 2 * liveBytes + scale * getAllowanceBytes(nowNanos)) {
+    if (usedBytes.getAsLong() > 2 * liveBytes + getAllowanceBytes(nowNanos)) {
       fullCollection.run();
       liveBytes = usedBytes.getAsLong();
       collectedAtNanos = nowNanos;
     }
   }
 
-  private long getAllowanceBytes(long nowNanos) {
+  private double getAllowanceBytes(long nowNanos) {
     if (nowNanos - postponedUntilNanos < 0) {
-      return REBUILD_ALLOWANCE_BYTES;
+      return scale * REBUILD_ALLOWANCE_BYTES;
     }
     boolean isRecent = nowNanos - collectedAtNanos < scale * SOFT_INTERVAL_NANOS;
-    return isRecent ? HARD_ALLOWANCE_BYTES : SOFT_ALLOWANCE_BYTES;
+    return isRecent
+        ? scale * HARD_ALLOWANCE_BYTES
+        : BASE_ALLOWANCE_BYTES + scale * SOFT_ALLOWANCE_BYTES;
   }
 }

@@ -9,7 +9,10 @@ import java.util.List;
  * them are in journal/jvm-profile.md.
  */
 public final class JvmProfile {
-  /** C1 alone compiles in a fraction of C2's time and memory, and cryptography is native. */
+  /**
+   * C2 would save a quarter of the ordering thread's time, but under attack its compilation costs
+   * as much. See journal/short-path.md, which has the options for a cell that is rarely attacked.
+   */
   private static final List<String> SMALL_PROCESS_FLAGS =
       List.of(
           "-XX:TieredStopAtLevel=1",
@@ -21,6 +24,8 @@ public final class JvmProfile {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:ReservedCodeCacheSize=32m",
+          // By default, compiling 15% of that causes a full collection.
+          "-XX:SweeperThreshold=100",
           "-Xss512k");
 
   /** The compiler runs at nice 10, which leaves a replica's CPU share to its ordering thread. */
@@ -119,9 +124,10 @@ public final class JvmProfile {
     // Serial collection needs no threads, and its pauses are short while the young generation is
     // small.
     arguments.addAll(List.of("-XX:+UseSerialGC", "-XX:-ShrinkHeapInSteps"));
-    // A full collection resizes the young generation, so only a busy replica gets a large one.
+    // On a busy host each collection also waits for a core, so eden lasts about 10 s. A full
+    // collection can enlarge it.
     arguments.addAll(
-        List.of("-Xms24m", "-Xmx768m", "-XX:NewSize=8m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
+        List.of("-Xms40m", "-Xmx768m", "-XX:NewSize=20m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
     arguments.addAll(PRIORITY_FLAGS);
 

@@ -25,6 +25,17 @@ class HeapGovernorTest {
   }
 
   @Test
+  void neverCollectsInAMembersLifetimeAtTheUsualRate() {
+    HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, 0.7, 0);
+    for (int second = 1; second <= 7 * 180; second++) {
+      usedMib = LIVE_MIB + 16 + second * 40 / 1024; // With a full young generation.
+      governor.collectIfDue(TimeUnit.SECONDS.toNanos(second));
+    }
+
+    assertThat(collectionCount).isZero();
+  }
+
+  @Test
   void collectsAtMostEvery30SecondsUnderModeratePromotion() {
     promoteFor300Seconds(5);
     assertThat(collectionCount).isEqualTo(10);
