@@ -13,6 +13,7 @@
     <module>api</module>
     <module>wormhole-api</module>
     <module>wormhole</module>
+    <module>wormhole-admin</module>
     <module>protocol</module>
     <module>replica</module>
     <module>client</module>
@@ -55,6 +56,11 @@
       <dependency>
         <groupId>io.gridcast</groupId>
         <artifactId>gridcast-wormhole</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-wormhole-admin</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-wormhole</artifactId>
+      <artifactId>gridcast-wormhole-admin</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>

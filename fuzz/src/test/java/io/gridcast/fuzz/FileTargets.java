@@ -24,6 +24,7 @@ import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
@@ -66,7 +67,9 @@ final class FileTargets {
             Samples.createSample(ReplicaConfig.class)::write,
             ReplicaConfig::read),
         createPropertiesTarget(
-            "wormhole-keys", WormholeKeys.generateCell().get(0)::write, WormholeKeys::read),
+            "wormhole-keys",
+            path -> ConfigWriter.generateKeyFiles(List.of(path)),
+            WormholeKeys::read),
         createWormholeConfigTarget(),
         createBundleTarget(),
         createRosterTarget(),
@@ -161,7 +164,7 @@ final class FileTargets {
             List.of("java", "{image}"));
     return createPropertiesTarget(
         "wormhole-config",
-        config::write,
+        target -> ConfigWriter.writeConfig(config, target),
         file -> {
           Properties properties = new Properties();
           properties.load(new StringReader(Files.readString(file).replace("\uFEFF", "")));

@@ -10,6 +10,7 @@ import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
@@ -82,7 +83,8 @@ final class StatusFixtures {
             1_360_000,
             new RolloutStatus(Digest.ZERO, Digest.ZERO, false, 1, false, ""),
             alarms,
-            host.getGroups().stream().map(group -> createGroup(group, counterValue)).toList());
+            host.getGroups().stream().map(group -> createGroup(group, counterValue)).toList(),
+            new Diagnostics(0, 500, "", "", Map.of(), "", List.of(), List.of()));
     return new HostReport(
         host,
         1L,

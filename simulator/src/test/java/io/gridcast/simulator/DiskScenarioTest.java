@@ -7,6 +7,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.tools.Alarms;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,7 +44,7 @@ class DiskScenarioTest {
 
   private static void assertRecoveredWithoutSuspects(Scenario scenario) {
     CellStatus status = scenario.cell.getHost(0).getWormhole().orElseThrow().sampleStatus();
-    assertThat(status.alarms()).isEmpty();
+    assertThat(Alarms.listAlarms(status)).isEmpty();
     assertThat(status.groups().get(0).slots())
         .allMatch(
             slot ->

@@ -23,6 +23,7 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall.CheckpointVote;
+import io.gridcast.wormhole.tools.Alarms;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -172,7 +173,7 @@ class DivergenceScenarioTest {
                     .startsWith(expectedValues)
                     .endsWith(3, 4));
     assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
-    assertThat(scenario.getStatus().alarms()).isEmpty();
+    assertThat(Alarms.listAlarms(scenario.getStatus())).isEmpty();
     assertThat(getGroupStatus(1).view()).isEqualTo(otherView);
     assertThat(getGroupStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));
   }
@@ -192,7 +193,9 @@ class DivergenceScenarioTest {
   }
 
   private List<Alarm> findAlarms(AlarmType type) {
-    return scenario.getStatus().alarms().stream().filter(alarm -> alarm.type() == type).toList();
+    return Alarms.listAlarms(scenario.getStatus()).stream()
+        .filter(alarm -> alarm.type() == type)
+        .toList();
   }
 
   private GroupStatus getGroupStatus(int group) {

@@ -7,6 +7,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.WormholeCall;
+import io.gridcast.wormhole.tools.Alarms;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -26,7 +27,7 @@ class HealthScenarioTest {
     assertThat(runUntilStalled(DETECTION_NANOS)).isFalse();
     Fault pause = pauseReplicas(0, 1, 2, 3);
     assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
-    assertThat(scenario.getStatus().alarms())
+    assertThat(Alarms.listAlarms(scenario.getStatus()))
         .extracting(CellStatus.Alarm::type)
         .contains(CellStatus.AlarmType.STALLED);
     pause.end();

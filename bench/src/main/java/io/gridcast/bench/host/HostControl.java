@@ -1,8 +1,8 @@
 package io.gridcast.bench.host;
 
 import io.gridcast.deployment.host.Host;
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 

@@ -2,7 +2,7 @@ package io.gridcast.cli.operations;
 
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.HostReport;
-import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,14 +127,16 @@ final class DeploymentWriter {
   }
 
   private List<VerificationKey> generateKeys(List<HostSpec> hosts) throws IOException {
-    List<WormholeKeys> keys = WormholeKeys.generateCell();
+    List<Path> keyFiles = new ArrayList<>();
     for (int slot = 0; slot < hosts.size(); slot++) {
       Path bundle = Deployment.getHostDirectory(directory, hosts.get(slot).name());
-      Path keyFile = FileTrees.createPrivateDirectory(bundle).resolve(HostBundle.KEY_FILE);
-      keys.get(slot).write(keyFile);
+      keyFiles.add(FileTrees.createPrivateDirectory(bundle).resolve(HostBundle.KEY_FILE));
+    }
+    List<VerificationKey> keys = ConfigWriter.generateKeyFiles(keyFiles);
+    for (Path keyFile : keyFiles) {
       FileTrees.syncPath(keyFile);
     }
-    return keys.stream().map(WormholeKeys::getKey).toList();
+    return keys;
   }
 
   private void checkCompatible(Deployment deployment, @Nullable Path applicationJar) {

@@ -1,6 +1,6 @@
 package io.gridcast.deployment.capacity;
 
-import io.gridcast.wormhole.admin.AdminClient;
+import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -123,6 +123,6 @@ final class LinkProbe implements AutoCloseable {
   }
 
   private static void scheduleClose(Socket socket) {
-    AdminClient.closeAfter(socket, Duration.ofMillis(DURATION_MILLIS));
+    AdminCodec.closeAfter(socket, Duration.ofMillis(DURATION_MILLIS));
   }
 }

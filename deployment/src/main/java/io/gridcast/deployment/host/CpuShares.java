@@ -1,6 +1,5 @@
 package io.gridcast.deployment.host;
 
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
@@ -8,6 +7,7 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.status.DiskAlarms;
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;

@@ -1,10 +1,10 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,6 +12,7 @@ import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.RosterFile;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ final class HostConfigurator {
             bundle.getImageStore().directory(),
             bundle.image(),
             createReplicaCommand(bundle, options, isolation, containment, replicaConfigs));
-    config.write(getConfigFile(bundle));
+    ConfigWriter.writeConfig(config, getConfigFile(bundle));
     return config;
   }
 

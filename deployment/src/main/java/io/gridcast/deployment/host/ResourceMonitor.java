@@ -1,8 +1,8 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,10 +7,12 @@ import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.DataFileWatcher.State;
+import io.gridcast.wormhole.tools.Alarms;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,10 +34,7 @@ public final class DiskAlarms {
    * Returns {@code status}, of a wormhole on this machine, with those and the {@link HostAlarms}.
    */
   static WormholeStatus addAlarms(HostBundle bundle, WormholeStatus status) {
-    CellStatus cell = status.cell();
-    for (Alarm alarm : HostAlarms.readAlarms(bundle)) {
-      cell = cell.withAlarm(alarm);
-    }
+    List<Alarm> alarms = new ArrayList<>(HostAlarms.readAlarms(bundle));
     long maxStateBytes = 0;
     for (GroupStatus group : status.cell().groups()) {
       List<Long> counters = group.local().counters();
@@ -43,13 +42,13 @@ public final class DiskAlarms {
       long fileState = counters.get(ReplicaCounter.DATA_FILE_STATE.ordinal());
       if (fileState != State.INTACT.ordinal()) {
         State state = fileState == State.RESTORED.ordinal() ? State.RESTORED : State.LOST;
-        cell = cell.withAlarm(Alarm.createForFiles(state, group.group(), status.host()));
+        alarms.add(Alarm.createForFiles(state, group.group(), status.host()));
       }
     }
     for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
       Alarm alarm = Alarm.createForFiles(State.LOST, replica.group(), status.host());
-      if (hasLostDirectory(replica) && !cell.alarms().contains(alarm)) {
-        cell = cell.withAlarm(alarm);
+      if (hasLostDirectory(replica) && !alarms.contains(alarm)) {
+        alarms.add(alarm);
       }
     }
     for (Path directory :
@@ -60,19 +59,11 @@ public final class DiskAlarms {
         String message =
             "directory=%s has freeMib=%s, below minFreeMib=%s"
                 .formatted(directory, freeBytes >> 20, minFreeBytes >> 20);
-        cell = cell.withAlarm(new Alarm(CellStatus.AlarmType.DISK_LOW, -1, status.host(), message));
+        alarms.add(new Alarm(CellStatus.AlarmType.DISK_LOW, -1, status.host(), message));
         break;
       }
     }
-    return new WormholeStatus(
-        status.host(),
-        status.pid(),
-        status.dataDirectory(),
-        cell,
-        status.replicas(),
-        status.channel(),
-        status.lateness(),
-        status.transferBytesPerSecond());
+    return Alarms.addAlarms(status, alarms);
   }
 
   /**

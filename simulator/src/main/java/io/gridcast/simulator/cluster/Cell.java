@@ -12,6 +12,7 @@ import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.tools.Alarms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -167,7 +168,7 @@ public final class Cell {
                   status ->
                       status.log()
                           + " "
-                          + status.alarms().stream().map(CellStatus.Alarm::type).toList())
+                          + Alarms.listAlarms(status).stream().map(CellStatus.Alarm::type).toList())
               .orElse("down"));
     }
     for (SimulatedGroup group : groups) {

@@ -18,6 +18,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +91,7 @@ public final class SimulatedWormhole implements WormholePorts {
       environment.addCoverage("HOST_HALTED", 1);
     } else if (status.log().halted()) {
       throw Invariant.AGREEMENT.createViolation(
-          "%s halted on a fork: %s", process, status.alarms());
+          "%s halted on a fork: %s", process, Alarms.listAlarms(status));
     }
     for (Map.Entry<LogStatus.Event, Long> count : status.log().counts().entrySet()) {
       long previous =

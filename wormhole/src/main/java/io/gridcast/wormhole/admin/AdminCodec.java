@@ -3,18 +3,23 @@ package io.gridcast.wormhole.admin;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The admin socket's encoding: a version, a length, and a value whose record components follow each
@@ -55,6 +60,19 @@ public final class AdminCodec {
     } catch (MalformedDataException e) {
       throw new IOException("malformed admin message: " + e.getMessage(), e);
     }
+  }
+
+  /** Bounds the blocking calls on {@code channel}, since Unix sockets have no read timeout. */
+  public static void closeAfter(Closeable channel, Duration timeout) {
+    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(
+            () -> {
+              try {
+                channel.close();
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
   }
 
   private static void writeValue(Encoder encoder, Object value) {

@@ -14,7 +14,7 @@ public record AdminRequest(
     this(operation, group, slot, force, image, 0);
   }
 
-  /** The methods of {@link AdminClient}. */
+  /** The methods of {@code AdminClient}. */
   public enum Operation {
     GET_STATUS,
     ORDER_REBUILD,

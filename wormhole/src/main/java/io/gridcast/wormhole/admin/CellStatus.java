@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * The cell as one wormhole's core sees it. It is current only while there is a coordinator.
  *
  * @param exposureBoundMillis the longest that a compromise lasts, or 0 without a schedule
- * @param alarms the conditions that need an operator now
+ * @param alarms the conditions that need an operator now, most of which {@code AdminClient} adds
  */
 public record CellStatus(
     LogStatus log,
@@ -17,7 +17,8 @@ public record CellStatus(
     long exposureBoundMillis,
     RolloutStatus rollout,
     List<Alarm> alarms,
-    List<GroupStatus> groups) {
+    List<GroupStatus> groups,
+    Diagnostics diagnostics) {
   /** An active alarm. {@code group} and {@code slot} are -1 where they do not apply. */
   public record Alarm(AlarmType type, int group, int slot, String message) {
     /** Returns the alarm for data files that are not intact. */
@@ -45,7 +46,8 @@ public record CellStatus(
         exposureBoundMillis,
         rollout,
         Stream.concat(alarms.stream(), Stream.of(alarm)).toList(),
-        groups);
+        groups,
+        diagnostics);
   }
 
   /** What an alarm is about. */

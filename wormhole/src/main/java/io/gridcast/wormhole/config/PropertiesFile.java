@@ -3,21 +3,16 @@ package io.gridcast.wormhole.config;
 import io.gridcast.wormhole.api.MalformedDataException;
 import java.io.IOException;
 import java.io.StringReader;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeSet;
 import java.util.function.Function;
 
 /** A versioned properties file in UTF-8, whose errors name the file, the key and the value. */
 final class PropertiesFile {
-  private static final String VERSION = "1";
 
   private final Path path;
   private final Properties unread = new Properties();
@@ -27,8 +22,9 @@ final class PropertiesFile {
     String text = Files.readString(path);
     unread.load(new StringReader(text.startsWith("\uFEFF") ? text.substring(1) : text));
     String version = getValue("version", Function.identity());
-    if (!version.equals(VERSION)) {
-      throw new IllegalArgumentException(path + ": version=" + version + ", expected " + VERSION);
+    if (!version.equals(WormholeConfig.VERSION)) {
+      throw new IllegalArgumentException(
+          path + ": version=" + version + ", expected " + WormholeConfig.VERSION);
     }
   }
 
@@ -67,19 +63,5 @@ final class PropertiesFile {
       throw new IllegalArgumentException(
           path + ": unknown keys " + new TreeSet<>(unread.stringPropertyNames()));
     }
-  }
-
-  /** Replaces {@code path} with a file that only its owner can read, with the keys in order. */
-  static void write(Path path, Map<String, Object> values) throws IOException {
-    Properties properties = new Properties();
-    properties.setProperty("version", VERSION);
-    values.forEach((key, value) -> properties.setProperty(key, value.toString()));
-    StringWriter text = new StringWriter();
-    properties.store(text, null);
-    Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
-    Path temporary = Files.createTempFile(Files.createDirectories(directory), "wormhole", ".tmp");
-    Files.write(
-        temporary, text.toString().lines().filter(line -> !line.startsWith("#")).sorted().toList());
-    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
   }
 }

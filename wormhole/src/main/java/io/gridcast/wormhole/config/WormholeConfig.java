@@ -9,19 +9,16 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 
 /**
  * The configuration file of one wormhole. {@link #read} resolves relative paths against the file's
  * directory.
  *
  * @param controlAddresses the UDP address of each host on the control network
- * @param keyFile a file written by {@link WormholeKeys#write}
+ * @param keyFile the file of {@link WormholeKeys}
  * @param dataDirectory the cell log; no replica may reach it
  * @param replicasDirectory the parent of the replicas' data directories
  * @param runDirectory the parent of the Unix sockets, whose paths are limited to 106 bytes
@@ -43,6 +40,9 @@ public record WormholeConfig(
     Path imagesDirectory,
     Digest imageDigest,
     List<String> replicaCommand) {
+  /** Of this file and the key file. */
+  public static final String VERSION = "1";
+
   public WormholeConfig {
     controlAddresses = List.copyOf(controlAddresses);
     replicaCommand = List.copyOf(replicaCommand);
@@ -114,37 +114,6 @@ public record WormholeConfig(
           ? e
           : new IllegalArgumentException(path + ": " + message, e);
     }
-  }
-
-  public void write(Path path) throws IOException {
-    Map<String, Object> values = new HashMap<>();
-    values.put("cell_id", cellId);
-    values.put("host", core.host());
-    values.put(
-        "groups", core.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
-    values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());
-    values.put("election_timeout_ms", core.electionTimeout().toMillis());
-    values.put("host_timeout_ms", core.hostTimeout().toMillis());
-    values.put("cold_start_timeout_ms", core.coldStartTimeout().toMillis());
-    values.put("max_clock_skew_ms", core.maxClockSkew().toMillis());
-    values.put("max_transfers_per_host", core.maxTransfersPerHost());
-    values.put("control_bytes_per_s", core.controlBytesPerSecond());
-    values.put("segment_bytes", core.segmentBytes());
-    values.put("key_file", keyFile);
-    values.put("data_directory", dataDirectory);
-    values.put("replicas_directory", replicasDirectory);
-    values.put("run_directory", runDirectory);
-    values.put("log_directory", logDirectory);
-    values.put("images_directory", imagesDirectory);
-    values.put("image_digest", imageDigest);
-    for (int host = 0; host < controlAddresses.size(); host++) {
-      InetSocketAddress address = controlAddresses.get(host);
-      values.put("control_address." + host, address.getHostString() + ":" + address.getPort());
-    }
-    for (int index = 0; index < replicaCommand.size(); index++) {
-      values.put("replica_command." + index, replicaCommand.get(index));
-    }
-    PropertiesFile.write(path, values);
   }
 
   private static CoreSettings readCore(PropertiesFile file) {

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.RefusedException;
@@ -20,7 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
- * Answers {@link AdminClient}, one request at a time, on a socket that only its owner can reach.
+ * Answers {@code AdminClient}, one request at a time, on a socket that only its owner can reach.
  */
 final class AdminServer implements Runnable {
   private static final Duration CONNECTION_TIMEOUT = Duration.ofSeconds(5);
@@ -62,7 +61,7 @@ final class AdminServer implements Runnable {
   public void run() {
     while (listener.isOpen()) {
       try (SocketChannel connection = acceptConnection()) {
-        AdminClient.closeAfter(connection, CONNECTION_TIMEOUT);
+        AdminCodec.closeAfter(connection, CONNECTION_TIMEOUT);
         answerRequest(connection);
       } catch (IOException ignored) {
         // The client gave up or sent a malformed request; it sees its connection close.

@@ -168,7 +168,8 @@ class AgreedTimeTest {
   }
 
   private static boolean hasSkewAlarm(SimulatedHost host) {
-    return host.core.getStatus().alarms().stream()
-        .anyMatch(alarm -> alarm.type() == CellStatus.AlarmType.CLOCK_SKEW);
+    CellStatus status = host.core.getStatus();
+    return Math.abs(status.log().clockOffsetMicros() / 1000)
+        > status.diagnostics().maxClockSkewMillis();
   }
 }

@@ -2,7 +2,6 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,9 +95,8 @@ class ColdStartTest {
     cell.getRunningHosts().forEach(host -> host.core.onControlFrame(6, frame));
     cell.runTraffic(0, 4000);
     assertThat(cell.isComplete()).isTrue();
-    assertThat(cell.getCoordinator().core.getStatus().alarms())
-        .extracting(Alarm::message)
-        .anyMatch(message -> message.contains("host=6") && message.contains("version=" + version));
+    assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts().get(6))
+        .contains("version=" + version);
   }
 
   private void waitForCoordinator(long timeoutMillis) {

@@ -2,7 +2,6 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
@@ -276,11 +275,7 @@ class HistoryTest {
   }
 
   private String getForkMessage(int host) {
-    return cell.hosts.get(host).core.getStatus().alarms().stream()
-        .filter(alarm -> alarm.type() == AlarmType.FORK)
-        .findFirst()
-        .orElseThrow()
-        .message();
+    return cell.hosts.get(host).core.getStatus().diagnostics().forkEvidence();
   }
 
   private void forceColdStart(int fromIndex, int toIndex) {

@@ -6,12 +6,10 @@ import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_FINISHED;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
@@ -94,9 +92,9 @@ class RebuildTest {
     SimulatedHost dead = cell.getFollower(1);
     dead.crash();
     assertAgesStayBounded(cell, 90, 6, dead.index);
-    assertThat(cell.getCoordinator().core.getStatus().alarms())
-        .extracting(CellStatus.Alarm::type)
-        .contains(AlarmType.HOST_UNREACHABLE, AlarmType.OVERDUE);
+    assertThat(cell.getCoordinator().core.getStatus().diagnostics().unreachableHosts())
+        .containsOnlyKeys(dead.index);
+    assertThat(cell.getGroup(0).slots().get(dead.index).overdue()).isTrue();
     dead.launches.clear();
     cell.startAllHosts();
     assertThat(dead.launches).hasSize(2).allMatch(ReplicaLaunch::wipesDirectory);
@@ -251,12 +249,12 @@ class RebuildTest {
   }
 
   @Test
-  void raisesAlarmForHostWhoseRateCannotMeetTheDeadline() {
+  void reportsTransferRatesAndStateSizesToEveryHost() {
     SimulatedCell cell = startCellWithLargeGroups(60_000_000);
 
-    assertThat(cell.hosts.get(0).core.getStatus().alarms())
-        .extracting(CellStatus.Alarm::type, CellStatus.Alarm::slot)
-        .containsExactly(tuple(AlarmType.TRANSFER_TOO_SLOW, 3));
+    Diagnostics facts = cell.hosts.get(0).core.getStatus().diagnostics();
+    assertThat(facts.transferRates().get(3)).isEqualTo(60_000_000);
+    assertThat(facts.groups().get(0).stateBytes()).isEqualTo(4_000_000_000L);
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -94,9 +93,7 @@ class RolloutTest {
         .hasSize(1);
     assertThat(countSlots(FIRST_IMAGE)).isEqualTo(7);
     assertThat(cell.getGroup(0).slots()).allMatch(slot -> slot.rebuildCount() > 0);
-    assertThat(cell.getCoordinator().core.getStatus().alarms())
-        .extracting(CellStatus.Alarm::type)
-        .containsExactly(CellStatus.AlarmType.ROLLOUT_HALTED);
+    assertThat(cell.getCoordinator().core.getStatus().diagnostics().rolloutFailure()).isNotEmpty();
 
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
     activateNewVersion();

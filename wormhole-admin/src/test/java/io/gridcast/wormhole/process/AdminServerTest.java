@@ -2,8 +2,8 @@ package io.gridcast.wormhole.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.tools.AdminClient;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;

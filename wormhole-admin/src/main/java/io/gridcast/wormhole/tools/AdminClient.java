@@ -1,11 +1,13 @@
-package io.gridcast.wormhole.admin;
+package io.gridcast.wormhole.tools;
 
+import io.gridcast.wormhole.admin.AdminCodec;
+import io.gridcast.wormhole.admin.AdminRequest;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Digest;
-import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.AsynchronousCloseException;
@@ -13,8 +15,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Calls a wormhole on its admin socket, one connection per call. Every method throws {@link
@@ -23,9 +23,11 @@ import java.util.concurrent.TimeUnit;
  */
 public record AdminClient(Path socket, Duration timeout) {
   public WormholeStatus getStatus() throws IOException {
-    return sendRequest(
-        new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Digest.ZERO),
-        WormholeStatus.class);
+    WormholeStatus status =
+        sendRequest(
+            new AdminRequest(AdminRequest.Operation.GET_STATUS, 0, 0, false, Digest.ZERO),
+            WormholeStatus.class);
+    return Alarms.addAlarms(status, Alarms.listAlarms(status.cell()));
   }
 
   /**
@@ -83,7 +85,7 @@ public record AdminClient(Path socket, Duration timeout) {
   /** The answer is the text of a refusal, and if that is empty, the result. */
   private <T> T sendRequest(AdminRequest request, Class<T> resultType) throws IOException {
     try (SocketChannel channel = SocketChannel.open(StandardProtocolFamily.UNIX)) {
-      closeAfter(channel, timeout);
+      AdminCodec.closeAfter(channel, timeout);
       channel.connect(UnixDomainSocketAddress.of(socket));
       AdminCodec.writeMessage(new DataOutputStream(Channels.newOutputStream(channel)), request);
       DataInputStream input = new DataInputStream(Channels.newInputStream(channel));
@@ -96,18 +98,5 @@ public record AdminClient(Path socket, Duration timeout) {
       throw new IOException(
           "socket=" + socket + " gave no answer in timeoutMillis=" + timeout.toMillis(), e);
     }
-  }
-
-  /** Bounds the blocking calls on {@code channel}, since Unix sockets have no read timeout. */
-  public static void closeAfter(Closeable channel, Duration timeout) {
-    CompletableFuture.delayedExecutor(timeout.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
-        .execute(
-            () -> {
-              try {
-                channel.close();
-              } catch (IOException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
   }
 }

@@ -3,7 +3,6 @@ package io.gridcast.wormhole.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.admin.AdminClient;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.CellId;
@@ -12,7 +11,8 @@ import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.WormholeConfig;
-import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AdminClient;
+import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -36,7 +36,7 @@ final class ProcessCell implements AutoCloseable {
   ProcessCell(Path root, List<Integer> groups, List<String> replicaCommand) throws IOException {
     this.root = root;
     List<InetSocketAddress> addresses = findFreeAddresses();
-    List<WormholeKeys> keys = WormholeKeys.generateCell();
+
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       Path base = root.resolve("h" + host);
       Digest digest = writeImage(base.resolve("images"), "version 1");
@@ -53,11 +53,11 @@ final class ProcessCell implements AutoCloseable {
               base.resolve("images"),
               digest,
               replicaCommand);
-      keys.get(host).write(config.keyFile());
-      config.write(getConfigFile(host));
+      ConfigWriter.writeConfig(config, getConfigFile(host));
       Wormhole.initializeDataDirectory(config);
       configs.add(config);
     }
+    ConfigWriter.generateKeyFiles(configs.stream().map(WormholeConfig::keyFile).toList());
   }
 
   static Digest writeImage(Path imagesDirectory, String code) throws IOException {

@@ -1,4 +1,4 @@
-package io.gridcast.wormhole.config;
+package io.gridcast.wormhole.tools;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,11 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.ImageDigest;
+import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyFactory;
+import java.security.Signature;
+import java.security.spec.X509EncodedKeySpec;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +51,7 @@ class WormholeConfigTest {
             directory.resolve("images"),
             new Digest(1, 2, 3, 4),
             List.of("java", "-Dname=a b#\\c", "{image}"));
-    config.write(file);
+    ConfigWriter.writeConfig(config, file);
   }
 
   @Test
@@ -70,12 +78,16 @@ class WormholeConfigTest {
   }
 
   @Test
-  void storedKeysSignLikeTheOriginal() throws IOException {
-    WormholeKeys keys = WormholeKeys.generateCell().get(0);
-    keys.write(config.keyFile());
+  void storedKeySignsForItsPublicKey() throws Exception {
+    VerificationKey publicKey = ConfigWriter.generateKeyFiles(List.of(config.keyFile())).get(0);
     WormholeKeys stored = WormholeKeys.read(config.keyFile());
-    assertThat(stored.getKey()).isEqualTo(keys.getKey());
-    assertThat(stored.sign(new byte[] {1})).isEqualTo(keys.sign(new byte[] {1}));
+    assertThat(stored.getKey()).isEqualTo(publicKey);
+    byte[] x509 = HexFormat.of().parseHex("302a300506032b6570032100" + publicKey);
+    Signature verifier = Signature.getInstance("Ed25519");
+    verifier.initVerify(
+        KeyFactory.getInstance("Ed25519").generatePublic(new X509EncodedKeySpec(x509)));
+    verifier.update((byte) 1);
+    assertThat(verifier.verify(stored.sign(new byte[] {1}))).isTrue();
   }
 
   @Test

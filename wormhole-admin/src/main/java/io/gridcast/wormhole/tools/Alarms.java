@@ -1,0 +1,196 @@
+package io.gridcast.wormhole.tools;
+
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
+import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.LogStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.api.Budgets;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+
+/** Derives the conditions that need an operator from the facts that a wormhole reports. */
+public final class Alarms {
+  private final CellStatus status;
+  private final Diagnostics diagnostics;
+  private final List<Alarm> alarms = new ArrayList<>();
+
+  private Alarms(CellStatus status) {
+    this.status = status;
+    diagnostics = status.diagnostics();
+  }
+
+  public static List<Alarm> listAlarms(CellStatus status) {
+    Alarms checks = new Alarms(status);
+    checks.checkLog();
+    checks.addUnlessEmpty(AlarmType.ROLLOUT_HALTED, -1, -1, status.diagnostics().rolloutFailure());
+    checks.checkTransferRates();
+    for (int index = 0; index < status.groups().size(); index++) {
+      checks.checkGroup(status.groups().get(index), status.diagnostics().groups().get(index));
+    }
+    return checks.alarms;
+  }
+
+  /** Returns {@code status} with further alarms. */
+  public static WormholeStatus addAlarms(WormholeStatus status, List<Alarm> alarms) {
+    CellStatus cell = status.cell();
+    for (Alarm alarm : alarms) {
+      cell = cell.withAlarm(alarm);
+    }
+    return new WormholeStatus(
+        status.host(),
+        status.pid(),
+        status.dataDirectory(),
+        cell,
+        status.replicas(),
+        status.channel(),
+        status.lateness(),
+        status.transferBytesPerSecond());
+  }
+
+  private void checkLog() {
+    LogStatus log = status.log();
+    int host = diagnostics.host();
+    if (log.halted()) {
+      addAlarm(
+          AlarmType.FORK,
+          -1,
+          host,
+          "host=" + host + " halted, and keeps its data: " + diagnostics.forkEvidence());
+    } else if (log.coordinatorHost() < 0) {
+      addAlarm(
+          AlarmType.NO_COORDINATOR,
+          -1,
+          -1,
+          "no coordinator; reachableHosts=%s voter=%s diskEmpty=%s %s"
+              .formatted(
+                  log.reachableHosts(), log.voter(), log.diskEmpty(), diagnostics.coldStart()));
+    }
+    diagnostics
+        .unreachableHosts()
+        .forEach(
+            (peer, cause) ->
+                addAlarm(AlarmType.HOST_UNREACHABLE, -1, peer, "host=" + peer + " " + cause));
+    long offsetMillis = log.clockOffsetMicros() / 1000;
+    if (Math.abs(offsetMillis) > diagnostics.maxClockSkewMillis()) {
+      addAlarm(
+          AlarmType.CLOCK_SKEW,
+          -1,
+          host,
+          "the agreed time differs from this host's wall clock by offsetMillis=" + offsetMillis);
+    }
+  }
+
+  /**
+   * Each state must fit T_D, and all of them the 7 intervals in which a host rebuilds each once.
+   */
+  private void checkTransferRates() {
+    LongSummaryStatistics sizes =
+        diagnostics.groups().stream().mapToLong(Diagnostics.Group::stateBytes).summaryStatistics();
+    long roundMillis = Thresholds.SLOT_COUNT * status.rebuildIntervalMillis();
+    long requiredRate =
+        1000
+            * Math.max(
+                sizes.getMax() / status.rebuildDeadlineMillis(),
+                roundMillis == 0 ? 0 : sizes.getSum() / roundMillis);
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      long rate = diagnostics.transferRates().get(host);
+      if (rate > 0 && rate < requiredRate) {
+        addAlarm(
+            AlarmType.TRANSFER_TOO_SLOW,
+            -1,
+            host,
+            "host=%s measured bytesPerSecond=%s; rebuilds need %s"
+                .formatted(host, rate, requiredRate));
+      }
+    }
+  }
+
+  private void checkGroup(GroupStatus group, Diagnostics.Group facts) {
+    int id = group.group();
+    if (group.throttled()) {
+      addAlarm(
+          AlarmType.THROTTLED,
+          id,
+          -1,
+          "no checkpoint since index=" + group.checkpointIndex() + "; batches are held back");
+    }
+    addUnlessEmpty(AlarmType.IMAGE_REFUSED, id, diagnostics.host(), facts.imageError());
+    if (!facts.divergence().isEmpty()) {
+      addAlarm(
+          AlarmType.DIVERGED,
+          id,
+          -1,
+          "the replicas of group=" + id + " diverged: " + facts.divergence());
+    }
+    facts.failure().ifPresent(report -> addFailureAlarm(id, report));
+    for (GroupStatus.Slot slot : group.slots()) {
+      checkSlot(id, slot, facts.slots().get(slot.slot()));
+    }
+    if (group.stalled()) {
+      List<Integer> activeSlots =
+          group.slots().stream()
+              .filter(
+                  slot -> slot.state() == Member.State.MEMBER && slot.progress() == Progress.ACTIVE)
+              .map(GroupStatus.Slot::slot)
+              .toList();
+      addAlarm(
+          AlarmType.STALLED,
+          id,
+          -1,
+          "group=%s makes no progress: activeSlots=%s, quorum=%s"
+              .formatted(id, activeSlots, Thresholds.QUORUM));
+    }
+  }
+
+  private void addFailureAlarm(int group, WormholeCall.FailureReport report) {
+    AlarmType type = report.diverged() ? AlarmType.REPLICA_DIVERGED : AlarmType.APPLICATION_FAILED;
+    String cause =
+        report.diverged()
+            ? "the replica diverged from the committed checkpoint"
+            : "an application call does not return, or ends the replica";
+    addAlarm(type, group, diagnostics.host(), cause + ": group=" + group + " " + report.location());
+  }
+
+  private void checkSlot(int group, GroupStatus.Slot slot, Diagnostics.Slot facts) {
+    if (slot.overdue()) {
+      String cause =
+          slot.successor().isEmpty()
+              ? "not a member for downSeconds="
+              : "its successor is not ready after seconds=";
+      addAlarm(
+          AlarmType.OVERDUE,
+          group,
+          slot.slot(),
+          cause + facts.waitSeconds() + ", lastStop=" + facts.lastStop());
+    }
+    long boundMillis = status.exposureBoundMillis();
+    if (boundMillis > 0 && slot.ageMillis() + Budgets.LEASE_NANOS / 1_000_000 > boundMillis) {
+      addAlarm(
+          AlarmType.EXPOSURE_EXCEEDED,
+          group,
+          slot.slot(),
+          "ageMillis=" + slot.ageMillis() + " plus one lease exceeds boundMillis=" + boundMillis);
+    }
+    if (slot.suspicion().equals(AlarmType.CRASH_LOOP.name())) {
+      addAlarm(AlarmType.CRASH_LOOP, group, slot.slot(), "crashCount=" + facts.crashCount());
+    }
+  }
+
+  private void addUnlessEmpty(AlarmType type, int group, int slot, String message) {
+    if (!message.isEmpty()) {
+      addAlarm(type, group, slot, message);
+    }
+  }
+
+  private void addAlarm(AlarmType type, int group, int slot, String message) {
+    alarms.add(new Alarm(type, group, slot, message));
+  }
+}

@@ -1,0 +1,107 @@
+package io.gridcast.wormhole.tools;
+
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.WormholeConfig;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.stream.Collectors;
+
+/** Writes the files that a wormhole reads at its start. */
+public final class ConfigWriter {
+  private ConfigWriter() {}
+
+  public static void writeConfig(WormholeConfig config, Path path) throws IOException {
+    CoreSettings core = config.core();
+    Map<String, Object> values = new HashMap<>();
+    values.put("cell_id", config.cellId());
+    values.put("host", core.host());
+    values.put(
+        "groups", core.groups().stream().map(String::valueOf).collect(Collectors.joining(",")));
+    values.put("rebuild_interval_ms", core.rebuildInterval().toMillis());
+    values.put("election_timeout_ms", core.electionTimeout().toMillis());
+    values.put("host_timeout_ms", core.hostTimeout().toMillis());
+    values.put("cold_start_timeout_ms", core.coldStartTimeout().toMillis());
+    values.put("max_clock_skew_ms", core.maxClockSkew().toMillis());
+    values.put("max_transfers_per_host", core.maxTransfersPerHost());
+    values.put("control_bytes_per_s", core.controlBytesPerSecond());
+    values.put("segment_bytes", core.segmentBytes());
+    values.put("key_file", config.keyFile());
+    values.put("data_directory", config.dataDirectory());
+    values.put("replicas_directory", config.replicasDirectory());
+    values.put("run_directory", config.runDirectory());
+    values.put("log_directory", config.logDirectory());
+    values.put("images_directory", config.imagesDirectory());
+    values.put("image_digest", config.imageDigest());
+    for (int host = 0; host < config.controlAddresses().size(); host++) {
+      InetSocketAddress address = config.controlAddresses().get(host);
+      values.put("control_address." + host, address.getHostString() + ":" + address.getPort());
+    }
+    for (int index = 0; index < config.replicaCommand().size(); index++) {
+      values.put("replica_command." + index, config.replicaCommand().get(index));
+    }
+    writeProperties(path, values);
+  }
+
+  /** Writes fresh keys for the hosts of a new cell, and returns their public keys. */
+  public static List<VerificationKey> generateKeyFiles(List<Path> keyFiles) throws IOException {
+    HexFormat hex = HexFormat.of();
+    byte[] controlKey = new byte[Digest.BYTES];
+    new SecureRandom().nextBytes(controlKey);
+    List<VerificationKey> publicKeys = new ArrayList<>();
+    for (Path keyFile : keyFiles) {
+      KeyPair pair = generateKeyPair();
+      byte[] x509 = pair.getPublic().getEncoded(); // Ends with the raw key (RFC 8410).
+      String publicKey = hex.formatHex(x509, x509.length - Digest.BYTES, x509.length);
+      writeProperties(
+          keyFile,
+          Map.of(
+              "control_secret",
+              hex.formatHex(controlKey),
+              "signing_secret",
+              hex.formatHex(pair.getPrivate().getEncoded()),
+              "public_key",
+              publicKey));
+      publicKeys.add(VerificationKey.parseHex(publicKey));
+    }
+    return publicKeys;
+  }
+
+  private static KeyPair generateKeyPair() {
+    try {
+      return KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the JDK provides Ed25519", e);
+    }
+  }
+
+  /** Replaces {@code path} with a file that only its owner can read, with the keys in order. */
+  private static void writeProperties(Path path, Map<String, Object> values) throws IOException {
+    Properties properties = new Properties();
+    properties.setProperty("version", WormholeConfig.VERSION);
+    values.forEach((key, value) -> properties.setProperty(key, value.toString()));
+    StringWriter text = new StringWriter();
+    properties.store(text, null);
+    Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
+    Path temporary = Files.createTempFile(Files.createDirectories(directory), "wormhole", ".tmp");
+    Files.write(
+        temporary, text.toString().lines().filter(line -> !line.startsWith("#")).sorted().toList());
+    Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
