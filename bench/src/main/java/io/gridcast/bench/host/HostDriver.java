@@ -50,7 +50,7 @@ public final class HostDriver {
               PartitionedWormholeMain.class,
               GridUpdate.class);
     }
-    long traceMicros = SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis()) / 2;
+    long traceMicros = SlowMessage.getThresholdMicros(workload.expectations().deadlineMillis());
     return new LaunchOptions(
         options.wormholeMainClass(),
         options.replicaMainClass(),

@@ -14,7 +14,7 @@ public record SlowMessage(
     long answeredMicros,
     long completedMicros) {
 
-  /** Returns the latency from which a message is traced. A replica traces from half of it. */
+  /** Returns the latency from which a message, or a commit at a replica, is traced. */
   public static long getThresholdMicros(double deadlineMillis) {
     return Math.round(deadlineMillis * 1000 / 4);
   }

@@ -48,7 +48,7 @@ public final class CommitTracer {
 
   private long roundStartNanos;
   private long coreWaitNanos;
-  private long nextCoreWaitNanos = Long.MIN_VALUE;
+  private long coreWaitSampledAtNanos = Long.MIN_VALUE;
   private long nextOutputNanos = Long.MIN_VALUE;
 
   /** The local minus the agreed time, taking the fastest recent notice as immediate. */
@@ -94,10 +94,7 @@ public final class CommitTracer {
     while (!commits.isEmpty() && commits.element().entry.index() <= appliedIndex) {
       traceIfSlow(commits.remove(), nowNanos);
     }
-    if (nowNanos >= nextCoreWaitNanos) {
-      nextCoreWaitNanos = nowNanos + CORE_WAIT_INTERVAL_NANOS;
-      coreWaitNanos = coreWaitSource.getAsLong();
-    }
+    sampleCoreWait(nowNanos, CORE_WAIT_INTERVAL_NANOS);
     if (nowNanos >= nextOutputNanos && !output.isEmpty()) {
       nextOutputNanos = nowNanos + OUTPUT_INTERVAL_NANOS;
       sink.accept(output.toString());
@@ -111,6 +108,7 @@ public final class CommitTracer {
     long readNanos = vote == null ? originNanos : vote.readNanos;
     if (nowNanos - Math.min(originNanos, readNanos) >= thresholdNanos
         && output.length() < MAX_OUTPUT_CHARS) {
+      sampleCoreWait(nowNanos, 1);
       CommitTrace trace =
           new CommitTrace(
               group,
@@ -120,8 +118,15 @@ public final class CommitTracer {
               vote == null ? 0 : (vote.sentNanos - originNanos) / 1000,
               (commit.noticeNanos - originNanos) / 1000,
               (nowNanos - originNanos) / 1000,
-              (coreWaitSource.getAsLong() - commit.coreWaitNanos) / 1000);
+              (coreWaitNanos - commit.coreWaitNanos) / 1000);
       output.append(trace.formatLine()).append('\n');
+    }
+  }
+
+  private void sampleCoreWait(long nowNanos, long minIntervalNanos) {
+    if (nowNanos >= coreWaitSampledAtNanos + minIntervalNanos) {
+      coreWaitSampledAtNanos = nowNanos;
+      coreWaitNanos = coreWaitSource.getAsLong();
     }
   }
 }
