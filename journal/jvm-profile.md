@@ -64,7 +64,7 @@ Rejected:
 
 - **C2.** Fully warm it saves 8%, for 124 MiB against 72. With 49 replicas on 8 cores it took 3.3 cores
   to compile, and the median latency rose from 9 to 196 ms. At 14,500 messages/s it took 2.2 of 8 cores.
-  It may pay on a machine with one busy replica and idle cores, which we did not measure.
+  It may pay on a machine with one busy replica and idle cores, which we did not measure. [short-path.md](short-path.md) has a later comparison.
 - **Pinning each ordering thread to a core.** Without attackers it saved 4 to 15% of CPU and up to half
   of the median latency. With attackers it was worse on all 4 machines (p99 570, 1,006, 2,269 and 1,295 ms
   against 395, 748, 976 and 643, all saturated), presumably because a thread cannot leave a busy core.
