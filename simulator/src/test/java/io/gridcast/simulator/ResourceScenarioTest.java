@@ -6,6 +6,7 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
@@ -73,17 +74,7 @@ class ResourceScenarioTest {
     byte[] frame = new ClientFrame.DigestThreshold(ClientFrame.DigestThreshold.NONE).encode();
     sessions.forEach(client -> Faults.ALL_HOSTS.forEach(slot -> client.sendFrame(slot, frame)));
     scenario.runTraffic(83, Nanos.SECOND);
-    Operation query =
-        scenario
-            .group
-            .getHistory()
-            .createSubmission(
-                new HistoryChecker.Sender(first.getId(), 1),
-                Operation.Kind.QUERY,
-                TestMessage.Action.PUT,
-                CheckingStateMachine.LARGE_RESULT_KEY,
-                new byte[0])
-            .getOperation();
+    Operation query = createLargeQuery(scenario, first);
 
     for (int index = 0; index < sessions.size(); index++) {
       for (int sequence = 1; sequence <= Limits.SESSION_WINDOW; sequence++) {
@@ -97,6 +88,36 @@ class ResourceScenarioTest {
     assertThat(countAnsweredRequests(sessions)).isBetween(10L, 32L);
     scenario.runTraffic(83, 6 * Nanos.SECOND);
     assertThat(countAnsweredRequests(sessions)).isEqualTo(120);
+  }
+
+  @Test
+  void storedRepliesCountAsWorkOfTheirClient() {
+    Scenario scenario = new Scenario();
+    RawClient client = scenario.createRawClient();
+    SignedRequest request = client.signRequest(1, 1, createLargeQuery(scenario, client));
+    client.sendRequest(Faults.ALL_HOSTS, request);
+    scenario.runTraffic(83, Nanos.SECOND);
+
+    for (int count = 0; count < 200; count++) {
+      client.sendFrame(0, new ClientFrame.OpenSession(1, 0).encode());
+      client.sendFrame(0, new ClientFrame.FetchReply(1, request.getId(), true).encode());
+    }
+    scenario.runTraffic(83, Nanos.SECOND);
+
+    assertThat(client.getReplies().size() - Faults.ALL_HOSTS.size()).isBetween(20, 70);
+  }
+
+  private static Operation createLargeQuery(Scenario scenario, RawClient client) {
+    return scenario
+        .group
+        .getHistory()
+        .createSubmission(
+            new HistoryChecker.Sender(client.getId(), 1),
+            Operation.Kind.QUERY,
+            TestMessage.Action.PUT,
+            CheckingStateMachine.LARGE_RESULT_KEY,
+            new byte[0])
+        .getOperation();
   }
 
   private static long countAnsweredRequests(List<RawClient> clients) {

@@ -261,15 +261,18 @@ public final class Clients {
       ClientLink sender, Request request, long requestId, boolean needsWhole) {
     byte[] reply = executor.getSessions().findReply(request, requestId);
     if (reply != null) {
-      sender.account.byteBudget.take(reply.length, context.getPorts().clock().getAsLong());
+      long nowNanos = context.getPorts().clock().getAsLong();
+      sender.account.byteBudget.take(reply.length, nowNanos);
       // Members' refusals may differ for a while, so each retry gets the current one.
       boolean isRefusal =
           executor.getSessions().getSequenceStatus(request) != Sessions.SequenceStatus.CONSUMED;
-      send(
-          sender,
-          isRefusal
-              ? reply
-              : sender.prepareReply(request.sequence(), requestId, reply, needsWhole));
+      byte[] frame =
+          isRefusal ? reply : sender.prepareReply(request.sequence(), requestId, reply, needsWhole);
+      long workNanos = frame == null ? 0 : Executor.getSendWorkNanos(frame.length);
+      if (workNanos > 0) {
+        ordering.chargeWork(request.getClient(), workNanos, nowNanos);
+      }
+      send(sender, frame);
     }
   }
 

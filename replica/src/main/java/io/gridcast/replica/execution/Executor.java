@@ -286,6 +286,11 @@ public final class Executor {
     return workNanos + getLocalWorkNanos();
   }
 
+  /** Returns the price of sending a reply of {@code byteCount} bytes again. */
+  public static long getSendWorkNanos(int byteCount) {
+    return SENT_BYTE_NANOS * WorkMeter.getChargedBytes(byteCount);
+  }
+
   private long getLocalWorkNanos() {
     return SENT_BYTE_NANOS * meter.getSentBytes()
         + meter.getLocalStepNanos()

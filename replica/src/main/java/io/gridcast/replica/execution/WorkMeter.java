@@ -83,11 +83,15 @@ final class WorkMeter {
 
   void chargeReply(long byteCount) {
     usedNanos += REPLY_BYTE_NANOS * byteCount;
-    sentBytes += Math.max(0, byteCount - INCLUDED_SENT_BYTES);
+    sentBytes += getChargedBytes(byteCount);
   }
 
   void chargeBroadcast(long byteCount) {
-    sentBytes += ASSUMED_SUBSCRIBER_COUNT * Math.max(0, byteCount - INCLUDED_SENT_BYTES);
+    sentBytes += ASSUMED_SUBSCRIBER_COUNT * getChargedBytes(byteCount);
+  }
+
+  static long getChargedBytes(long sentByteCount) {
+    return Math.max(0, sentByteCount - INCLUDED_SENT_BYTES);
   }
 
   /** Returns the network traffic of all large replies and broadcasts so far. */
