@@ -36,6 +36,9 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
   private final ArrayDeque<WormholeCall> withheldCalls = new ArrayDeque<>();
   private AttackOrder order = AttackOrder.NONE;
 
+  /** Until it is set, frames pass undecoded, so that a benchmark measures the product's cost. */
+  private boolean isArmed;
+
   HostileCore(
       Attacker attacker,
       Supplier<AttackOrder> orderSource,
@@ -101,7 +104,9 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
         attacker.anchorEntry = entry;
       }
       attacker.proposer.onEntry(entry);
-      attacker.behaviours.forEach(behaviour -> behaviour.onEntry(entry));
+      if (isArmed) {
+        attacker.behaviours.forEach(behaviour -> behaviour.onEntry(entry));
+      }
     }
     core.onNotice(notice, nowNanos);
   }
@@ -114,7 +119,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     }
     long deadlineNanos = Long.MAX_VALUE;
     boolean isProposerFull = !attacker.proposer.hasRoom();
-    if (attacker.view.number() > 0) { // No call may precede the product's hello.
+    if (isArmed && attacker.view.number() > 0) { // No call may precede the product's hello.
       for (Behaviour behaviour : attacker.behaviours) {
         deadlineNanos = Math.min(deadlineNanos, behaviour.poll(nowNanos));
       }
@@ -133,7 +138,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     try {
       if (connection.slot < 0 && connection.credential == null) {
         identifyConnection(connection, frame);
-      } else if (connection.slot < 0 || !attacker.behaviours.isEmpty()) {
+      } else if (isArmed || (connection.slot < 0 && isOpenSession(frame))) {
         boolean isAllowed =
             connection.slot >= 0
                 ? allowPeerInput(connection, frame)
@@ -150,7 +155,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
 
   @Override
   public void handleOutput(Connection connection, byte[] frame) {
-    if (attacker.behaviours.isEmpty()) {
+    if (!isArmed) {
       interceptor.transmitFrame(connection, frame);
     } else if (allowOutput(connection, frame)) {
       attacker.sendFrame(connection, frame);
@@ -165,6 +170,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
     attacker.random = new SplittableRandom(order.seed() * 31 + attacker.getSlot());
     attacker.proposer.setActive(Behaviours.replacesProposer(order));
     attacker.behaviours = Behaviours.createAll(order, attacker);
+    isArmed = !attacker.behaviours.isEmpty() || attacker.proposer.isActive();
     if (order.attacks().isEmpty()) {
       attacker.delayQueue.runActions(Long.MAX_VALUE);
       attacker.probes.closeOverdueLinks(Long.MAX_VALUE);
@@ -172,6 +178,11 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
       withheldCalls.clear();
     }
     interceptor.followOrder(order, nowNanos);
+  }
+
+  /** A later order needs the link's session to expand its requests. */
+  private static boolean isOpenSession(byte[] frame) {
+    return frame.length > 0 && frame[0] == ClientFrame.OpenSession.TYPE;
   }
 
   private static void identifyConnection(Connection connection, byte[] frame) {
@@ -223,9 +234,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
 
   private void handleCall(WormholeCall call) {
 
-    if (attacker.behaviours.isEmpty()
-        || call instanceof WormholeCall.Hello
-        || isStatusReport(call)) {
+    if (!isArmed || call instanceof WormholeCall.Hello || isStatusReport(call)) {
       attacker.ports.wormhole().send(call);
     } else if (call instanceof WormholeCall.Accusation accusation
         && attacker.coalition.contains(accusation.slot())) {

@@ -55,6 +55,9 @@ final class HostileProposer {
 
   void onEntry(LogEntry entry) {
     lastIndex = entry.index();
+    if (openBatches.isEmpty()) {
+      return;
+    }
     if (entry instanceof LogEntry.BatchCommitted commit) {
       openBatches.remove(commit.digest());
       openBatches

@@ -85,9 +85,11 @@ public sealed interface ClientFrame extends Encodable {
    * next one, the replica answers no retry with a reply that it has already sent.
    */
   record OpenSession(long session, long epochMicros) implements ClientFrame {
+    public static final int TYPE = 5;
+
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putByte(5).putLong(session).putLong(epochMicros);
+      encoder.putByte(TYPE).putLong(session).putLong(epochMicros);
     }
   }
 
@@ -191,7 +193,7 @@ public sealed interface ClientFrame extends Encodable {
               decoder.getBoolean(),
               decoder.getInt());
       case 4 -> new Unsubscribe(decoder.getEnum(StreamId.values()));
-      case 5 -> new OpenSession(decoder.getCounter(), decoder.getCounter());
+      case OpenSession.TYPE -> new OpenSession(decoder.getCounter(), decoder.getCounter());
       case 6 -> CompactSubmit.readBody(decoder);
       case 7 ->
           new FetchReply(Varint.readCounter(decoder), decoder.getLong(), decoder.getBoolean());
