@@ -123,7 +123,7 @@ public final class Isolation implements AutoCloseable {
         Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
       for (Path thread : threads) {
         try {
-          if (Files.readString(thread.resolve("comm")).contains("Compiler")) {
+          if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
             ChildProcesses.findFailure(
                 List.of("chrt", "--other", "--pid", "0", thread.getFileName().toString()));
           }
