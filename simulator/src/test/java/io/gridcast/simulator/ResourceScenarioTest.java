@@ -174,8 +174,9 @@ class ResourceScenarioTest {
 
   @Test
   void floodOfCallsDoesNotScaleTheControlChannelsLoad() {
-    long bytesAtLowRate = measureControlBytes(10);
-    long bytesAtHighRate = measureControlBytes(100);
+    // A quarter of the calls are votes, so both rates exceed the votes' budget.
+    long bytesAtLowRate = measureControlBytes(20);
+    long bytesAtHighRate = measureControlBytes(200);
 
     assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4);
   }

@@ -108,7 +108,8 @@ public final class JvmProfile {
             "-XX:G1ConcRefinementThreads=0",
             "-XX:-ClassUnloadingWithConcurrentMark"));
     // The heap grows only for live data, since touching new pages lengthens a pause.
-    flags.addAll(List.of("-Xms160m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1")); flags.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=100"));
+    flags.addAll(List.of("-Xms160m", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:GCTimeRatio=1"));
+    flags.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=100"));
     // Log records outlive several young collections, so copying them more than once is wasted.
     flags.addAll(List.of("-Xmn32m", "-XX:MaxTenuringThreshold=1"));
     // By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK

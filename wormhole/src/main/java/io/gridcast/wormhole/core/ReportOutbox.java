@@ -22,8 +22,9 @@ final class ReportOutbox {
 
   private final CellLog log;
   private final Map<Integer, Long> byteCounts = new HashMap<>();
-  private final Encoder pending =
-      new Encoder(CellLog.MAX_REPORT_BYTES + 1); // Never full, so toBytes copies.
+
+  /** Never full, so that {@code toBytes} returns a copy. */
+  private final Encoder pending = new Encoder(CellLog.MAX_REPORT_BYTES + 1);
 
   ReportOutbox(CoreSettings settings, CellLog log) {
     this.log = log;

@@ -1,0 +1,59 @@
+# Replacing a slow coordinator
+
+## Problem
+
+Every commit passes through the coordinator, and only its silence replaced it. On 7 hosts with 12 groups, 30 ms of
+delay on the coordinator made 8.7% of calls late for as long as it lasted.
+
+## What to measure
+
+| option | outcome |
+| --- | --- |
+| the commit latency | on paper: it says that the cell is slow, not who would be faster, and hostile voters can stretch it |
+| the probes | on paper: two a second are too few, and their timing belongs to the cold start |
+| a ping from each host to each other, 5 times a second | chosen: 210 datagrams a second in a cell, and no input from a replica |
+
+A host's delay is its median round trip, its last sync, and a cost for loss. Each ping carries the count of frames
+sent on its link, so the coordinator's busy links measure loss well and the others' badly. Loss therefore counts only
+beyond 3 times that of the other hosts. Otherwise uniform loss would always make the coordinator look worst.
+
+## When to act
+
+At each ping interval the coordinator adds up each host's advantage beyond 25% and 1 ms, at most 2 ms at a time. It
+hands over at 10 ms. So a term lasts at least a second, and a small advantage between sites acts after several.
+
+| first version | what the tests found | change |
+| --- | --- | --- |
+| round trips smoothed with a weight of 1/4 | one delay of 100 ms stayed in the average long enough to cause a handover | the mean of two samples |
+| a successor tolerates its predecessor's delay | when the delay followed the role, the role kept moving: the predecessor had reported a delay that was still rising | twice that delay, and a cap on the cost of loss |
+| that tolerance ends when no host is faster | on capped links no host is eligible at times, which looked the same | an eligible host must be no faster |
+| each reading is taken as it is | with CPU stolen everywhere, some host had 5 low readings in a row | twice a host's jitter is added to its delay |
+
+## How
+
+The coordinator stops appending, and tells its successor to campaign without a pre-vote. The vote itself is the
+ordinary one, so `model/wormhole_log.pml` already held the step. Its two new broken variants show that both shortcuts
+lose a committed entry: taking office on the coordinator's word, and a coordinator that votes without comparing logs.
+Hosts send their open votes to the candidate. A digest that the old term had appended commits only once.
+
+## Results
+
+`HandoverTest` with `-Dgridcast.seeds=20`: simulated time, round trips of 0.4 ms and 200 commits a second. No vote was
+lost. With a slow disk as the cause, no commit took over 4 ms during the handover.
+
+| fault | on the coordinator: seconds to the handover | on all hosts: seeds with 0, 1 and 2 handovers in 20 s |
+| --- | --- | --- |
+| 15 ms of delay | 1.2 to 1.4 | 20, 0, 0 |
+| 5% inbound loss | 1.15 to 1.4 | 20, 0, 0 |
+| 5% outbound loss | 1.4 to 1.8 | 20, 0, 0 |
+| a link of 2 Mbit/s | 1.2 to 1.85 | 0, 18, 2 |
+| syncs of 20 ms | 0.95 to 1.2 | 20, 0, 0 |
+| paused for 20 ms of every 25 | 1.15 to 1.75 | 7, 12, 1 |
+
+A capped link slows only the host that has the role, so the first handover is needed to learn that all are alike.
+
+## Elections under overload
+
+With every CPU 50 times slower, the simulator held 7 elections in 10 s. The election timeout now grows to 3 measured
+round trips, and there were none. A cap of 2.5 times the configured timeout brought them back. The price is a slower
+failover while the whole cell is slow: up to 6 timeouts in place of one.
