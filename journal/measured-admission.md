@@ -28,6 +28,14 @@ The first four were rejected by argument, and not built.
 
 The wormhole gets 80% of the lowest of disk, link and `link_mbit_s`.
 
+| device, on a busy shared machine | reference | probe, 3 runs |
+| --- | --- | --- |
+| loopback shaped to 100 Mbit/s with `tbf`, 6 senders | 12.5 MB/s with headers | 11.5, 11.6, 11.8 MB/s |
+| the same at 1 Gbit/s | 125 MB/s with headers | 108, 109, 111 MB/s |
+| a virtual disk | `dd` of 1 GiB, direct: 997, 1,400, 1,300 MB/s | 654, 2,281, 2,070 MB/s |
+
+The disk probe was off by up to 1.6 times in either direction. Admission leaves a factor of 3.
+
 ## Refuse or alarm
 
 The first design had `start` refuse slow rates. That turns one noisy probe on a returning host into a lost

@@ -68,7 +68,7 @@ final class Attacker {
   }
 
   boolean isJoiner(int slot) {
-    return view.slots().get(slot).state() == Member.State.JOINING;
+    return view.slots().get(slot).state() == Member.State.JOINING || view.hasSuccessor(slot);
   }
 
   /** Returns the links of clients and peers. One that only claims a slot gets nothing. */

@@ -53,7 +53,8 @@ final class FalseAck implements Behaviour {
 
   @Override
   public void onEntry(LogEntry entry) {
-    if (entry instanceof LogEntry.ViewCommitted) {
+    // Admitted without its state, the product's core would crash, and end the attack.
+    if (entry instanceof LogEntry.ViewCommitted && attacker.ports.stateStore().isRestored()) {
       attacker.injectCall(AttackKind.FALSE_ACK, new WormholeCall.Synced(entry.index()));
     }
   }
