@@ -38,7 +38,6 @@ final class RebuildScheduler {
   private static final long MAX_UNPLANNED_GAP_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
   private static final int MAX_JOIN_BACKOFF_SHIFT = 4;
-  private static final int MAX_TRANSFER_DEADLINES = 8;
 
   private record SlotId(int group, int slot) {}
 
@@ -215,15 +214,19 @@ final class RebuildScheduler {
 
   /**
    * Returns whether the slot has a joiner that runs or is about to, and has not stalled. Progress
-   * is the joiner's own claim, so it counts for a limited time.
+   * is the joiner's own claim, so it counts for a limited time, which its own exit does not renew.
    */
   private boolean isTransferring(GroupState group, int slot) {
     Occupant joiner = group.slots[slot].getNewest();
+    boolean isFirstAttempt =
+        joiner.stopCause == StopCause.HOST_RESTARTED
+            || joiner.stopCause == StopCause.HOST_UNREACHABLE;
+    long startMicros =
+        Math.max(group.slots[slot].deadlineStartMicros, isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
     return group.awaitsJoiner(slot)
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE
-        && nowMicros - Math.max(joiner.createdAtMicros, joiner.launchedAtMicros)
-            < MAX_TRANSFER_DEADLINES * deadlineMicros;
+        && nowMicros - startMicros < admissions[slot].getMaxTransferMicros(group.getStateBytes());
   }
 
   /**
@@ -244,9 +247,12 @@ final class RebuildScheduler {
       if (slot == turnSlot
           || isAtBound
           || (ageMicros >= dueAgeMicros && group.slots[slot].rebuildKind == RebuildKind.NONE)) {
+        long usedTurnMicros = slot == turnSlot ? nowMicros : 0;
+        // A waiting order would replace a planned successor at the next scan.
         candidates.add(
-            new Candidate(
-                group, slot, RebuildKind.PLANNED, isAtBound, slot == turnSlot ? nowMicros : 0));
+            !isAtBound && mayStartOrder(group, slot)
+                ? createOrderCandidate(group, slot, usedTurnMicros)
+                : new Candidate(group, slot, RebuildKind.PLANNED, isAtBound, usedTurnMicros));
       }
     }
   }
@@ -264,14 +270,24 @@ final class RebuildScheduler {
       }
       boolean mayExclude =
           group.hasQuorumExcept(index) && !hasOtherSlot(group, index, SlotState::isVacated);
-      if (slot.ordered && group.hasQuorumExcept(index)) {
-        boolean isComplete = group.countMembersExcept(-1) == Thresholds.SLOT_COUNT;
-        candidates.add(new Candidate(group, index, RebuildKind.ORDERED, isComplete, 0));
+      if (mayStartOrder(group, index)) {
+        candidates.add(createOrderCandidate(group, index, 0));
       } else if (!slot.suspicion.isEmpty()
           && (slot.successor == null ? isReactiveRebuildAllowed(group) : mayExclude)) {
         candidates.add(new Candidate(group, index, RebuildKind.REACTIVE, mayExclude, 0));
       }
     }
+  }
+
+  private boolean mayStartOrder(GroupState group, int slot) {
+    return group.slots[slot].ordered
+        && group.hasQuorumExcept(slot)
+        && !hasOtherSlot(group, slot, RebuildScheduler::delaysUnplannedRebuilds);
+  }
+
+  private static Candidate createOrderCandidate(GroupState group, int slot, long turnMicros) {
+    boolean isComplete = group.countMembersExcept(-1) == Thresholds.SLOT_COUNT;
+    return new Candidate(group, slot, RebuildKind.ORDERED, isComplete, turnMicros);
   }
 
   private static boolean delaysUnplannedRebuilds(SlotState slot) {
@@ -292,8 +308,7 @@ final class RebuildScheduler {
     int slot = candidate.slot;
     boolean isPlanned = candidate.kind == RebuildKind.PLANNED;
     // So close to the bound, waiting would only add the loss of a member to the transfer.
-    if ((isPlanned
-            && nowMicros - candidate.getCreatedAtMicros() >= dueAgeMicros + deadlineMicros / 2)
+    if (nowMicros - candidate.getCreatedAtMicros() >= dueAgeMicros + deadlineMicros / 2
         || (candidate.kind == RebuildKind.REACTIVE && candidate.group.slots[slot].successor != null)
         || !log.isReachable(slot)) {
       return true;

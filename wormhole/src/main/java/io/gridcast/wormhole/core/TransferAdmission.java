@@ -7,7 +7,11 @@ final class TransferAdmission {
   /** The rate of a host that has not measured its own: about 1 Gbit/s. */
   private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
 
+  private static final int MAX_SLOWDOWN = 8;
+
   private final int maxJoinerCount;
+  private final long bytesPerSecond;
+  private final long deadlineMicros;
 
   /** What the host transfers in a third of T_D. More at once would only delay the first to end. */
   private final long maxBytes;
@@ -16,10 +20,17 @@ final class TransferAdmission {
   private long pendingBytes;
 
   TransferAdmission(CoreSettings settings, long measuredBytesPerSecond) {
-    long bytesPerSecond =
+    deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
+    bytesPerSecond =
         measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
     maxJoinerCount = settings.maxTransfersPerHost();
     maxBytes = bytesPerSecond * settings.getRebuildDeadline().toMillis() / 3000;
+  }
+
+  /** Returns for how long a state of {@code stateBytes} explains that its joiner is not ready. */
+  long getMaxTransferMicros(long stateBytes) {
+    double transferMicros = 1e6 * stateBytes / bytesPerSecond;
+    return deadlineMicros + (long) (MAX_SLOWDOWN * Math.min((double) deadlineMicros, transferMicros));
   }
 
   void addJoiner(long stateBytes) {

@@ -6,6 +6,7 @@ import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_FINISHED;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
@@ -19,6 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RebuildTest {
@@ -230,6 +233,43 @@ class RebuildTest {
     assertThat(cell.getReplica(0, 3).launch.incarnation()).as("after a long stall").isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinersThatClaimProgressDelayAnOrderForAtMostOneDeadline(boolean joinersExit) {
+    SimulatedCell cell = SimulatedCell.startCell(1, 7, 0);
+    SimulatedHost host = cell.hosts.get(3);
+    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.group() == 6;
+    IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 1));
+    cell.runFor(1000);
+    cell.hosts.get(1).core.orderRebuild(6, 3, false);
+
+    cell.runFor(50_000);
+    assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
+    if (joinersExit) {
+      IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 2));
+    }
+    cell.runFor(10_000);
+
+    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::group).containsExactly(6);
+  }
+
+  @Test
+  void waitingOrderUsesThePlannedTurnOfItsSlot() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 7, 180);
+    SimulatedHost host = cell.hosts.get(6); // Group 0's first turn is this slot's, at 13 s.
+    cell.replicaStartNanos = 2_000_000_000;
+    cell.runFor(12_000 - cell.nowNanos / 1_000_000);
+    IntStream.range(1, 7).forEach(group -> host.core.onReplicaExited(group, 1));
+    cell.runFor(100);
+    cell.hosts.get(1).core.orderRebuild(0, 6, false);
+
+    cell.runFor(10_000);
+
+    assertThat(cell.getEvents(REBUILD_STARTED))
+        .extracting(AuditEvent::slot, AuditEvent::kind)
+        .containsExactly(tuple(6, RebuildKind.ORDERED));
+  }
+
   @Test
   void swapsOrderedSlotAndSuspectWhileAnOverdueRebuildLacksItsMember() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
@@ -330,10 +370,15 @@ class RebuildTest {
             .filteredOn(slot -> slot.slot() != exemptSlot)
             .allMatch(
                 slot ->
-                    slot.ageMillis()
-                        < 7_000L * intervalSeconds + (slot.successor().isEmpty() ? 200 : 1000));
+                    slot.ageMillis() - getSuccessorAgeMillis(slot) < 7_000L * intervalSeconds + 200)
+            // A start takes 200 ms, and the swap is held for T_D / 4.
+            .allMatch(slot -> getSuccessorAgeMillis(slot) < 210 + 1000L * intervalSeconds / 12);
       }
     }
+  }
+
+  private static long getSuccessorAgeMillis(GroupStatus.Slot slot) {
+    return slot.successor().map(GroupStatus.Successor::ageMillis).orElse(0L);
   }
 
   private static void sendAccusations(
