@@ -32,8 +32,9 @@ A swap is allowed in a view of 4, since otherwise 3 dead hosts would end the rot
 
 The wormhole never sees state, so sizes and progress are the replicas' own claims. The third largest of 7
 reported sizes is safe from 2 liars. Progress is not: a hostile joiner can claim it and hold a share of
-its host. So a joiner counts for at most 8 × T_D a start, and a planned rebuild within T_D / 2 of its bound starts
-regardless. Orders and suspects of other groups on that host can still be delayed.
+its host. So a joiner counts only for a time that its state's size explains, and a rebuild within T_D / 2 of its bound
+starts regardless. The first limit was 8 × T_D a start, which an exit renewed: six hostile joiners of any size blocked a
+host's orders and suspects until their own bounds. They can still renew the time by becoming members and exiting.
 
 Restarts are counted but never held back: the wormhole cannot know how much of their state is on disk.
 
@@ -54,6 +55,19 @@ Restarts are counted but never held back: the wormhole cannot know how much of t
   differed from the log's. The simulator's agreement check found it.
 - **Seed 8721 was the checker's fault.** It read the agreed time from a host that had not learned it yet, and
   got a wall clock that was 96 s ahead.
+
+## What a review found
+
+- **A client counted a successor's copies** for the slot's member, because `View.hasKey` had come to match both. They
+  outlasted the successor, so a lease later two other hostile slots completed a forged event.
+- **A member whose lease had ended** still accepted a removed key as a peer, and exchanged proposals with it. The test
+  looked only at state and batches. Closing every link at the lease's end was rejected: an outage of the control
+  channel would end in handshakes and accusations. Open links therefore still carry pings.
+- **A removed key got answers on the transfer port 5.5 s after its removal,** on overloaded machines. That is within
+  the lease. Rather than relax the benchmark's check, a new transfer link now waits for a new lease. That costs each
+  source one certificate a joiner. A link from before the removal is still served until the view arrives or the lease ends.
+- **A planned rebuild seemed to lack a voter for 6 s.** An order and a turn had both waited for admission. The turn
+  started, and the order removed the member and the new successor 62 ms later. The order now uses the turn.
 
 ## Open
 

@@ -130,6 +130,7 @@ public final class ReplicaCore implements ReplicaHandler {
       ports.batchLog().onFlushed(flushed.writeNumber());
     } else if (notice instanceof WormholeNotice.Certificate signed) {
       clients.onCertificate(signed.certificate());
+      acceptedLinks.adoptWaitingPeers(nowNanos);
     } else if (notice instanceof WormholeNotice.Welcome welcome) {
       welcomeNanos = nowNanos;
       authenticator.setHistoryId(welcome.historyId());

@@ -324,11 +324,8 @@ class RebuildScenarioTest {
     Set<Integer> servingPorts = new HashSet<>();
     scenario.cell.addFrameObserver(
         (link, frame) -> {
-          int port = link.getAddress().port();
-          if (link.getRemoteProcess().getMachine().getIndex() == Environment.ATTACKER_MACHINE
-              && (port == 1
-                  || Decoder.decode(frame, PeerFrame::readFrom) instanceof PeerFrame.Fetched)) {
-            servingPorts.add(port);
+          if (link.getRemoteProcess().getMachine().getIndex() == Environment.ATTACKER_MACHINE) {
+            servingPorts.add(link.getAddress().port());
           }
         });
     scenario.sendMessages(20);
@@ -339,7 +336,7 @@ class RebuildScenarioTest {
     scenario.rebuildSlot(6);
     impostors.contactMembers();
     scenario.cell.runFor(Nanos.SECOND);
-    assertThat(servingPorts).as("ports that serve within the lease").containsOnly(0, 1);
+    Set<Integer> portsWithinLease = Set.copyOf(servingPorts);
 
     scenario.cell.runFor(expiryNanos - scenario.environment.getScheduler().getNowNanos());
     servingPorts.clear();
@@ -347,7 +344,37 @@ class RebuildScenarioTest {
     scenario.cell.runFor(5 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(0)).as("the cut-off member still runs").isSameAs(staleMember);
-    assertThat(servingPorts).isEmpty();
+    assertThat(List.of(portsWithinLease, servingPorts))
+        .as("ports that answer within the lease, and after it")
+        .containsExactly(Set.of(0), Set.of());
+  }
+
+  @Test
+  void memberWithoutALeaseSendsNoProposalUntilItsRenewal() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
+    RawClient client = scenario.createRawClient(2);
+    List<PeerFrame> frames = new ArrayList<>();
+    scenario.cell.addFrameObserver(
+        (link, frame) -> {
+          if (link.getAddress().port() == 0
+              && link.getLocalKey().equals(scenario.getReplica(2).getKey())
+              && link.getRemoteProcess().equals(scenario.getReplica(6).getProcess())) {
+            frames.add(Decoder.decode(frame, PeerFrame::readFrom));
+          }
+        });
+    List<Fault> partitions =
+        Faults.ALL_HOSTS.stream()
+            .map(host -> scenario.faults.partitionControlChannel(List.of(host)))
+            .toList();
+    scenario.cell.runFor(Budgets.LEASE_NANOS);
+
+    client.sendRequest(List.of(2), scenario.signUpdate(client, 1, 0));
+    scenario.cell.runFor(Nanos.SECOND);
+    assertThat(frames).isNotEmpty().noneMatch(PeerFrame.Proposal.class::isInstance);
+
+    partitions.forEach(Fault::end);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    assertThat(frames).anyMatch(PeerFrame.Proposal.class::isInstance);
   }
 
   private static void assertOthersRebuiltOnTime(Scenario scenario, int failedSlot) {

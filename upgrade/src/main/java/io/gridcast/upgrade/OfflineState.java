@@ -80,6 +80,11 @@ final class OfflineState implements StateTransfer, AutoCloseable {
   public void updateView(View view) {}
 
   @Override
+  public long getRequiredLeaseStartNanos() {
+    return Long.MIN_VALUE;
+  }
+
+  @Override
   public void updateLease(ViewLease lease) {}
 
   @Override

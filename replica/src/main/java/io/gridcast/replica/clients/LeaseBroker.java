@@ -78,6 +78,10 @@ final class LeaseBroker {
       requestBy(nowNanos);
     }
     long ownRenewalNanos = ownNonceNanos + OWN_RENEWAL_AGE_NANOS;
+    long requiredStartNanos = context.getPorts().stateStore().getRequiredLeaseStartNanos();
+    if (ownNonceNanos < requiredStartNanos) {
+      requestBy(requiredStartNanos);
+    }
     long requestNanos = Math.min(dueNanos, ownRenewalNanos);
     if (!context.isDue(requestNanos, nowNanos)
         || !context.isDue(nowNanos + budget.getWaitNanos(1, nowNanos), nowNanos)) {

@@ -130,7 +130,7 @@ final class Proposer {
         encoded.digest(),
         new OpenBatch(encoded, frame, selection.requests(), selection.dueNanos()));
     openBytes += frame.length;
-    peers.multicast(frame);
+    peers.multicast(frame, nowNanos);
     voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
     if (selection.requests().stream()
@@ -161,7 +161,7 @@ final class Proposer {
         && context.isDue(nowNanos + resendBudget.getWaitNanos(0, nowNanos), nowNanos)) {
       for (OpenBatch batch : openBatches.values()) {
         resendBudget.take(Peers.getWasteMicros(batch.frame.length), nowNanos);
-        peers.multicast(batch.frame);
+        peers.multicast(batch.frame, nowNanos);
         voter.addVote(batch.encoded.digest(), batch.encoded.bytes());
       }
       sentNanos = nowNanos;

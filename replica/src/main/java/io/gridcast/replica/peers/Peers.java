@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The links to the other slots' incarnations in the newest view, with their limits. */
+/**
+ * The links to the other slots' incarnations in the newest view, with their limits. Without a lease
+ * that view may name removed keys, so no link is opened, and no proposal is sent or accepted.
+ */
 public final class Peers implements LinkListener {
   /** A peer that reads slowly misses proposals beyond this, and fetches them later. */
   private static final int MAX_QUEUED_BYTES = 4 * Limits.MAX_BATCH_BYTES;
@@ -99,7 +102,7 @@ public final class Peers implements LinkListener {
   /** Adopts an accepted link if its key is that of {@code slot} in the newest view. */
   public boolean adoptLink(Link link, int slot, long nowNanos) {
     Peer peer = findPeer(slot, link.getRemoteKey());
-    if (peer == null || peer.faultReason != null || slot < context.getSlot()) {
+    if (peer == null || !mayOpenLink(peer, nowNanos) || slot < context.getSlot()) {
       return false;
     }
     peer.closeLink();
@@ -117,7 +120,7 @@ public final class Peers implements LinkListener {
     for (Peer peer : peers) {
       if (peer.link == null) {
         if (peer.slot < context.getSlot()
-            && peer.faultReason == null
+            && mayOpenLink(peer, nowNanos)
             && context.isDue(peer.nextDialNanos, nowNanos)) {
           peer.link =
               context
@@ -156,9 +159,11 @@ public final class Peers implements LinkListener {
     }
   }
 
-  public void multicast(byte[] frame) {
-    for (Peer peer : peers) {
-      send(peer, frame);
+  public void multicast(byte[] frame, long nowNanos) {
+    if (context.isViewLeased(nowNanos)) {
+      for (Peer peer : peers) {
+        send(peer, frame);
+      }
     }
   }
 
@@ -278,7 +283,9 @@ public final class Peers implements LinkListener {
       return;
     }
     if (frame instanceof PeerFrame.Proposal proposal && !peer.isSuccessor) {
-      listener.onProposal(peer.slot, proposal, nowNanos);
+      if (context.isViewLeased(nowNanos)) {
+        listener.onProposal(peer.slot, proposal, nowNanos);
+      }
     } else if (frame instanceof PeerFrame.Fetch fetch) {
       listener.onFetch(peer.getId(), fetch.digest(), nowNanos);
     } else if (frame instanceof PeerFrame.Fetched fetched && !peer.isSuccessor) {
@@ -312,6 +319,10 @@ public final class Peers implements LinkListener {
       restrictedSlotMask = slotMask;
       context.getPorts().network().restrictHosts(slotMask);
     }
+  }
+
+  private boolean mayOpenLink(Peer peer, long nowNanos) {
+    return peer.faultReason == null && context.isViewLeased(nowNanos);
   }
 
   private void openLink(Peer peer, Link link, long nowNanos) {

@@ -60,6 +60,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public long getRequiredLeaseStartNanos() {
+    return transfer.getRequiredLeaseStartNanos();
+  }
+
+  @Override
   public void updateLease(ViewLease lease) {
     transfer.updateLease(lease);
   }

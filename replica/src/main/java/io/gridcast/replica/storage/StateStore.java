@@ -39,6 +39,9 @@ public interface StateStore {
   /** Requests for state wait while the last {@code lease} does not cover the view. */
   void updateLease(ViewLease lease);
 
+  /** Returns a time at or after which a lease must begin for all requests to be served. */
+  long getRequiredLeaseStartNanos();
+
   /**
    * Starts to make {@code checkpoint} the state, from what can be verified locally and from peers.
    * Called once. Whatever is found locally is served to peers in the meantime.

@@ -9,6 +9,8 @@ public interface StateTransfer {
 
   void updateLease(ViewLease lease);
 
+  long getRequiredLeaseStartNanos();
+
   /** Collects the checkpoint's nodes, then calls {@link CheckpointWriter#adoptCheckpoint}. */
   void startRestore(Checkpoint checkpoint);
 

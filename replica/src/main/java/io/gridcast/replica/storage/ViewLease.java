@@ -1,5 +1,6 @@
 package io.gridcast.replica.storage;
 
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.View;
 
 /**
@@ -9,6 +10,11 @@ import io.gridcast.wormhole.api.View;
  */
 public record ViewLease(long viewNumber, long expiryNanos) {
   public static final ViewLease NONE = new ViewLease(0, Long.MIN_VALUE);
+
+  /** Returns whether a wormhole has confirmed the view at {@code timeNanos} or later. */
+  public boolean isConfirmedSince(long timeNanos) {
+    return expiryNanos >= timeNanos + Budgets.LEASE_NANOS;
+  }
 
   /** Returns whether the keys of {@code view} may be served. A newer view inherits the lease. */
   public boolean coversView(View view, long nowNanos) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * Serves nodes by digest to the keys of the current view, under its lease. Each endpoint has one
  * link, a bounded number of requests and reads, and its own rate limit, so no peer can delay
  * another or ordering.
+ *
+ * <p>A new link waits for a lease that began after it opened. This thread can run while the
+ * ordering thread is seconds behind the log, so its view may still name a removed key.
  */
 final class NodeServer implements LinkListener {
   private static final int MAX_CONCURRENT_READS = 2;
@@ -29,6 +32,11 @@ final class NodeServer implements LinkListener {
 
   /** A correct member has its state, so it gets only a fraction of a joiner's rate. */
   private static final int MEMBER_COST_FACTOR = 64;
+
+  /** Each lease costs the wormhole a signature, so reconnecting must not cause many. */
+  private static final int LEASES_PER_SECOND = 1;
+
+  private static final int LEASE_BURST = 4;
 
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -41,13 +49,16 @@ final class NodeServer implements LinkListener {
   private static final class Peer {
     final int addressIndex;
     final TokenBucket byteBudget;
+    final TokenBucket leaseBudget;
     final Deque<NodeRequest> requests = new ArrayDeque<>();
     final FrameBuffers buffers;
     @Nullable Link link;
+    long openedNanos;
     int readCount;
     long lastSentNanos;
 
-    Peer(int addressIndex, TokenBucket byteBudget, FrameBuffers buffers) {
+    Peer(int addressIndex, TokenBucket byteBudget, FrameBuffers buffers, long nowNanos) {
+      leaseBudget = new TokenBucket(LEASES_PER_SECOND, LEASE_BURST, nowNanos);
       this.buffers = buffers;
       this.addressIndex = addressIndex;
       this.byteBudget = byteBudget;
@@ -89,6 +100,7 @@ final class NodeServer implements LinkListener {
         Peer peer = getOrCreatePeer(addressIndex, nowNanos);
         peer.closeLink();
         peer.link = link;
+        peer.openedNanos = nowNanos;
         link.setMaxFrameBytes(NodeRequest.MAX_FRAME_BYTES);
         return;
       }
@@ -129,10 +141,27 @@ final class NodeServer implements LinkListener {
     long deadlineNanos = Long.MAX_VALUE;
     for (Peer peer : peers) {
       if (peer != null && peer.link != null) {
-        deadlineNanos = Math.min(deadlineNanos, startReads(peer, peer.link, nowNanos));
+        deadlineNanos =
+            Math.min(
+                deadlineNanos,
+                lease.isConfirmedSince(peer.openedNanos)
+                    ? startReads(peer, peer.link, nowNanos)
+                    : requestLease(peer, nowNanos));
       }
     }
     return deadlineNanos;
+  }
+
+  /** Returns when to call again. */
+  private long requestLease(Peer peer, long nowNanos) {
+    if (context.counters().requiredLeaseStartNanos < peer.openedNanos) {
+      if (!peer.leaseBudget.tryTake(1, nowNanos)) {
+        return nowNanos + peer.leaseBudget.getWaitNanos(1, nowNanos);
+      }
+      context.counters().requiredLeaseStartNanos = nowNanos;
+      context.ports().wakeOrdering().run();
+    }
+    return Long.MAX_VALUE;
   }
 
   private long startReads(Peer peer, Link link, long nowNanos) {
@@ -224,7 +253,8 @@ final class NodeServer implements LinkListener {
               addressIndex,
               new TokenBucket(
                   (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos),
-              new FrameBuffers(context.options()));
+              new FrameBuffers(context.options()),
+              nowNanos);
       peers[addressIndex] = peer;
     }
     return peer;

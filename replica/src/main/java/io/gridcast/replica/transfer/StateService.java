@@ -130,6 +130,11 @@ public final class StateService implements TransferHandler {
     }
 
     @Override
+    public long getRequiredLeaseStartNanos() {
+      return context.counters().requiredLeaseStartNanos;
+    }
+
+    @Override
     public void updateLease(ViewLease lease) {
       context.mailbox().postAction(nowNanos -> server.updateLease(lease));
     }

@@ -11,6 +11,7 @@ final class TransferCounters {
   final AtomicLong fetchedBytes = new AtomicLong();
 
   final AtomicLong rejectedCount = new AtomicLong();
+  volatile long requiredLeaseStartNanos = Long.MIN_VALUE;
   private final AtomicInteger faultySlotMask = new AtomicInteger();
 
   void reportFaultySlot(int slot) {

@@ -48,6 +48,11 @@ final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public long getRequiredLeaseStartNanos() {
+    return Long.MIN_VALUE;
+  }
+
+  @Override
   public void updateLease(ViewLease lease) {
     throw new UnsupportedOperationException();
   }

@@ -11,12 +11,15 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.replica.storage.ViewLease;
 import io.gridcast.replica.storage.tree.Node;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -62,17 +65,39 @@ class NodeServerTest {
 
   @Test
   void holdsRequestsFromLeaseExpiryUntilRenewal() {
-    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + SECOND));
+    renewLease();
+    cluster.runFor(SECOND);
     Requester requester = new Requester(peerKey);
     requester.requestNodes(1);
     cluster.runFor(SECOND);
+    assertThat(requester.responseCount).as("under a lease that is older than the link").isZero();
+
+    renewLease();
+    cluster.runFor(Budgets.LEASE_NANOS);
     requester.requestNodes(1);
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isOne();
 
-    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + SECOND));
+    renewLease();
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isEqualTo(2);
+  }
+
+  @Test
+  void limitsTheLeasesThatReconnectionsRequire() {
+    Set<Long> requiredTimes = new HashSet<>();
+    for (int count = 0; count < 100; count++) {
+      renewLease();
+      cluster.runFor(SECOND / 100);
+      new Requester(peerKey).requestNodes(1);
+      cluster.runFor(SECOND / 100);
+      requiredTimes.add(source.store.getRequiredLeaseStartNanos());
+    }
+    assertThat(requiredTimes).as("a burst of 4, and 1 a second").hasSizeBetween(5, 6);
+  }
+
+  private void renewLease() {
+    source.store.updateLease(new ViewLease(0, cluster.getNowNanos() + Budgets.LEASE_NANOS));
   }
 
   @Test

@@ -222,7 +222,9 @@ final class RebuildScheduler {
         joiner.stopCause == StopCause.HOST_RESTARTED
             || joiner.stopCause == StopCause.HOST_UNREACHABLE;
     long startMicros =
-        Math.max(group.slots[slot].deadlineStartMicros, isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
+        Math.max(
+            group.slots[slot].deadlineStartMicros,
+            isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
     return group.awaitsJoiner(slot)
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE

@@ -21,8 +21,7 @@ final class TransferAdmission {
 
   TransferAdmission(CoreSettings settings, long measuredBytesPerSecond) {
     deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
-    bytesPerSecond =
-        measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
+    bytesPerSecond = measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
     maxJoinerCount = settings.maxTransfersPerHost();
     maxBytes = bytesPerSecond * settings.getRebuildDeadline().toMillis() / 3000;
   }
@@ -30,7 +29,8 @@ final class TransferAdmission {
   /** Returns for how long a state of {@code stateBytes} explains that its joiner is not ready. */
   long getMaxTransferMicros(long stateBytes) {
     double transferMicros = 1e6 * stateBytes / bytesPerSecond;
-    return deadlineMicros + (long) (MAX_SLOWDOWN * Math.min((double) deadlineMicros, transferMicros));
+    return deadlineMicros
+        + (long) (MAX_SLOWDOWN * Math.min((double) deadlineMicros, transferMicros));
   }
 
   void addJoiner(long stateBytes) {

@@ -18,11 +18,11 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
   @Test
