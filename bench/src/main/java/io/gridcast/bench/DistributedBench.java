@@ -134,7 +134,7 @@ public final class DistributedBench {
       Path data =
           directories.createDataDirectory(
               "gridcast-bench-" + startEpochSeconds + "-generator-" + index, cleanup, log);
-      LoadGenerator generator = new LoadGenerator(workload, deployment, groups, data, log);
+      LoadGenerator generator = new LoadGenerator(workload, deployment, groups, data, false, log);
       cleanup.addStep(generator::close);
       GeneratorEndpoint endpoint =
           new GeneratorEndpoint(plan.resolveGenerator(index), workload, generator);

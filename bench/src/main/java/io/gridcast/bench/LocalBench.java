@@ -48,6 +48,7 @@ public final class LocalBench {
               cell.getDeployment(),
               workload.topology().listGroups(),
               data.resolve("history"),
+              true,
               log);
       cleanup.addStep(generator::close);
       generator.prepareGroups();

@@ -58,20 +58,27 @@ public final class LoadGenerator implements AutoCloseable {
   private final Map<List<Integer>, List<Integer>> rankings = new ConcurrentHashMap<>();
   private final List<HostRecord.Strike> strikes = new CopyOnWriteArrayList<>();
   private final List<BooleanSupplier> orderedRebuilds = new CopyOnWriteArrayList<>();
+  private final boolean sharesMachine;
   private long measuredSentBytes;
   private long measuredCpuMillis;
 
-  /** Creates the clients of {@code groups}, which connect in the background. */
+  /**
+   * Creates the clients of {@code groups}, which connect in the background.
+   *
+   * @param sharesMachine whether replicas compete with them for cores
+   */
   public LoadGenerator(
       Workload workload,
       Deployment deployment,
       List<Integer> groups,
       Path scratchDirectory,
+      boolean sharesMachine,
       Consumer<String> log)
       throws IOException {
     this.workload = workload;
     this.deployment = deployment;
     this.log = log;
+    this.sharesMachine = sharesMachine;
     ratePerSecond = groups.stream().mapToDouble(workload::getGroupRate).sum();
     history = new HistorySpool(scratchDirectory);
     int maxThreadCount = Math.max(1, Math.min(12, Runtime.getRuntime().availableProcessors() / 2));
@@ -176,6 +183,9 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private void raisePriorities() throws IOException, InterruptedException {
+    if (!sharesMachine) {
+      return; // Real-time threads would only delay the kernel's network threads.
+    }
     if (ThreadPriorities.raiseCurrentThread()) {
       ThreadPriorities.raiseAllThreads();
     } else {
