@@ -60,6 +60,9 @@ Without fewer wake-ups a message, or code that processes share, no change gains 
 | The sandbox shows `/sys/kernel/mm/transparent_hugepage`. Without it the JVM ignored its option. | 5, 10 and 11% of the ordering thread, paired; 3 MiB more |
 | `SweeperThreshold=100` | no full collection for the code cache; they took 33 to 499 ms in `cell.toml` |
 | 48 MiB more allowance in `HeapGovernor`; a young generation of 20 MiB | its full collections came every 1 to 3 minutes and took 26 to 238 ms; a young one every 16 s, not 5 to 10 |
+| A pre-touched heap | median young pause 15.5 to 12.2 ms, and of the first two 91 to 51, paired; 9 MiB more at first |
+| Promotion after one copy | 12.2 to 9.2 ms, and 51 to 38, paired |
+| The benchmark's uninfected replicas no longer decode each request twice. | it was up to 5% of their user time |
 | A verifier keeps its imported key. | importing was 6% of allocation under overload |
 | Checkpoints are examined only after a change. | they were 1.0% of user time |
 | Sockets use one direct buffer for each thread. | the JDK's lookup was 0.8% |
@@ -69,7 +72,9 @@ Without fewer wake-ups a message, or code that processes share, no change gains 
 | Requests and events are encoded at their exact size; timers use a heap. | one copy of the payload each; no allocation for a deadline |
 | The host reads a replica's I/O counters once in a poll. | 2 file reads in place of 4 |
 
-Only the first row was timed. The others are shares of a profile or counts, and are below what whole runs resolve.
+The rows from the benchmark's replicas on are shares of a profile or counts, below what whole runs resolve. With
+`cell.toml`'s attacks on 5 groups for 140 s, none of 51 replicas had a full collection. By calculation a member still has
+one after 15 to 20 minutes, and a busy one sooner; the serial collector cannot make it short.
 
 ## C2
 

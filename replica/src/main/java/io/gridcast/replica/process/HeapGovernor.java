@@ -14,7 +14,7 @@ final class HeapGovernor {
   private static final long SOFT_ALLOWANCE_BYTES = 24L << 20;
   private static final long HARD_ALLOWANCE_BYTES = 192L << 20;
 
-  /** Added unscaled. A member that promotes the usual 40 KB/s is rebuilt before it collects. */
+  /** Added unscaled. A member that promotes the usual 50 KB/s does not collect for 15 minutes. */
   private static final long BASE_ALLOWANCE_BYTES = 48L << 20;
 
   /** A full collection pauses ordering, so frequent ones would reach the 99th percentile. */

@@ -57,6 +57,8 @@ public final class JvmProfile {
           "-XX:CICompilerCount=2",
           "-XX:CompileThresholdScaling=1",
           "-XX:ReservedCodeCacheSize=96m",
+          "-XX:-AlwaysPreTouch",
+          "-XX:MaxTenuringThreshold=15",
           "-Xms320m",
           "-XX:NewSize=128m",
           "-XX:MaxNewSize=128m");
@@ -128,7 +130,9 @@ public final class JvmProfile {
     // On a busy host each collection also waits for a core, so eden lasts about 10 s. A full
     // collection can enlarge it.
     arguments.addAll(
-        List.of("-Xms40m", "-Xmx768m", "-XX:NewSize=20m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
+        List.of("-Xms32m", "-Xmx768m", "-XX:NewSize=20m", "-XX:MaxNewSize=32m", "-XX:NewRatio=1"));
+    // Touching new pages, and copying long-lived data again, more than doubled the first pauses.
+    arguments.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
     arguments.addAll(PRIORITY_FLAGS);
 

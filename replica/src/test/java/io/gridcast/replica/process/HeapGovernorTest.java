@@ -25,10 +25,10 @@ class HeapGovernorTest {
   }
 
   @Test
-  void neverCollectsInAMembersLifetimeAtTheUsualRate() {
+  void doesNotCollectFor15MinutesAtTheUsualRate() {
     HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, 0.7, 0);
-    for (int second = 1; second <= 7 * 180; second++) {
-      usedMib = LIVE_MIB + 16 + second * 40 / 1024; // With a full young generation.
+    for (int second = 1; second <= 15 * 60; second++) {
+      usedMib = LIVE_MIB + 16 + second * 50 / 1024; // With a full young generation.
       governor.collectIfDue(TimeUnit.SECONDS.toNanos(second));
     }
 
