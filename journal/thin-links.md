@@ -70,6 +70,8 @@ That confuses distance with a low rate, and errs toward long timeouts.
 - **A hedge timeout of the larger of latency and transfer time,** not their sum. One needless hedge delays the next
   request, which then hedges too: an interrogation sent 107 KB instead of 59.
 - **Assuming 64 kbit/s until measured.** A new client on a LAN waited 0.5 s for a withheld reply. Random simulation found it.
+- **A slow large request means a slow link.** After one overloaded second, a LAN client limited its requests to 2 KB, and so
+  never measured a large one again. Such samples now only lengthen timeouts and shorten the subscription window, by at most 4 times.
 - **Holding messages for 100 ms at 3 times a client's usual rate.** It cut 900 requests to under 400, but the hold alone breaks the
   p99 of 20 and 30 ms that `cell.toml` and `storm.toml` expect during bursts. It was removed before it was committed. The latency rule
   halves the requests of such a storm once they take 50 ms, and costs nothing before.

@@ -24,6 +24,9 @@ final class LinkEstimate {
   /** Fewer samples may all come from a cold JVM. */
   private static final int MIN_SAMPLE_COUNT = 4;
 
+  /** A large request that is slower still is put down to the cell, not to a shaper's burst. */
+  private static final int MAX_BURST_FACTOR = 4;
+
   private static final int MIN_WINDOW_BYTES = 4096;
   private static final int INITIAL_WINDOW_BYTES = 16 * 1024;
   private static final int FULL_PACKET_BYTES = 1500;
@@ -65,7 +68,9 @@ final class LinkEstimate {
     minByteCost.addSample(cost, nowNanos);
     minLargeByteCost.addSample(
         requestBytes + replyBytes >= LARGE_FRAME_BYTES ? largeCost : Long.MAX_VALUE, nowNanos);
-    nanosPerByte = Math.max(minByteCost.getOrDefault(0), minLargeByteCost.getOrDefault(0));
+    long minCost = minByteCost.getOrDefault(0);
+    nanosPerByte =
+        Math.max(minCost, Math.min(MAX_BURST_FACTOR * minCost, minLargeByteCost.getOrDefault(0)));
 
     long sampleNanos =
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
@@ -119,11 +124,17 @@ final class LinkEstimate {
     return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + packetNanos;
   }
 
-  /** Returns the bytes of requests that may be in flight before the next one waits. */
+  /**
+   * Returns the bytes of requests that may be in flight. No slow request reduces it, since an
+   * overload needs large ones.
+   */
   long getWindowBytes() {
-    return sampleCount == 0
-        ? INITIAL_WINDOW_BYTES
-        : Math.max(MIN_WINDOW_BYTES, WINDOW_NANOS / Math.max(1, nanosPerByte));
+    return computeWindowBytes(minByteCost.getOrDefault(0));
+  }
+
+  /** Returns what the link carries in half a second, judging by large requests too. */
+  long getSafeWindowBytes() {
+    return computeWindowBytes(nanosPerByte);
   }
 
   /** Returns how many members get a request of {@code frameBytes} at first. */
@@ -140,6 +151,12 @@ final class LinkEstimate {
   /** Returns the size from which only the primary sends a reply or event whole. */
   int getDigestThreshold() {
     return areCopiesSlow(MIN_DIGESTED_BYTES) ? MIN_DIGESTED_BYTES : LARGE_FRAME_BYTES;
+  }
+
+  private long computeWindowBytes(long byteCostNanos) {
+    return sampleCount == 0
+        ? INITIAL_WINDOW_BYTES
+        : Math.max(MIN_WINDOW_BYTES, WINDOW_NANOS / Math.max(1, byteCostNanos));
   }
 
   /** Returns whether the 6 further copies of a frame take longer than a hedge. */

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
@@ -81,7 +82,7 @@ final class ReplicaLinks implements LinkListener {
     this.network = network;
     this.lease = lease;
     this.estimate = estimate;
-    this.primarySlot = Math.floorMod(credential.group(), Thresholds.SLOT_COUNT);
+    this.primarySlot = ProposerOrder.getSlot(credential.group(), credential.client(), 0);
     this.listener = listener;
     this.isAwaited = listener::awaitsReply;
     this.helloFrame = new ClientFrame.Hello(credential).encode();

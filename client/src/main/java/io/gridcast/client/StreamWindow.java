@@ -46,7 +46,7 @@ final class StreamWindow {
   }
 
   private void resizeWindow(long measuredBytes) {
-    long minBytes = REQUEST_WINDOWS * estimate.getWindowBytes();
+    long minBytes = REQUEST_WINDOWS * estimate.getSafeWindowBytes();
     windowBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(minBytes, measuredBytes));
   }
 }

@@ -118,6 +118,24 @@ class BatchingTest {
   }
 
   @Test
+  void keepsThroughputAfterOverloadDelaysLargeRequest() {
+    fixture.group.commitNanos = () -> 25 * MILLI;
+    fixture.submitSpaced(10, 50 * MILLI);
+    fixture.group.commitNanos = () -> SECOND;
+    fixture.submit(new Operation(Operation.Kind.UPDATE, new byte[5000]), SendOptions.DEFAULT);
+    fixture.runFor(2 * SECOND);
+
+    List<CoreFixture.Call> calls = new ArrayList<>();
+    for (int count = 0; count < 500; count++) {
+      calls.add(
+          fixture.submit(new Operation(Operation.Kind.UPDATE, new byte[100]), SendOptions.DEFAULT));
+    }
+    fixture.runFor(1100 * MILLI);
+
+    assertThat(calls).allMatch(call -> call.result != null);
+  }
+
+  @Test
   void staysWithinReplicasFrameBudget() {
     List<CoreFixture.Call> calls = fixture.submitSpaced(10_000, MILLI / 10);
     fixture.runFor(20 * MILLI);

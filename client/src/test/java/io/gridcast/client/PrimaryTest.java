@@ -8,6 +8,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Thresholds;
@@ -25,7 +26,8 @@ class PrimaryTest {
 
   private final CoreFixture fixture = CoreFixture.createConnected();
   private final List<ReplicaFrame> wholeCopies = new ArrayList<>();
-  private final int primarySlot = fixture.access.getGroup() % Thresholds.SLOT_COUNT;
+  private final int primarySlot =
+      ProposerOrder.getSlot(fixture.access.getGroup(), fixture.access.credential().client(), 0);
   private final List<ScriptedReplica> hostileReplicas =
       List.of(
           fixture.getReplica(primarySlot),

@@ -2,9 +2,14 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.client.SendOptions;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
+import io.gridcast.protocol.Operation;
+import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
@@ -42,6 +47,37 @@ class BurstScenarioTest {
 
     assertThat(getMedian(commandNanos.build().sorted().toArray()))
         .isLessThan(getMedian(updateNanos.build().sorted().toArray()) * 2 / 3);
+  }
+
+  /** Small requests go to all members and large ones to the primary, in one session's pipeline. */
+  @Test
+  void largeAndSmallRequestsOfOneSessionStayTimelyInBusyGroup() {
+    Scenario scenario = group.scenario;
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      scenario.faults.slowDisk(host, 6 * Nanos.MILLISECOND);
+    }
+    SimulatedClient client =
+        new SimulatedClient(scenario.environment, scenario.group, ClientId.ofSubstation(40));
+    group.measureBurst(MESSAGES_PER_SECOND / 10, Nanos.SECOND);
+    for (int index = 0; index < 150; index++) {
+      byte[] padding = new byte[index % 7 == 0 ? 5000 : 100];
+      scenario
+          .environment
+          .getScheduler()
+          .scheduleAfter(
+              index * 10 * Nanos.MILLISECOND,
+              () ->
+                  client.submitMessage(
+                      Operation.Kind.UPDATE,
+                      TestMessage.Action.PUT,
+                      0,
+                      padding,
+                      SendOptions.DEFAULT));
+    }
+    group.measureBurst(MESSAGES_PER_SECOND, 2 * Nanos.SECOND);
+
+    assertThat(client.getResultCount()).isEqualTo(150);
+    assertThat(client.getMaxLatencyNanos()).isLessThan(Scenario.DEADLINE_NANOS);
   }
 
   private static long getMedian(long[] sortedValues) {
