@@ -6,12 +6,12 @@ Every benchmark gave clients a LAN. At 64 kbit/s with a round trip of 50 ms, `bb
 Seven copies took longer than the resend timer, each resend was answered with the whole reply, and lease retries added
 7 certificates. The lease then lapsed, the client discarded what arrived, and asked for all of it again.
 
-Real TCP (`experiments/thin-link/run`, CUBIC, a queue of 64 KiB), one or two runs each on a busy machine:
+Real TCP (`experiments/thin-link/run`, CUBIC, a queue of 64 KiB), one to three runs each on a busy machine:
 
 | case | `bbc4acf` | now | now, with BBR, a burst of 3 KB and a queue of 16 KB |
 | --- | --- | --- | --- |
 | gateway, 1,000 points, 64 kbit/s | 440 valid after 60 s, 5 connections, 0 of 20 alarms, 0 of 30 commands | 10 and 12 s, 1 connection, 20 alarms, all commands | 8 s, likewise |
-| 6 updates/s, 64 kbit/s | 144 of 180 fail | p99 174 and 186 ms | p99 386 ms |
+| 6 updates/s, 64 kbit/s | 144 of 180 fail | p99 174, 186 and 363 ms | p99 386 ms |
 | read of 64 KiB, 256 kbit/s | fails after 937 KB, and so do all 8 commands | 2.4 s, 103 KB | 2.2 s, 126 KB |
 | store of 16 KiB, 64 kbit/s | 19 of 40 updates fail | 2.4 s, none fails | 1.8 s, none fails |
 | one update, 64 kbit/s | 6.6 KB with its resends | 1.7 KB | 2.5 KB |

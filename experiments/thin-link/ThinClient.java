@@ -99,7 +99,10 @@ public final class ThinClient {
       throws InterruptedException {
     AtomicInteger alarmCount = new AtomicInteger();
     grid.getGroupClient()
-        .subscribe(StreamId.ROLE, StreamStart.NOW, event -> alarmCount.incrementAndGet());
+        .subscribe(
+            StreamId.ROLE,
+            StreamStart.OLDEST,
+            event -> alarmCount.addAndGet(event.sender().index() == command.substation() ? 1 : 0));
     List<Long> commandNumbers = new ArrayList<>();
     long validCount = 0;
     int seconds = 0;

@@ -65,7 +65,7 @@ class BurstScenarioTest {
           .environment
           .getScheduler()
           .scheduleAfter(
-              index * 10 * Nanos.MILLISECOND,
+              index * 10L * Nanos.MILLISECOND,
               () ->
                   client.submitMessage(
                       Operation.Kind.UPDATE,
