@@ -27,8 +27,20 @@ hosts is likely, and was not confirmed.
 
 `blackout.toml` on one machine has a slowest message of 17.4 s, from 10.2. In one group's audit log the cold start commits at once,
 the replicas then need 1.5 to 6 s to say hello, and 4 to 6 s more to catch up. A real power loss of a cell of 30 groups lost
-nothing, with a slowest message of 20.4 s, where 0.1.0 had cleared its backlog after 12 s. Not traced. What changed on that
-path: a host starts all its replicas at once, and the streams add to the state that each verifies.
+nothing, with a slowest message of 20.4 s, where 0.1.0 had cleared its backlog after 12 s.
+
+The cause was the scan of `state.dat`, which since the release reads the device. After each record's padding it searched 32 KiB
+ahead, loaded the next chunk for that, and went back, so it read most chunks three times. It also allocated twice the file's size.
+It now looks at one sector at a time. `blackout.toml` with 3 groups on 8 cores:
+
+| build | slowest message, s | read from the device, MiB |
+| --- | --- | --- |
+| `bbc4acf` | 11.0, 11.9 | 250 |
+| before | 14.4 | 5,210 |
+| after, with other changes to ordering and rebuilds | 11.1, 11.5 | 2,142 |
+
+By itself the scan of 1.3 GB went from 1.9 to 0.75 s, and from 3.1 to 1.9 s of CPU. Loading the application, the first guess,
+takes 20 ms. The rest is the 4 s of the outage, and then saturated cores: about 2 s for each replica.
 
 ## `containment.toml`
 

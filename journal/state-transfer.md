@@ -230,3 +230,53 @@ The same logs showed a real pause that the counter misses: after a committed che
 surplus segments took 50 to 79 ms. One is now deleted for each checkpoint.
 
 Untried: a disk for each host, as in a real cell.
+
+## A busy host
+
+Between machines a transfer reached 47% of the link, and 17 to 100 MB/s in a loaded cell. The disk is not the limit there:
+`dd bs=512k oflag=direct` writes 1.1 to 2.1 GB/s.
+
+- **The CPU share explains the loaded figure.** A joiner needed about 4 s of CPU for each GB. With one share among 60 it
+  gets about a fifth of a core, or 50 MB/s. Joiners and sources now divide half a share for each group of the host. A joiner
+  with a large state leaves the background group at once, where it had spent its first 3 s.
+- **The window took a wait for a core for a queue**, and shrank at every late response. It now needs a whole window of them.
+- **Hedges duplicated** nodes that had arrived and only waited for the disk.
+- **Every byte was allocated** on both sides. A source collected every 6 MB, which stops its ordering thread.
+- **A source made 3 reads and one `mincore` for each node**, since padding separates the records of a checkpoint.
+- `DiskGovernor` already guarantees a transfer the link's rate, and was left alone.
+
+`TransferBenchmark`, 1.08 GB of 8 KiB values from 4 cached sources, on one 8-core test machine. A cold joiner's
+compilation, about 0.5 s, is included. The code changes were measured together.
+
+| | seconds | joiner CPU, s | first source's CPU, s | collections: joiner, source |
+| --- | --- | --- | --- | --- |
+| before | 1.88, 1.46, 1.48 | 4.85, 4.35, 4.51 | 1.00, 0.71, 0.70 | 201, 48 |
+| after | 1.47, 1.43, 1.41 | 3.41, 3.63, 3.47 | 0.80, 0.59, 0.53 | 29, 5 |
+
+The rest is flat. Of a joiner's samples SHA-256 has a sixth, the kernel a fifth, AES a thirtieth, and Java code under C1,
+JSSE included, a third. Tiered compilation added 2.2 s to a joiner, and about 1 s to each source.
+
+**The benchmark hid the gain at first.** Its replicas run inside the hostile wrapper, which copied every frame although no attack
+was ordered. The frames, now of 512 KiB, were promoted, and collections took up to half of a joiner's time.
+
+## Restarts without a fault
+
+The logs of the run with 13 such restarts were not kept, so the paths were listed from the code.
+
+| path | reached by | outcome |
+| --- | --- | --- |
+| a joiner misses T_D | any slow transfer; 123 times in one overloaded run of `blackout.toml`, which had no other unprovoked cause | a joiner that progresses now goes on |
+| the wormhole discards undelivered entries | loading, where checkpoints commit several times a second, and a wormhole that pauses for two | it now delivers before it discards |
+| the same, after a snapshot or with a full socket | a wormhole a whole log segment behind; a replica that stops reading | kept |
+| a batch or checkpoint that no peer retains | a lag of 128 MiB, or a joiner's 512 MiB | kept; not seen |
+| unapplied entries, unread calls, heap | nothing that was run | kept |
+| the host's limits on disk, memory, descriptors and I/O | the same | kept |
+| 4 accusations of silence | 4 s without a pong, or 30 s after a late one | kept |
+
+**Wrong guess:** the first test of the second row cut the host off. It failed only because the test's tiny log segments
+forced a snapshot, and with real segments it passed without the fix. The process differs from the simulated host in that it reads up
+to 256 datagrams between polls.
+
+The joiner that fetched 12 GB was not reproduced: one that is restarted 4 times on newer checkpoints fetches less than 1.2 times
+its state. The workload orders the same slot every 42 s, an order wipes a joiner too, and the report adds up all incarnations
+until one is admitted. That probably explains it.
