@@ -19,6 +19,10 @@ import java.util.concurrent.TimeUnit;
 /** Obtains committed batches that this replica lacks, and serves those that peers lack. */
 public final class BatchFetcher {
   private static final int MAX_OUTSTANDING = 64;
+
+  /** More would only queue behind each other, time out, and then arrive from every peer. */
+  private static final int MAX_OUTSTANDING_BYTES = 2 << 20;
+
   private static final long MAX_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** After this long without a supplier, the replaced directory is read and the alarm is raised. */
@@ -62,6 +66,10 @@ public final class BatchFetcher {
 
   private int firstSourceSlot;
 
+  // Moving averages over the fetched batches.
+  private int meanBatchBytes;
+  private long meanFetchNanos;
+
   public BatchFetcher(ReplicaContext context, Peers peers) {
     this.context = context;
     this.peers = peers;
@@ -81,7 +89,8 @@ public final class BatchFetcher {
     } else {
       peers.chargeUnproductiveFrame(slot, fetched.batch().length, nowNanos);
     }
-    if (!searches.containsKey(fetched.digest())) {
+    Search search = searches.get(fetched.digest());
+    if (search == null) {
       return;
     }
     if (!Digest.compute(fetched.batch()).equals(fetched.digest())) {
@@ -89,6 +98,10 @@ public final class BatchFetcher {
       return;
     }
     storeIfMissing(fetched.digest(), fetched.batch());
+    meanBatchBytes += (fetched.batch().length - meanBatchBytes) / 8;
+    if (search.attemptCount > 0) {
+      meanFetchNanos += (Math.min(MAX_RETRY_NANOS, nowNanos - search.startNanos) - meanFetchNanos) / 8;
+    }
     context.getCounters().increment(ReplicaCounter.FETCHED_BATCHES);
     // A member asks its last supplier first. A joiner spreads its many fetches over the peers.
     firstSourceSlot = context.isMember() ? slot : firstSourceSlot;
@@ -117,7 +130,8 @@ public final class BatchFetcher {
       return;
     }
     long loadWaitNanos = Math.min(MAX_LOAD_WAIT_NANOS, loadNanos / 2);
-    List<Digest> oldest = searches.keySet().stream().limit(MAX_OUTSTANDING).toList();
+    int outstandingCount = Math.max(MAX_SEARCHES_WITHOUT_BACKLOG, Math.min(MAX_OUTSTANDING, MAX_OUTSTANDING_BYTES / (1 + meanBatchBytes)));
+    List<Digest> oldest = searches.keySet().stream().limit(outstandingCount).toList();
     for (Digest digest : oldest) {
       Search search = Objects.requireNonNull(searches.get(digest));
       if (context.isDue(search.attemptNanos + search.timeoutNanos + loadWaitNanos, nowNanos)) {
@@ -146,6 +160,11 @@ public final class BatchFetcher {
     return search != null
         && search.attemptCount > 8
         && nowNanos - search.startNanos > 2 * LAST_RESORT_NANOS;
+  }
+
+  /** Copies of small batches cost little, so only large ones wait for the measured latency. */
+  private long getBacklogWaitNanos() {
+    return meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_OUTSTANDING ? Math.max(BACKLOG_WAIT_NANOS, 2 * meanFetchNanos) : BACKLOG_WAIT_NANOS;
   }
 
   private void attemptFetch(Digest digest, Search search, long nowNanos) {
@@ -187,7 +206,7 @@ public final class BatchFetcher {
       firstSourceSlot = (firstSourceSlot + 1) % Thresholds.SLOT_COUNT;
     }
     long timeoutNanos =
-        context.getSettings().hedgeDelayNanos() + (hasBacklog ? BACKLOG_WAIT_NANOS : 0);
+        context.getSettings().hedgeDelayNanos() + (hasBacklog ? getBacklogWaitNanos() : 0);
     int doublingCount = isFirstAttempt ? 0 : Math.min(search.attemptCount + 2, 10);
     search.attemptCount++;
     search.attemptNanos = nowNanos;

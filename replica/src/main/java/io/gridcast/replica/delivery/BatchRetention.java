@@ -21,6 +21,9 @@ final class BatchRetention {
    */
   private static final int JOINER_FACTOR = 4;
 
+  /** Younger batches count like a joiner's: loading fills the usual limit in under 4 s. */
+  private static final long RECENT_MICROS = TimeUnit.SECONDS.toMicros(15);
+
   private record Applied(LogEntry.BatchCommitted entry, int byteCount) {}
 
   /** For each digest that is kept, its last position in the log. */
@@ -41,11 +44,12 @@ final class BatchRetention {
   /** Releases batches that no restart needs. A joiner may need those after {@code joinerIndex}. */
   void releaseThrough(long obsoleteIndex, long joinerIndex, long nowMicros) {
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
-      int factor = oldest.entry.index() > joinerIndex ? JOINER_FACTOR : 1;
+      long ageMicros = nowMicros - oldest.entry.timestampMicros();
+      int factor = oldest.entry.index() > joinerIndex || ageMicros < RECENT_MICROS ? JOINER_FACTOR : 1;
       boolean isOverLimit =
           appliedBytes > factor * MAX_BYTES
               || applied.size() > factor * MAX_COUNT
-              || nowMicros - oldest.entry.timestampMicros() > MAX_AGE_MICROS;
+              || ageMicros > MAX_AGE_MICROS;
       if (oldest.entry.index() > obsoleteIndex || !isOverLimit) {
         return;
       }

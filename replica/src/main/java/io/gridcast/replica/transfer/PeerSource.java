@@ -172,7 +172,7 @@ final class PeerSource implements LinkListener {
       startStoring(request, response);
       unansweredRequests.remove(requestId);
       if (response.nodes().size() == request.nodes.size()) {
-        window.recordResponse(nowNanos - request.sentNanos);
+        window.recordResponse(request.sentNanos, nowNanos);
       } else {
         window.recordRefusal();
       }
@@ -188,8 +188,8 @@ final class PeerSource implements LinkListener {
     disconnect(nowNanos);
   }
 
-  boolean canSendRequest() {
-    return open && unansweredRequests.size() < window.getSize();
+  boolean canSendRequest(long nowNanos) {
+    return open && unansweredRequests.size() < window.getSize(nowNanos);
   }
 
   /**

@@ -4,21 +4,32 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * How many requests one source may have unanswered. The window shrinks while responses take longer
- * than they did on an empty path: a queue at the joiner's link would delay all of its host's
- * groups. It never falls below one request, so other traffic cannot starve a restore.
+ * than they do on an empty path: a queue at the joiner's link would delay all of its host's groups.
+ * It never falls below one request, so other traffic cannot starve a restore.
+ *
+ * <p>Between busy hosts the usual response takes several times as long as the fastest. So all
+ * windows of a host periodically drop to one request, at the same time, and measure the usual one.
  */
 final class RequestWindow {
   private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  private static final long CALIBRATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CALIBRATION_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
 
-  private long minLatencyNanos = Long.MAX_VALUE;
+  /** The start of a calibration, in which earlier requests leave the queue. */
+  private static final long DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** The latency without a queue. Until the first calibration it is the lowest one. */
+  private long baseLatencyNanos = Long.MAX_VALUE;
+
+  private boolean isCalibrated;
   private long smoothedLatencyNanos;
   private int delayedCount;
 
   /** It starts at one, so that a silent source holds up only one request. */
   private int size = 1;
 
-  int getSize() {
-    return size;
+  int getSize(long nowNanos) {
+    return getPhaseNanos(nowNanos) < CALIBRATION_NANOS ? 1 : size;
   }
 
   long getSmoothedLatencyNanos() {
@@ -26,11 +37,18 @@ final class RequestWindow {
   }
 
   /** A queue delays every response of a window. A wait for a core or a disk delays only some. */
-  void recordResponse(long latencyNanos) {
-    boolean isFirst = minLatencyNanos == Long.MAX_VALUE;
+  void recordResponse(long sentNanos, long nowNanos) {
+    long latencyNanos = nowNanos - sentNanos;
+    boolean isFirst = baseLatencyNanos == Long.MAX_VALUE;
     smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / (isFirst ? 1 : 4);
-    minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
-    if (latencyNanos - minLatencyNanos <= MAX_QUEUEING_NANOS) {
+    if (!isCalibrated) {
+      baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+    }
+    long phaseNanos = getPhaseNanos(sentNanos);
+    if (phaseNanos >= DRAIN_NANOS && phaseNanos < CALIBRATION_NANOS && !isFirst) {
+      isCalibrated = true;
+      baseLatencyNanos += (latencyNanos - baseLatencyNanos) / 2;
+    } else if (latencyNanos - baseLatencyNanos <= MAX_QUEUEING_NANOS) {
       delayedCount = 0;
       size = Math.min(NodeRequest.WINDOW, size + 1);
     } else if (++delayedCount >= size) {
@@ -41,5 +59,9 @@ final class RequestWindow {
   /** Records a response that lacks nodes. It is quick, but must not attract more requests. */
   void recordRefusal() {
     size = 1;
+  }
+
+  private static long getPhaseNanos(long timeNanos) {
+    return Math.floorMod(timeNanos + CALIBRATION_NANOS, CALIBRATION_INTERVAL_NANOS);
   }
 }

@@ -107,12 +107,12 @@ final class Restore {
       }
     }
     List<PeerSource> candidates = new ArrayList<>(peers);
-    candidates.removeIf(peer -> !peer.canSendRequest());
+    candidates.removeIf(peer -> !peer.canSendRequest(nowNanos));
     while (openCount < MAX_OPEN_REQUESTS && !candidates.isEmpty()) {
       PeerSource best =
           Collections.min(
               candidates, Comparator.comparingLong(peer -> estimateCost(peer, nowNanos)));
-      if (best.canSendRequest() && best.trySendRequest(nowNanos)) {
+      if (best.canSendRequest(nowNanos) && best.trySendRequest(nowNanos)) {
         openCount++;
       } else {
         candidates.remove(best);

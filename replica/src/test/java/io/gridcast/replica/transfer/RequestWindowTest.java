@@ -1,5 +1,7 @@
 package io.gridcast.replica.transfer;
 
+import java.util.IntSummaryStatistics;
+import java.util.function.IntUnaryOperator;
 import static io.gridcast.replica.transfer.TestCluster.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,13 +22,35 @@ class RequestWindowTest {
         .endsWith((long) NodeRequest.WINDOW);
   }
 
+  @Test
+  void growsWhenUsualLatencyIsFarAboveTheLowest() {
+    assertThat(measureMeanSize(size -> 30)).isGreaterThan(6);
+  }
+
+  @Test
+  void doesNotMistakeOwnQueueForUsualLatency() {
+    assertThat(measureMeanSize(size -> 10 * size)).isLessThan(2.5);
+  }
+
+  private static double measureMeanSize(IntUnaryOperator latencyMillisBySize) {
+    RequestWindow window = new RequestWindow();
+    window.recordResponse(0, 10 * MILLISECOND);
+    IntSummaryStatistics sizes = new IntSummaryStatistics();
+    for (long nowNanos = 0; nowNanos < 20_000 * MILLISECOND; nowNanos += 30 * MILLISECOND) {
+      int size = window.getSize(nowNanos);
+      sizes.accept(size);
+      window.recordResponse(nowNanos, nowNanos + latencyMillisBySize.applyAsInt(size) * MILLISECOND);
+    }
+    return sizes.getAverage();
+  }
+
   private static LongStream listSizes(long... latenciesMillis) {
     RequestWindow window = new RequestWindow();
     return LongStream.of(latenciesMillis)
         .map(
             latencyMillis -> {
-              window.recordResponse(latencyMillis * MILLISECOND);
-              return window.getSize();
+              window.recordResponse(0, latencyMillis * MILLISECOND);
+              return window.getSize(0);
             });
   }
 }
