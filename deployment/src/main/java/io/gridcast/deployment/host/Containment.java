@@ -53,7 +53,10 @@ final class Containment implements AutoCloseable {
     cpuGroups =
         createOrWarn(
             "CPU", () -> CpuGroups.create(bundle.host().basePort(), bundle.listEndpoints()));
-    cpuShares = cpuGroups == null ? null : new CpuShares(cpuGroups::setShare);
+    cpuShares =
+        cpuGroups == null
+            ? null
+            : new CpuShares(cpuGroups::setShare, cpuGroups::raiseBackgroundShare);
     memoryGroups = createOrWarn("memory", this::createMemoryGroups);
     ioController = createOrWarn("I/O", this::createIoController);
   }

@@ -54,6 +54,11 @@ final class CpuGroups implements AutoCloseable {
     writeShare(endpoint.toString(), fraction);
   }
 
+  /** Gives the background group {@code additionalShare} on top of its usual one. */
+  void raiseBackgroundShare(double additionalShare) throws IOException {
+    writeShare(BACKGROUND, BACKGROUND_SHARE + additionalShare);
+  }
+
   @Override
   public void close() {
     controlGroups.close();

@@ -57,11 +57,17 @@ final class CpuShares implements AutoCloseable {
     void setShare(ReplicaEndpoint endpoint, double share) throws IOException;
   }
 
+  /** Sets the additional shares of the group in which all replicas spend their first seconds. */
+  interface BackgroundSetter {
+    void raiseShare(double additionalShare) throws IOException;
+  }
+
   /**
    * What the host's wormhole reports about one group and its local replica.
    *
    * @param joinerEndpoint the endpoint of the local joiner that is within its deadline, or -1
    * @param hasJoiner whether any host has such a joiner
+   * @param isOrdered whether the local slot is within the deadline of an operator's rebuild
    */
   record Observation(
       int group,
@@ -70,7 +76,8 @@ final class CpuShares implements AutoCloseable {
       Member.State state,
       String suspicion,
       int joinerEndpoint,
-      boolean hasJoiner) {
+      boolean hasJoiner,
+      boolean isOrdered) {
     /** Returns the transfer work on {@code localEndpoint}, as a fraction of a joiner's. */
     double getTransferDemand(int localEndpoint) {
       if (localEndpoint == joinerEndpoint) {
@@ -93,6 +100,7 @@ final class CpuShares implements AutoCloseable {
   }
 
   private final ShareSetter setter;
+  private final BackgroundSetter backgroundSetter;
   private final Map<Integer, Account> accounts = new HashMap<>();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
@@ -102,7 +110,10 @@ final class CpuShares implements AutoCloseable {
             return thread;
           });
 
-  CpuShares(ShareSetter setter) {
+  private double backgroundShare;
+
+  CpuShares(ShareSetter setter, BackgroundSetter backgroundSetter) {
+    this.backgroundSetter = backgroundSetter;
     this.setter = setter;
   }
 
@@ -118,6 +129,7 @@ final class CpuShares implements AutoCloseable {
   void updateShares(List<Observation> observations) throws IOException {
     double totalLoad = 0;
     double totalDemand = 0;
+    int orderedCount = 0;
     for (Observation observation : observations) {
       Account account = getAccount(observation);
       long entryCount = observation.lastIndex - account.lastIndex;
@@ -125,9 +137,16 @@ final class CpuShares implements AutoCloseable {
       account.load =
           Math.max(LOAD_DECAY * account.load, Math.min(MAX_LOAD, BASE_LOAD + entryCount));
       totalLoad += account.load;
+      orderedCount += observation.isOrdered ? 1 : 0;
       totalDemand += observation.getTransferDemand(0) + observation.getTransferDemand(1);
     }
-    double joinerShare = TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand);
+    double joinerShare =
+        TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand + orderedCount);
+    // An operator waits for these, so their start-up counts as a transfer too.
+    if (Math.abs(joinerShare * orderedCount - backgroundShare) > MIN_CHANGE * backgroundShare) {
+      backgroundSetter.raiseShare(joinerShare * orderedCount);
+      backgroundShare = joinerShare * orderedCount;
+    }
     for (Observation observation : observations) {
       Account account = getAccount(observation);
       boolean isSuspect =
@@ -178,7 +197,8 @@ final class CpuShares implements AutoCloseable {
         slot.state(),
         slot.suspicion(),
         hasTimelyJoiner(slot) ? joinerEndpoint : -1,
-        group.slots().stream().anyMatch(CpuShares::hasTimelyJoiner));
+        group.slots().stream().anyMatch(CpuShares::hasTimelyJoiner),
+        slot.rebuildKind() == RebuildKind.ORDERED && !slot.overdue());
   }
 
   /** A hostile joiner could otherwise keep the additional shares by never finishing. */

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CpuSharesTest {
+  private final List<Double> backgroundShares = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(strings = {"FLOODING", "BAD_DATA"})
@@ -23,19 +24,20 @@ class CpuSharesTest {
       throws IOException {
     List<String> shares = new ArrayList<>();
     try (CpuShares cpuShares =
-        new CpuShares((endpoint, share) -> shares.add(endpoint + "=" + share))) {
+        new CpuShares(
+            (endpoint, share) -> shares.add(endpoint + "=" + share), backgroundShares::add)) {
       for (String suspicion : List.of("", "SILENT", "SLOW", "CRASH_LOOP")) {
         cpuShares.updateShares(
-            List.of(new Observation(3, 0, 0, Member.State.MEMBER, suspicion, -1, false)));
+            List.of(new Observation(3, 0, 0, Member.State.MEMBER, suspicion, -1, false, false)));
         assertThat(shares).as(suspicion).isEmpty();
       }
 
       cpuShares.updateShares(
-          List.of(new Observation(3, 0, 0, Member.State.MEMBER, evidence, -1, false)));
+          List.of(new Observation(3, 0, 0, Member.State.MEMBER, evidence, -1, false, false)));
       assertThat(shares).containsExactly("3_0=0.125");
 
       cpuShares.updateShares(
-          List.of(new Observation(3, 0, 0, Member.State.JOINING, evidence, -1, false)));
+          List.of(new Observation(3, 0, 0, Member.State.JOINING, evidence, -1, false, false)));
       assertThat(shares).containsExactly("3_0=0.125", "3_0=1.0");
     }
   }
@@ -43,7 +45,7 @@ class CpuSharesTest {
   @Test
   void givesABusyGroupABoundedLargerShareUntilItsLoadEnds() throws IOException {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
-    try (CpuShares cpuShares = new CpuShares(shares::put)) {
+    try (CpuShares cpuShares = new CpuShares(shares::put, backgroundShares::add)) {
       cpuShares.updateShares(createObservations(5000, 7));
       assertThat(shares).isEmpty();
 
@@ -63,16 +65,16 @@ class CpuSharesTest {
     Map<ReplicaEndpoint, Double> shares = new HashMap<>();
     List<Observation> observations = new ArrayList<>();
     for (int group = 0; group < 60; group++) {
-      observations.add(new Observation(group, 0, 0, Member.State.MEMBER, "", -1, false));
+      observations.add(new Observation(group, 0, 0, Member.State.MEMBER, "", -1, false, false));
     }
-    try (CpuShares cpuShares = new CpuShares(shares::put)) {
-      observations.set(3, new Observation(3, 0, 0, Member.State.JOINING, "", 0, true));
+    try (CpuShares cpuShares = new CpuShares(shares::put, backgroundShares::add)) {
+      observations.set(3, new Observation(3, 0, 0, Member.State.JOINING, "", 0, true, false));
       cpuShares.updateShares(observations);
       assertThat(shares).isEqualTo(Map.of(new ReplicaEndpoint(3, 0), 31.0));
 
-      observations.set(3, new Observation(3, 0, 0, Member.State.MEMBER, "", -1, false));
-      observations.set(4, new Observation(4, 0, 0, Member.State.MEMBER, "", 1, true));
-      observations.set(5, new Observation(5, 0, 1, Member.State.MEMBER, "", -1, true));
+      observations.set(3, new Observation(3, 0, 0, Member.State.MEMBER, "", -1, false, false));
+      observations.set(4, new Observation(4, 0, 0, Member.State.MEMBER, "", 1, true, false));
+      observations.set(5, new Observation(5, 0, 1, Member.State.MEMBER, "", -1, true, false));
       cpuShares.updateShares(observations);
       assertThat(shares)
           .isEqualTo(
@@ -88,9 +90,20 @@ class CpuSharesTest {
     }
   }
 
+  @Test
+  void raisesTheBackgroundShareOnlyDuringAnOrderedRebuild() throws IOException {
+    try (CpuShares cpuShares = new CpuShares((endpoint, share) -> {}, backgroundShares::add)) {
+      for (boolean isOrdered : List.of(false, true, true, false)) {
+        cpuShares.updateShares(
+            List.of(new Observation(0, 0, 0, Member.State.DOWN, "", -1, false, isOrdered)));
+      }
+    }
+    assertThat(backgroundShares).containsExactly(0.5, 0.0);
+  }
+
   private static List<Observation> createObservations(long firstIndex, long secondIndex) {
     return List.of(
-        new Observation(0, firstIndex, 0, Member.State.MEMBER, "", -1, false),
-        new Observation(1, secondIndex, 0, Member.State.MEMBER, "", -1, false));
+        new Observation(0, firstIndex, 0, Member.State.MEMBER, "", -1, false, false),
+        new Observation(1, secondIndex, 0, Member.State.MEMBER, "", -1, false, false));
   }
 }

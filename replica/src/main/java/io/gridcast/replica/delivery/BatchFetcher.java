@@ -100,7 +100,8 @@ public final class BatchFetcher {
     storeIfMissing(fetched.digest(), fetched.batch());
     meanBatchBytes += (fetched.batch().length - meanBatchBytes) / 8;
     if (search.attemptCount > 0) {
-      meanFetchNanos += (Math.min(MAX_RETRY_NANOS, nowNanos - search.startNanos) - meanFetchNanos) / 8;
+      meanFetchNanos +=
+          (Math.min(MAX_RETRY_NANOS, nowNanos - search.startNanos) - meanFetchNanos) / 8;
     }
     context.getCounters().increment(ReplicaCounter.FETCHED_BATCHES);
     // A member asks its last supplier first. A joiner spreads its many fetches over the peers.
@@ -130,7 +131,10 @@ public final class BatchFetcher {
       return;
     }
     long loadWaitNanos = Math.min(MAX_LOAD_WAIT_NANOS, loadNanos / 2);
-    int outstandingCount = Math.max(MAX_SEARCHES_WITHOUT_BACKLOG, Math.min(MAX_OUTSTANDING, MAX_OUTSTANDING_BYTES / (1 + meanBatchBytes)));
+    int outstandingCount =
+        Math.max(
+            MAX_SEARCHES_WITHOUT_BACKLOG,
+            Math.min(MAX_OUTSTANDING, MAX_OUTSTANDING_BYTES / (1 + meanBatchBytes)));
     List<Digest> oldest = searches.keySet().stream().limit(outstandingCount).toList();
     for (Digest digest : oldest) {
       Search search = Objects.requireNonNull(searches.get(digest));
@@ -164,7 +168,9 @@ public final class BatchFetcher {
 
   /** Copies of small batches cost little, so only large ones wait for the measured latency. */
   private long getBacklogWaitNanos() {
-    return meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_OUTSTANDING ? Math.max(BACKLOG_WAIT_NANOS, 2 * meanFetchNanos) : BACKLOG_WAIT_NANOS;
+    return meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_OUTSTANDING
+        ? Math.max(BACKLOG_WAIT_NANOS, 2 * meanFetchNanos)
+        : BACKLOG_WAIT_NANOS;
   }
 
   private void attemptFetch(Digest digest, Search search, long nowNanos) {

@@ -45,7 +45,8 @@ final class BatchRetention {
   void releaseThrough(long obsoleteIndex, long joinerIndex, long nowMicros) {
     for (Applied oldest; (oldest = applied.peek()) != null; applied.remove()) {
       long ageMicros = nowMicros - oldest.entry.timestampMicros();
-      int factor = oldest.entry.index() > joinerIndex || ageMicros < RECENT_MICROS ? JOINER_FACTOR : 1;
+      int factor =
+          oldest.entry.index() > joinerIndex || ageMicros < RECENT_MICROS ? JOINER_FACTOR : 1;
       boolean isOverLimit =
           appliedBytes > factor * MAX_BYTES
               || applied.size() > factor * MAX_COUNT

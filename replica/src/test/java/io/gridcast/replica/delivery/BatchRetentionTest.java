@@ -18,8 +18,8 @@ class BatchRetentionTest {
 
   @Test
   void keepsMoreOfABurstForASlowMember() {
- assertThat(countKeptMib(Long.MAX_VALUE, 10)).isEqualTo(512);
- }
+    assertThat(countKeptMib(Long.MAX_VALUE, 10)).isEqualTo(512);
+  }
 
   private static long countKeptMib(long joinerIndex, long ageSeconds) {
     BatchRetention retention = new BatchRetention();

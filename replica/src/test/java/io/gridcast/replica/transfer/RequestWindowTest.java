@@ -1,10 +1,10 @@
 package io.gridcast.replica.transfer;
 
-import java.util.IntSummaryStatistics;
-import java.util.function.IntUnaryOperator;
 import static io.gridcast.replica.transfer.TestCluster.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.IntSummaryStatistics;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +39,8 @@ class RequestWindowTest {
     for (long nowNanos = 0; nowNanos < 20_000 * MILLISECOND; nowNanos += 30 * MILLISECOND) {
       int size = window.getSize(nowNanos);
       sizes.accept(size);
-      window.recordResponse(nowNanos, nowNanos + latencyMillisBySize.applyAsInt(size) * MILLISECOND);
+      window.recordResponse(
+          nowNanos, nowNanos + latencyMillisBySize.applyAsInt(size) * MILLISECOND);
     }
     return sizes.getAverage();
   }
