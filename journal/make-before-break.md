@@ -68,6 +68,8 @@ Restarts are counted but never held back: the wormhole cannot know how much of t
   source one certificate a joiner. A link from before the removal is still served until the view arrives or the lease ends.
 - **A planned rebuild seemed to lack a voter for 6 s.** An order and a turn had both waited for admission. The turn
   started, and the order removed the member and the new successor 62 ms later. The order now uses the turn.
+- **Members that sent malformed calls were restarted like crashed ones,** outside every budget. They now stay down until
+  their reactive rebuild. An attacker that merely exits is still restarted, since a correct replica can do that too.
 
 ## Open
 

@@ -105,7 +105,8 @@ sealed interface Command extends Encodable {
     REPLAY,
     /** Its successor was ready. */
     SWAPPED,
-    EXPOSURE_BOUND
+    EXPOSURE_BOUND,
+    MALFORMED_CALL
   }
 
   record Stop(int group, int slot, long incarnation, StopCause cause)

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
@@ -110,6 +111,15 @@ final class GroupState implements Encodable {
         .mapToLong(slot -> slot.stateBytes)
         .sorted()
         .toArray()[slots.length - Thresholds.MATCHING_COPIES];
+  }
+
+  /** Returns whether the slot's member has proved faulty, and so stays down until its rebuild. */
+  boolean isRestartSuppressed(int slot) {
+    Occupant occupant = slots[slot].current;
+    return occupant.bootId == 0
+        && occupant.stopCause == Command.StopCause.MALFORMED_CALL
+        && slots[slot].rebuildKind == RebuildKind.NONE
+        && hasQuorumExcept(slot);
   }
 
   /** Returns whether the slot has an unfinished restart or rebuild. */

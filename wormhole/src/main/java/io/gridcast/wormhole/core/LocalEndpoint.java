@@ -58,7 +58,9 @@ final class LocalEndpoint {
     Occupant occupant = slot.findOnEndpoint(endpoint);
     if (occupant == null || occupant.bootId != context.bootId()) {
       killProcess();
-      return occupant != null && slot.mayLaunch(endpoint, context.bootId())
+      return occupant != null
+              && slot.mayLaunch(endpoint, context.bootId())
+              && !group.isRestartSuppressed(context.host())
           ? requestLaunch(group, occupant, nowNanos)
           : Long.MAX_VALUE;
     }

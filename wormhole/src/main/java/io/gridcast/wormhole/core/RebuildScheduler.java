@@ -192,6 +192,7 @@ final class RebuildScheduler {
     }
     if (group.awaitsJoiner(slotIndex)
         && !slot.overdue
+        && !group.isRestartSuppressed(slotIndex)
         && nowMicros - slot.deadlineStartMicros > deadlineMicros) {
       proposeCommand(new Command.MarkOverdue(group.id, slotIndex, slot.deadlineStartMicros));
     }

@@ -229,7 +229,7 @@ final class SlotLifecycle {
     occupant.progress = Progress.ACTIVE;
     if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
       slot.deadlineStartMicros = slot.successor == null ? nowMicros : slot.deadlineStartMicros;
-      if (cause != StopCause.CRASHED
+      if ((cause != StopCause.CRASHED && cause != StopCause.MALFORMED_CALL)
           || !group.canRun(slot.provenImage)
           || nowMicros - occupant.launchedAtMicros >= CRASH_WINDOW_MICROS) {
         slot.provenImage = occupant.image;
@@ -245,15 +245,17 @@ final class SlotLifecycle {
           nowMicros - occupant.crashedAtMicros < CRASH_WINDOW_MICROS ? occupant.crashCount + 1 : 1;
       occupant.crashedAtMicros = nowMicros;
       if (occupant.crashCount >= CRASH_LOOP_COUNT) {
-        recordCrashLoop(occupant);
+        recordFault(occupant, CRASH_LOOP);
       }
+    } else if (cause == StopCause.MALFORMED_CALL) {
+      recordFault(occupant, cause.name());
     }
   }
 
-  private void recordCrashLoop(Occupant occupant) {
+  private void recordFault(Occupant occupant, String reason) {
     cell.rollout.recordFailure(group, index, occupant);
     if (occupant.equals(slot.current)) {
-      slot.suspicion = CRASH_LOOP;
+      slot.suspicion = reason;
       slot.suspectIncarnation = occupant.incarnation;
     } else { // It is no evidence against the predecessor, and no vote depends on its directory.
       occupant.wipePending = true;

@@ -109,7 +109,12 @@ public final class WormholeCore {
     requestPoll(replica);
   }
 
-  /** Reports that the process ended, closed its socket or sent a malformed frame. */
+  public void onMalformedCall(int group, long incarnation) {
+    getReplica(group).onFailure(incarnation, StopCause.MALFORMED_CALL, ports.getNanos());
+    requestPoll(getReplica(group));
+  }
+
+  /** Reports that the process ended or closed its socket. */
   public void onReplicaExited(int group, long incarnation) {
     StopCause cause = ports.isDiskFull() ? StopCause.DISK_FULL : StopCause.CRASHED;
     getReplica(group).onFailure(incarnation, cause, ports.getNanos());

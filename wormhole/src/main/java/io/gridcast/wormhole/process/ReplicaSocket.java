@@ -166,6 +166,7 @@ final class ReplicaSocket {
               + incarnation
               + ": "
               + e.getMessage());
+      core.onMalformedCall(endpoint.group(), incarnation);
       return false;
     }
     if (callBudget.getWaitNanos(0, nowNanos) > 0) {

@@ -53,6 +53,37 @@ class RebuildTest {
   }
 
   @Test
+  void memberThatSentAMalformedCallStaysDownUntilItsRebuild() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    SimulatedHost host = cell.hosts.get(3);
+    sendMalformedCallsBeyondBudget(cell, host);
+    cell.runFor(70_000);
+    assertThat(host.replicas).isEmpty();
+    assertThat(cell.getGroup(0).slots().get(3).suspicion()).isEqualTo("MALFORMED_CALL");
+
+    cell.runFor(20_000);
+
+    assertThat(cell.isComplete()).isTrue();
+    assertThat(host.launches)
+        .extracting(ReplicaLaunch::wipesDirectory)
+        .containsExactly(false, true, true, true, true);
+    assertThat(cell.getEvents(OVERDUE)).isEmpty();
+  }
+
+  @Test
+  void memberThatSentAMalformedCallIsRestartedForAQuorum() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    sendMalformedCallsBeyondBudget(cell, cell.hosts.get(3));
+    assertThat(cell.getGroup(0).view().isMember(3)).isFalse();
+
+    cell.hosts.subList(4, 7).forEach(SimulatedHost::crash);
+    cell.runFor(5000);
+
+    assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
+    assertThat(cell.getReplica(0, 3).launch.wipesDirectory()).isFalse();
+  }
+
+  @Test
   void excludesAtFourAccusationsWithinTenSeconds() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     sendAccusations(cell, 0, 6, 0, 1, 2);
@@ -379,6 +410,13 @@ class RebuildTest {
 
   private static long getSuccessorAgeMillis(GroupStatus.Slot slot) {
     return slot.successor().map(GroupStatus.Successor::ageMillis).orElse(0L);
+  }
+
+  private static void sendMalformedCallsBeyondBudget(SimulatedCell cell, SimulatedHost host) {
+    for (int incarnation = 1; incarnation <= 4; incarnation++) {
+      host.core.onMalformedCall(0, incarnation);
+      cell.runFor(2000);
+    }
   }
 
   private static void sendAccusations(
