@@ -259,6 +259,23 @@ JSSE included, a third. Tiered compilation added 2.2 s to a joiner, and about 1 
 **The benchmark hid the gain at first.** Its replicas run inside the hostile wrapper, which copied every frame although no attack
 was ordered. The frames, now of 512 KiB, were promoted, and collections took up to half of a joiner's time.
 
+**One thread for each link** was removed. From cached sources it gives 1,030 MB/s in place of 790, for 15% more CPU. From
+uncached ones, and between machines, it gained nothing.
+
+### What a loaded cell showed next
+
+`cell-4gb.toml` with one large group, on 7 hosts that were 85% busy, with all of the above. The hosts measured their links at 330 to
+400 MB/s, and the joiner's at 176 to 233.
+
+- **Still 85 MB/s,** so the CPU share was not the only limit. A response took 25 to 45 ms with one request open, and
+  the rule compared it with the fastest ever seen. Every window stayed at one. The windows now measure their usual
+  latency together every 2 s. A sliding minimum, or a baseline that each source updates alone, would count the
+  other sources' queue as usual, and grow without limit.
+- **An order for one slot in 59 groups** finished 49 in 45 s. Each took 5.6 s, up to 3 of them in the background group, 6 at a
+  time. Ordered rebuilds now raise that group's share.
+- **Loading** ran at 30 to 34 MB/s with two thirds of the cores idle. A member's ordering thread ran for 43% of the time, waited on a
+  futex, mostly for collections, for 32%, and for the disk for 3%. Large values off the heap would be the next step.
+
 ## Restarts without a fault
 
 The logs of the run with 13 such restarts were not kept, so the paths were listed from the code.
@@ -268,7 +285,7 @@ The logs of the run with 13 such restarts were not kept, so the paths were liste
 | a joiner misses T_D | any slow transfer; 123 times in one overloaded run of `blackout.toml`, which had no other unprovoked cause | a joiner that progresses now goes on |
 | the wormhole discards undelivered entries | loading, where checkpoints commit several times a second, and a wormhole that pauses for two | it now delivers before it discards |
 | the same, after a snapshot or with a full socket | a wormhole a whole log segment behind; a replica that stops reading | kept |
-| a batch or checkpoint that no peer retains | a lag of 128 MiB, or a joiner's 512 MiB | kept; not seen |
+| a batch or checkpoint that no peer retains | loading: the member with the slowest link fell 128 MiB behind. By the code it then asks all 6 peers for 64 batches of up to 512 KiB | it fetches about 2 MiB at a time, with a measured timeout; peers keep 512 MiB for 15 s |
 | unapplied entries, unread calls, heap | nothing that was run | kept |
 | the host's limits on disk, memory, descriptors and I/O | the same | kept |
 | 4 accusations of silence | 4 s without a pong, or 30 s after a late one | kept |
@@ -277,6 +294,6 @@ The logs of the run with 13 such restarts were not kept, so the paths were liste
 forced a snapshot, and with real segments it passed without the fix. The process differs from the simulated host in that it reads up
 to 256 datagrams between polls.
 
-The joiner that fetched 12 GB was not reproduced: one that is restarted 4 times on newer checkpoints fetches less than 1.2 times
-its state. The workload orders the same slot every 42 s, an order wipes a joiner too, and the report adds up all incarnations
-until one is admitted. That probably explains it.
+A joiner that is restarted 4 times on newer checkpoints fetches less than 1.2 times its state. The 12 GB had another
+cause: the workload orders the same slot every 42 s, an order wipes a joiner too, and the report adds up all incarnations
+until one is admitted. The run above counted 8 GB in that way.
