@@ -101,8 +101,8 @@ class ResourceScenarioTest {
     for (int count = 0; count < 200; count++) {
       client.sendFrame(0, new ClientFrame.OpenSession(1, 0).encode());
       client.sendFrame(0, new ClientFrame.FetchReply(1, request.getId(), true).encode());
+      scenario.cell.runFor(5 * Nanos.MILLISECOND);
     }
-    scenario.runTraffic(83, Nanos.SECOND);
 
     assertThat(client.getReplies().size() - Faults.ALL_HOSTS.size()).isBetween(20, 70);
   }
