@@ -10,7 +10,6 @@ import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.hostile.ClientAttack;
-import io.gridcast.hostile.ExpensiveClients;
 import io.gridcast.hostile.HostileClients;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -73,7 +72,7 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
 
   private ClientAttack startAttack(List<ClientBundle> bundles, int group) {
     return fault.kind() == FaultKind.EXPENSIVE_CLIENT
-        ? new ExpensiveClients(bundles, group)
+        ? new ExpensiveClientProcess(deployment, bundles, group)
         : HostileClients.start(bundles, group, workload.seed() + group);
   }
 

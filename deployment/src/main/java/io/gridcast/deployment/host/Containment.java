@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.files.BlockDevices;
@@ -65,7 +66,7 @@ final class Containment implements AutoCloseable {
   List<String> listGroupFiles() {
     return List.of(
         cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getForegroundFile().toString(),
-        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getBackgroundFile().toString(),
+        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getJoinerFile(RecoveryPlan.compute(bundle.inventory()).deadlineSeconds()).toString(),
         getEntryFile(memoryGroups),
         getEntryFile(ioController == null ? null : ioController.groups()));
   }

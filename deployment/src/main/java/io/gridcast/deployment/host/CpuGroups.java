@@ -16,6 +16,9 @@ final class CpuGroups implements AutoCloseable {
   private static final String BACKGROUND = "background";
   private static final double BACKGROUND_SHARE = 0.5;
 
+  /** The 3 s in the background group may take at most a fifth of a rebuild's deadline. */
+  private static final int MIN_BACKGROUND_DEADLINE_SECONDS = 15;
+
   private final ControlGroups controlGroups;
 
   private CpuGroups(ControlGroups controlGroups) {
@@ -41,8 +44,9 @@ final class CpuGroups implements AutoCloseable {
     return getDirectory(Containment.ENDPOINT_PLACEHOLDER).resolve("cgroup.procs");
   }
 
-  Path getBackgroundFile() {
-    return controlGroups.getEntryFile(BACKGROUND);
+  /** Returns the file through which a starting replica enters its first group. */
+  Path getJoinerFile(double rebuildDeadlineSeconds) {
+    return controlGroups.getEntryFile(rebuildDeadlineSeconds < MIN_BACKGROUND_DEADLINE_SECONDS ? Containment.ENDPOINT_PLACEHOLDER : BACKGROUND);
   }
 
   Path getDirectory(String name) {

@@ -30,6 +30,14 @@ class CpuGroupsTest {
   }
 
   @Test
+  void joinerWithAShortDeadlineStartsInItsOwnGroup() {
+    try (CpuGroups groups = createGroups(1)) {
+      assertThat(groups.getJoinerFile(60)).hasParentRaw(groups.getDirectory("background"));
+      assertThat(groups.getJoinerFile(5)).hasParentRaw(groups.getForegroundFile().getParent());
+    }
+  }
+
+  @Test
   void removesAGroupWhoseProcessExitsDuringTheClose() throws IOException {
     CpuGroups groups = createGroups(1);
     Process process = new ProcessBuilder("cat").start();

@@ -1,0 +1,84 @@
+package io.gridcast.bench.load;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.hostile.ClientAttack;
+import io.gridcast.hostile.ExpensiveClients;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs one group's {@link ExpensiveClients} in a child JVM. In the generator's own, their
+ * handshakes would run at real-time priority and their garbage would stall every group's clients.
+ */
+public final class ExpensiveClientProcess implements ClientAttack {
+  private static final long REPORT_INTERVAL_MILLIS = 250;
+
+  private final Process process;
+  private long actionCount;
+
+  ExpensiveClientProcess(Deployment deployment, List<ClientBundle> bundles, int group) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-Xlog:disable",
+                "-Djdk.tls.namedGroups=secp256r1",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                ExpensiveClientProcess.class.getName(),
+                deployment.getDirectory().toString(),
+                Integer.toString(group)));
+    bundles.forEach(bundle -> command.add(Integer.toString(bundle.getClient().index())));
+    try {
+      process = new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot start the expensive clients of group=" + group, e);
+    }
+  }
+
+  /**
+   * Takes the deployment directory, the group and the substation indexes. Prints the action count
+   * until its output is closed, so it ends with its parent.
+   */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    Deployment deployment = Deployment.open(Path.of(args[0]));
+    List<ClientBundle> bundles = new ArrayList<>();
+    for (int index = 2; index < args.length; index++) {
+      bundles.add(deployment.getClientBundle(ClientId.ofSubstation(Integer.parseInt(args[index]))));
+    }
+    try (ClientAttack attack = new ExpensiveClients(bundles, Integer.parseInt(args[1]))) {
+      while (!System.out.checkError()) {
+        Thread.sleep(REPORT_INTERVAL_MILLIS);
+        System.out.println(attack.getActionCount());
+      }
+    }
+  }
+
+  @Override
+  public long getActionCount() {
+    BufferedReader output = process.inputReader(StandardCharsets.UTF_8);
+    try {
+      while (output.ready()) {
+        actionCount = Long.parseLong(output.readLine());
+      }
+    } catch (IOException ignored) {
+      // The process has been closed, so the last count is final.
+    }
+    return actionCount;
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+  }
+}
