@@ -1,8 +1,8 @@
 package io.gridcast.deployment.host;
 
-import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.HostSpec;
+import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.files.BlockDevices;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.status.HostAlarms;
@@ -66,7 +66,11 @@ final class Containment implements AutoCloseable {
   List<String> listGroupFiles() {
     return List.of(
         cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getForegroundFile().toString(),
-        cpuGroups == null ? NO_GROUP_FILE : cpuGroups.getJoinerFile(RecoveryPlan.compute(bundle.inventory()).deadlineSeconds()).toString(),
+        cpuGroups == null
+            ? NO_GROUP_FILE
+            : cpuGroups
+                .getJoinerFile(RecoveryPlan.compute(bundle.inventory()).deadlineSeconds())
+                .toString(),
         getEntryFile(memoryGroups),
         getEntryFile(ioController == null ? null : ioController.groups()));
   }

@@ -46,7 +46,10 @@ final class CpuGroups implements AutoCloseable {
 
   /** Returns the file through which a starting replica enters its first group. */
   Path getJoinerFile(double rebuildDeadlineSeconds) {
-    return controlGroups.getEntryFile(rebuildDeadlineSeconds < MIN_BACKGROUND_DEADLINE_SECONDS ? Containment.ENDPOINT_PLACEHOLDER : BACKGROUND);
+    return controlGroups.getEntryFile(
+        rebuildDeadlineSeconds < MIN_BACKGROUND_DEADLINE_SECONDS
+            ? Containment.ENDPOINT_PLACEHOLDER
+            : BACKGROUND);
   }
 
   Path getDirectory(String name) {
