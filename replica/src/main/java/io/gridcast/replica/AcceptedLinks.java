@@ -58,9 +58,11 @@ final class AcceptedLinks {
         }
       } else if (!(Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.Hello hello
           && clients.adoptLink(link, hello.credential(), nowNanos))) {
+        peers.restrictKey(link.getRemoteKey());
         rejectLink(link, ReplicaCounter.REJECTED_UNAUTHORIZED);
       }
     } catch (MalformedDataException e) {
+      peers.restrictKey(link.getRemoteKey());
       rejectLink(link, ReplicaCounter.REJECTED_MALFORMED);
     }
   }

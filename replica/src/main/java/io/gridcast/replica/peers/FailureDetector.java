@@ -81,6 +81,7 @@ final class FailureDetector {
                 ? AccusationReason.SLOW
                 : AccusationReason.SILENT);
       }
+      peer.restrictedTickCount = Math.max(0, peer.restrictedTickCount - 1);
       peer.silentTickCount++;
       peer.slowTickCount++;
       if (peer.isOpen && peer.silentTickCount % (2 * SILENT_TICKS) == 0) {
@@ -96,7 +97,10 @@ final class FailureDetector {
 
   /** Returns whether {@code peer} has done more than fail to answer. */
   static boolean isMisbehaving(Peer peer) {
-    return peer.faultReason != null || peer.wasThrottledInTick || peer.floodTickCount > 0;
+    return peer.faultReason != null
+        || peer.wasThrottledInTick
+        || peer.floodTickCount > 0
+        || peer.restrictedTickCount > 0;
   }
 
   void sendPing(Peer peer, long nowNanos) {

@@ -49,6 +49,9 @@ final class Peer {
   int floodTickCount;
   boolean wasThrottledInTick;
 
+  /** For how many more ticks its host is restricted, since its key opened a link in vain. */
+  int restrictedTickCount;
+
   /**
    * The timeout of a peer that is new or has answered late. Each prompt pong shortens it by one
    * tick.

@@ -39,6 +39,7 @@ public final class Peers implements LinkListener {
 
   private static final long MIN_REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_REDIAL_DOUBLINGS = 6;
+  private static final int RESTRICTED_TICKS = 3;
 
   /** Receives the peers' frames, other than those of the link itself. */
   public interface Listener {
@@ -109,6 +110,16 @@ public final class Peers implements LinkListener {
     peer.link = link;
     openLink(peer, link, nowNanos);
     return true;
+  }
+
+  /** Restricts the host of the peer that has {@code key}, if any, whose hello was refused. */
+  public void restrictKey(VerificationKey key) {
+    for (Peer peer : peers) {
+      if (peer.member.hasKey(key)) {
+        peer.restrictedTickCount = RESTRICTED_TICKS;
+      }
+    }
+    restrictHosts();
   }
 
   public boolean ownsLink(Link link) {
