@@ -54,7 +54,9 @@ class OrderingAttackTest {
         "the revocation", () -> administrator.getReplies().size() == Thresholds.SLOT_COUNT);
     SignedRequest request = scenario.signUpdate(client, 1, 0);
 
-    Digest digest = scenario.injectProposal(6, Faults.ALL_HOSTS, request);
+    Digest digest =
+        scenario.injectProposal(
+            6, Faults.ALL_HOSTS, request, scenario.signUpdate(scenario.createRawClient(6), 1, 0));
     client.sendRequest(Faults.ALL_HOSTS, request);
     scenario.cell.runFor(Scenario.DEADLINE_NANOS);
 
@@ -126,18 +128,19 @@ class OrderingAttackTest {
 
   @Test
   void proposerWithManyAccomplicesGetsOnlyItsRateOfBatches() {
-    AttackedGroup group = new AttackedGroup(true);
-    group.startAttack(List.of(0), Attack.createDefault(AttackKind.EQUIVOCATE));
-    for (int index = 0; index < 12; index++) {
-      group.startHostileClient(index, HostileClient.Tactic.SPLIT);
+    Scenario scenario = new Scenario();
+    List<RawClient> clients = Faults.ALL_HOSTS.stream().map(scenario::createRawClient).toList();
+    List<Digest> digests = new ArrayList<>();
+    for (int count = 0; count < 400; count++) {
+      SignedRequest request =
+          scenario.signUpdate(clients.get(count % clients.size()), 1 + count / clients.size(), 0);
+      digests.add(scenario.injectProposal(6, Faults.ALL_HOSTS, request));
+      scenario.cell.runFor(Nanos.MILLISECOND);
     }
-    long initialFetchCount = group.scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES);
 
-    group.measureLatencies(2 * Nanos.SECOND);
-
-    // Three members fetch each: 250 a second, and the burst.
-    assertThat((group.scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES) - initialFetchCount) / 3)
-        .isBetween(100L, 2 * 250L + 180);
+    assertThat(digests.stream().mapToLong(scenario::countCommits).sum())
+        .as("0.4 s at 250 a second, and the burst")
+        .isBetween(150L, 210L);
   }
 
   @ParameterizedTest

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.runtime.Nanos;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,6 +30,22 @@ class WideAreaAttackTest {
     assertThat(attackedNanos[attackedNanos.length / 2])
         .isLessThan(normalNanos[normalNanos.length / 2] * 5 / 4);
     assertThat(attackedNanos[attackedNanos.length - 1]).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  @Test
+  void distanceCausesFewHedgesAndLengthensNoCensorsTurn() {
+    AttackedGroup group = new AttackedGroup(SETTINGS.withoutDirectVotes(), 14);
+    group.measureBurst(200, 2 * Nanos.SECOND);
+    long hedgeCount = group.scenario.sumCounter(ReplicaCounter.HEDGED_BATCHES);
+    group.measureBurst(200, 2 * Nanos.SECOND);
+    assertThat(group.scenario.sumCounter(ReplicaCounter.HEDGED_BATCHES) - hedgeCount)
+        .as("for 400 messages")
+        .isLessThan(20);
+
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.CENSOR));
+
+    assertThat(group.measureBurst(200, 2 * Nanos.SECOND).getMaxCommandNanos())
+        .isLessThan(Scenario.DEADLINE_NANOS);
   }
 
   @ParameterizedTest

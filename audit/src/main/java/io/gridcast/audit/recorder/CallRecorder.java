@@ -35,6 +35,9 @@ import java.util.function.Function;
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
 
+  /** Half of the multicasts go to one member, which proposes them. */
+  private static final int MAX_MULTICAST_BYTES = 8192;
+
   private record Answer(long version, long value) {}
 
   private record Request(byte[] payload, long value, Function<byte[], Answer> decoder) {}
@@ -131,7 +134,7 @@ final class CallRecorder {
             bytes -> new Answer(command.decodeResult(bytes).commandNumber(), 0));
       }
       case MULTICAST ->
-          new Request(createData(id, MAX_PADDING_BYTES), id, bytes -> new Answer(0, 0));
+          new Request(createData(id, MAX_MULTICAST_BYTES), id, bytes -> new Answer(0, 0));
       case POINT_READ -> {
         GridQuery.ReadPoint query = new GridQuery.ReadPoint(substation, point);
         yield new Request(

@@ -16,7 +16,7 @@ final class BatchSelector {
   /** {@code dueNanos} is since when requests have waited for this selection. */
   record Selection(List<PendingRequest> requests, long dueNanos) {}
 
-  private final ReplicaContext context;
+  
   private final RequestPool pool;
   private final ClientBudgets budgets;
   private final Sessions sessions;
@@ -27,8 +27,8 @@ final class BatchSelector {
   private long dueNanos;
 
   BatchSelector(
-      ReplicaContext context, RequestPool pool, ClientBudgets budgets, Sessions sessions) {
-    this.context = context;
+       RequestPool pool, ClientBudgets budgets, Sessions sessions) {
+    
     this.pool = pool;
     this.budgets = budgets;
     this.sessions = sessions;
@@ -70,14 +70,12 @@ final class BatchSelector {
     while (iterator.hasNext() && selection.requests.size() < Limits.MAX_REQUESTS_PER_BATCH) {
       PendingRequest pending = iterator.next();
       SignedRequest signed = pending.signed;
-      long readyNanos = budgets.getProposerReadyNanos(context.getSlot(), pending.queue.client);
+
       if (pending.predecessor != null
           && pending.predecessor.state == State.DUE
           && !selection.requests.isEmpty()) {
         continue;
-      } else if (readyNanos > nowNanos) {
-        pool.setState(pending, State.SCHEDULED, readyNanos);
-        context.pollBy(readyNanos);
+
       } else if (!isInOrder(pending)) {
         pending.state = State.EARLY;
       } else if (signed.getEncodedSize() <= freeBytes

@@ -2,7 +2,6 @@ package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 
 /**
@@ -11,24 +10,22 @@ import io.gridcast.replica.ordering.PendingRequest.Vote;
  */
 final class DirectVoter {
   private final ReplicaContext context;
-  private final Sessions sessions;
+
   private final Voter voter;
 
   private int closedVoteBytes;
   private int openVoteCount;
 
-  DirectVoter(ReplicaContext context, Sessions sessions, Voter voter) {
+  DirectVoter(ReplicaContext context, Voter voter) {
     this.context = context;
-    this.sessions = sessions;
+
     this.voter = voter;
   }
 
-  /** Votes for {@code pending} unless it must wait for another request of its client. */
+  /** Votes for {@code pending} unless its client has too many open votes. */
   void offerRequest(PendingRequest pending) {
     ClientQueue queue = pending.queue;
-    if (pending.vote != Vote.NONE
-        || queue.openVoteCount == OrderingLimits.MAX_OPEN_BATCHES
-        || !isInOrder(pending)) {
+    if (pending.vote != Vote.NONE || queue.openVoteCount == OrderingLimits.MAX_OPEN_BATCHES) {
       return;
     }
     int reservedCount = queue.commandCount > 0 ? 0 : OrderingLimits.RESERVED_COMMAND_VOTES;
@@ -61,13 +58,5 @@ final class DirectVoter {
   void handleVoid() {
 
     closedVoteBytes = 0;
-  }
-
-  /** A request that commits before its predecessor has no effect, and then needs a proposal. */
-  private boolean isInOrder(PendingRequest pending) {
-    PendingRequest predecessor = pending.predecessor;
-    return predecessor == null
-        ? pending.isNext(sessions)
-        : predecessor.vote == Vote.OPEN || predecessor.vote == Vote.COMMITTED;
   }
 }

@@ -58,7 +58,7 @@ public final class Ordering {
     this.commits = commits;
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
-    directVoter = new DirectVoter(context, sessions, voter);
+    directVoter = new DirectVoter(context, voter);
     proposalVoter =
         new ProposalVoter(
             context,
@@ -68,7 +68,7 @@ public final class Ordering {
             new ProposalValidator(pool, sessions, authenticator),
             schedule,
             voter);
-    selector = new BatchSelector(context, pool, budgets, sessions);
+    selector = new BatchSelector( pool, budgets, sessions);
     proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
   }
 
@@ -319,10 +319,7 @@ public final class Ordering {
     proposalVoter.handleVoid();
     proposer.handleVoid(nowNanos);
     for (PendingRequest pending : pool.listRequests()) {
-      if (pending.vote == Vote.OPEN || pending.isCarried) {
-        pending.startNanos = nowNanos; // The void has cost it a round, and is no reason to hedge.
-        pending.isCarried = false;
-      }
+
       if (pending.vote == Vote.OPEN) {
         voter.addVote(pending.signed.digest(), pending.signed.body());
       }

@@ -41,9 +41,6 @@ public final class OrderingLimits {
   /** How far a client or a proposer may run ahead of its {@link Allowance}. */
   static final long BURST_NANOS = 400 * MILLISECOND;
 
-  /** The further debt that voters tolerate: a correct proposer learns of a charge a batch late. */
-  static final long VOTER_TOLERANCE_NANOS = 100 * MILLISECOND;
-
   /** What one client's requests may cost in one batch. It bounds how long they hold up others. */
   static final long MAX_BATCH_SHARE_NANOS = 20 * MILLISECOND;
 

@@ -2,7 +2,6 @@ package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.Request;
-import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.peers.Peers;
@@ -82,11 +81,6 @@ final class ProposalSchedule {
   /** Returns from when {@code slot} may propose {@code pending}, by half of this member's hedge. */
   long getPeerTurnNanos(PendingRequest pending, int slot, long nowNanos) {
     return getFirstTurnNanos(pending) + getHedgeNanos(pending, slot, nowNanos) / 2;
-  }
-
-  /** Returns how long a proposal waits for the client's own copy of {@code signed}. */
-  long getCopyWaitNanos(SignedRequest signed) {
-    return RequestCosts.isLight(signed) ? hedgeDelayNanos + getLocalNanos(directTime) : 0;
   }
 
   /** Returns how long {@code slot} leaves {@code pending} to the members that rank before it. */

@@ -24,11 +24,11 @@ final class ProposalVoter {
   /** A proposal that has neither committed nor been voided. */
   private static final class Proposal {
     final EncodedBatch encoded;
-    final long arrivalNanos;
+
     boolean isVoted;
 
-    Proposal(EncodedBatch encoded, long arrivalNanos) {
-      this.arrivalNanos = arrivalNanos;
+    Proposal(EncodedBatch encoded) {
+
       this.encoded = encoded;
     }
   }
@@ -43,8 +43,6 @@ final class ProposalVoter {
 
     /** The incarnation that sent {@code proposals}. */
     long incarnation;
-
-    long lastObsoleteNanos = Allowance.NEVER;
   }
 
   private final ReplicaContext context;
@@ -77,30 +75,24 @@ final class ProposalVoter {
 
   void addProposal(int slot, byte[] bytes, Digest digest, boolean hasCommitted, long nowNanos) {
     Source source = sources[slot];
-    Proposal known = proposals.get(digest);
-    if (known == null && !hasCommitted && hasRoom(source, bytes.length) && !peers.isFaulty(slot)) {
+    boolean isKnown = proposals.containsKey(digest);
+    if (!isKnown && !hasCommitted && hasRoom(source, bytes.length) && !peers.isFaulty(slot)) {
       Batch batch = validator.decodeProposal(slot, bytes);
       if (batch == null) {
         peers.markFaulty(slot, AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_MALFORMED);
       } else if (!voter.isVoided(batch)) {
-        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest), nowNanos);
+        Proposal proposal = new Proposal(new EncodedBatch(batch, bytes, digest));
         proposals.put(digest, proposal);
         source.proposals.add(proposal);
         source.incarnation = getIncarnation(slot);
         return;
       }
     }
-    if (known == null && source.lateProposalCredit > 0) {
+    if (!isKnown && source.lateProposalCredit > 0) {
       source.lateProposalCredit--;
       return;
     }
-    if (known != null
-        && known.isVoted
-        && known.encoded.batch().proposer() == slot
-        && source.batches.getReadyNanos() <= nowNanos) {
-      source.batches.charge(OrderingLimits.BATCH_INTERVAL_NANOS, nowNanos);
-      voter.addVote(digest, known.encoded.bytes()); // The tally may have evicted the first vote.
-    }
+
     peers.chargeUnproductiveFrame(slot, bytes.length, nowNanos);
     context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
   }
@@ -171,7 +163,7 @@ final class ProposalVoter {
   private boolean offerProposal(Proposal proposal, long nowNanos) {
     Batch batch = proposal.encoded.batch();
     if (!context.getView().isMember(batch.proposer())
-        || (!proposal.isVoted && !context.isDue(getReadyNanos(proposal), nowNanos))) {
+        || (!proposal.isVoted && !context.isDue(getReadyNanos(batch), nowNanos))) {
       return true;
     }
     if (validator.isObsolete(batch)) {
@@ -179,10 +171,10 @@ final class ProposalVoter {
         voter.closeVote(proposal.encoded.digest());
       }
       chargeProposal(batch, nowNanos);
-      sources[batch.proposer()].lastObsoleteNanos = nowNanos;
+
       return false;
     }
-    if (proposal.isVoted || !isInTurn(proposal, nowNanos)) {
+    if (proposal.isVoted || !isInTurn(batch, nowNanos)) {
       return true;
     }
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
@@ -204,9 +196,8 @@ final class ProposalVoter {
     return true;
   }
 
-  /** Returns when the proposer is within the allowances that {@code proposal} needs. */
-  private long getReadyNanos(Proposal proposal) {
-    Batch batch = proposal.encoded.batch();
+  /** Returns when the proposer is within the allowances that {@code batch} needs. */
+  private long getReadyNanos(Batch batch) {
     Source source = sources[batch.proposer()];
     long readyNanos = source.batches.getReadyNanos();
     for (SignedRequest signed : batch.requests()) {
@@ -216,17 +207,12 @@ final class ProposalVoter {
               budgets.getProposerReadyNanos(batch.proposer(), signed.request().getClient()));
     }
 
-    // A proposer in debt gets one batch at a time, and not a whole window.
-    boolean isOldest = proposal.equals(source.proposals.get(0));
-    return readyNanos - (isOldest ? OrderingLimits.VOTER_TOLERANCE_NANOS : 0);
+    return readyNanos;
   }
 
   /** A batch out of turn would cost a sync, and normally becomes obsolete while it waits. */
-  private boolean isInTurn(Proposal proposal, long nowNanos) {
-    Batch batch = proposal.encoded.batch();
-    // It may be outrunning the clients' own copies of their requests.
-    boolean isSuspect =
-        sources[batch.proposer()].lastObsoleteNanos > nowNanos - OrderingLimits.MAX_DELAY_NANOS;
+  private boolean isInTurn(Batch batch, long nowNanos) {
+
     long turnNanos = Long.MAX_VALUE;
     for (int index = 0; index < batch.requests().size() && turnNanos > nowNanos; index++) {
       SignedRequest signed = batch.requests().get(index);
@@ -235,10 +221,7 @@ final class ProposalVoter {
         turnNanos =
             Math.min(turnNanos, schedule.getPeerTurnNanos(pending, batch.proposer(), nowNanos));
       } else if (validator.canApply(signed)) {
-        turnNanos =
-            Math.min(
-                turnNanos,
-                proposal.arrivalNanos + (isSuspect ? schedule.getCopyWaitNanos(signed) : 0));
+        return true;
       }
     }
     return context.isDue(turnNanos, nowNanos);

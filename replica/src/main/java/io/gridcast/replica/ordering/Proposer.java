@@ -1,13 +1,11 @@
 package io.gridcast.replica.ordering;
 
-import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,9 +31,9 @@ final class Proposer {
   private final BatchSelector selector;
   private final Voter voter;
   private final ProposalVoter proposalVoter;
-  private final TokenBucket resendBudget;
+
   private final Map<Digest, OpenBatch> openBatches = new LinkedHashMap<>();
-  private int openBytes;
+
   private long nextBatchNanos = Allowance.NEVER;
   private long sentNanos;
   private long backoffNanos;
@@ -53,7 +51,6 @@ final class Proposer {
     this.schedule = schedule;
     this.selector = selector;
     this.voter = voter;
-    resendBudget = Peers.createRepairBudget(context.getPorts().clock().getAsLong());
   }
 
   boolean isOpen(Digest digest) {
@@ -70,7 +67,7 @@ final class Proposer {
     if (batch == null) {
       return null;
     }
-    openBytes -= batch.frame.length;
+
     restartResendTimer(nowNanos);
     schedule.proposalTime.addSample(nowNanos - batch.dueNanos);
     return batch.encoded;
@@ -81,7 +78,6 @@ final class Proposer {
     selector.returnRequests(
         openBatches.values().stream().flatMap(batch -> batch.requests.stream()).toList(), nowNanos);
     openBatches.clear();
-    openBytes = 0;
   }
 
   void proposeBatches(long nowNanos) {
@@ -89,10 +85,8 @@ final class Proposer {
       closeObsoleteBatches(nowNanos);
     }
 
-    // The byte limit leaves a voter's buffer room for batches whose commits it has not read.
     while (selector.hasRequests()
         && openBatches.size() < OrderingLimits.MAX_OPEN_BATCHES
-        && 2 * openBytes + Limits.MAX_BATCH_BYTES <= OrderingLimits.MAX_BUFFERED_BYTES
         && context.isDue(nextBatchNanos, nowNanos)) {
       BatchSelector.Selection selection = selector.selectRequests(nowNanos);
       if (!selection.requests().isEmpty()) {
@@ -109,7 +103,7 @@ final class Proposer {
       OpenBatch batch = batches.next();
       if (!batch.hasPendingRequest()) {
         batches.remove();
-        openBytes -= batch.frame.length;
+
         voter.closeVote(batch.encoded.digest());
         proposalVoter.chargeProposal(batch.encoded.batch(), nowNanos); // As its peers do.
       }
@@ -129,23 +123,20 @@ final class Proposer {
     openBatches.put(
         encoded.digest(),
         new OpenBatch(encoded, frame, selection.requests(), selection.dueNanos()));
-    openBytes += frame.length;
-    peers.multicast(frame, nowNanos);
+
+    peers.multicast(frame);
     voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
     if (selection.requests().stream()
         .allMatch(pending -> schedule.getHedgeNanos(pending, context.getSlot(), nowNanos) > 0)) {
       context.getCounters().increment(ReplicaCounter.HEDGED_BATCHES);
     }
-    // Slow commits space the batches, so that they grow under load. A full one cannot grow.
-    long loadNanos = selector.hasRequests() ? 0 : schedule.getLocalNanos(schedule.proposalTime) / 3;
+
     nextBatchNanos =
         Math.max(
                 nextBatchNanos,
                 nowNanos - OrderingLimits.MAX_OPEN_BATCHES * OrderingLimits.BATCH_INTERVAL_NANOS)
-            + Math.max(
-                OrderingLimits.BATCH_INTERVAL_NANOS,
-                Math.min(loadNanos, OrderingLimits.MIN_COMMIT_TIMEOUT_NANOS));
+            + OrderingLimits.BATCH_INTERVAL_NANOS;
   }
 
   private void restartResendTimer(long nowNanos) {
@@ -157,12 +148,10 @@ final class Proposer {
   private void resendBatches(long nowNanos) {
     long timeoutNanos =
         Math.max(backoffNanos, 2 * ProposalSchedule.getTimeoutNanos(schedule.proposalTime));
-    if (context.isDue(sentNanos + timeoutNanos, nowNanos)
-        && context.isDue(nowNanos + resendBudget.getWaitNanos(0, nowNanos), nowNanos)) {
+    if (context.isDue(sentNanos + timeoutNanos, nowNanos)) {
       for (OpenBatch batch : openBatches.values()) {
-        resendBudget.take(Peers.getWasteMicros(batch.frame.length), nowNanos);
+
         peers.multicast(batch.frame, nowNanos);
-        voter.addVote(batch.encoded.digest(), batch.encoded.bytes());
       }
       sentNanos = nowNanos;
       backoffNanos = Math.min(OrderingLimits.MAX_DELAY_NANOS, 2 * timeoutNanos);

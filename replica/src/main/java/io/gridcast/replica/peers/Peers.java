@@ -12,7 +12,6 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayList;
@@ -65,14 +64,8 @@ public final class Peers implements LinkListener {
   }
 
   /** Returns what a peer charges for a frame of {@code byteCount} bytes that achieved nothing. */
-  public static double getWasteMicros(int byteCount) {
+  private static double getWasteMicros(int byteCount) {
     return FRAME_COST_MICROS + (double) byteCount / BYTES_PER_MICRO;
-  }
-
-  /** Returns a budget for frames that may turn out to be waste, well within what peers tolerate. */
-  public static TokenBucket createRepairBudget(long nowNanos) {
-    return new TokenBucket(
-        Peer.WASTE_MICROS_PER_SECOND / 4.0, Peer.WASTE_BURST_MICROS / 4.0, nowNanos);
   }
 
   /** Closes the links of incarnations that have left the view, and adds those that have entered. */
