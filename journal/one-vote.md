@@ -41,14 +41,16 @@ peer's handshakes.
 - The direct timeout followed a mean that fell quickly. The requests of one sync commit together, the youngest last, so it followed the
   minimum: 21 to 64 needless proposals in 1,000 messages on slow disks. It now falls 8 times more slowly, and there are none.
 - Voters tolerated 600 ms of a proposer's debt. That only enlarged a hostile proposer's first burst.
+- No scenario missed a proposer's check of its own allowance, so we deleted it. In `storm.toml`, groups with hostile clients then had
+  messages that took seconds. A new scenario shows voters holding correct proposers' batches: 1,139 ms without the check, and 76 with it.
 - Making a proposal wait for the client's own copy of an unknown request delayed correct hedges enough to provoke the next one.
 
 ## Rules removed one at a time
 
 We patched out 38 rules, one at a time, and ran the scenarios. These were missed by none, and are deleted: direct votes
 only in session order; spacing batches under load (463 batches instead of 490); a budget for resends; a byte limit on open proposals;
-voting again for a resent proposal; the wait for a client's copy; the voters' tolerance; a proposer's check of its own
-allowance; restarting the timers at a void.
+voting again for a resent proposal; the wait for a client's copy; the voters' tolerance;
+restarting direct requests' timers at a void.
 
 | without | result |
 | --- | --- |
@@ -56,6 +58,7 @@ allowance; restarting the timers at a void.
 | a hedge delay that follows it | 124 hedges |
 | subtracting the distance from that delay | a censored command takes 284 ms on a wide-area network |
 | waiting for a peer's open proposal | 436 hedges for 400 messages there |
+| restarting the turns when a void closes that proposal | 22 hedges there |
 | direct votes for commands in a busy group | a median of 38 ms under censorship, instead of under 5 |
 | a proposer's eightfold price for a client deep in debt | 236 ms in a tenfold storm |
 | charging clients for requests that others admitted | 803 batches in a second, with a limit of 760 |

@@ -26,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Attacks on single rules of the ordering, in simulated time with seed 1. */
 class OrderingAttackTest {
@@ -161,6 +162,20 @@ class OrderingAttackTest {
     long initialNanos = host.getCpu().getUsedNanos();
     group.measureBurst(83, 6 * Nanos.SECOND);
     return host.getCpu().getUsedNanos() - initialNanos;
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LARGE", "MANY_OPERATIONS"})
+  void clientsInDebtDoNotGetACorrectProposersBatchesHeld(HostileClient.Tactic tactic) {
+    AttackedGroup group = new AttackedGroup(false);
+    Faults.ALL_HOSTS.forEach(host -> group.scenario.faults.slowDisk(host, 5 * Nanos.MILLISECOND));
+    for (int index = 0; index < 3; index++) {
+      group.startHostileClient(index, tactic);
+    }
+
+    AttackedGroup.BurstLatencies latencies = group.measureBurst(200, 2 * Nanos.SECOND);
+
+    assertThat(latencies.getUpdatePercentile(100)).isLessThan(Scenario.DEADLINE_NANOS);
   }
 
   @Test

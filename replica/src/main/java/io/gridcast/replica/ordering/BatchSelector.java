@@ -3,7 +3,6 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import java.util.ArrayDeque;
@@ -16,7 +15,7 @@ final class BatchSelector {
   /** {@code dueNanos} is since when requests have waited for this selection. */
   record Selection(List<PendingRequest> requests, long dueNanos) {}
 
-  
+  private final int slot;
   private final RequestPool pool;
   private final ClientBudgets budgets;
   private final Sessions sessions;
@@ -26,9 +25,9 @@ final class BatchSelector {
 
   private long dueNanos;
 
-  BatchSelector(
-       RequestPool pool, ClientBudgets budgets, Sessions sessions) {
-    
+  BatchSelector(int slot, RequestPool pool, ClientBudgets budgets, Sessions sessions) {
+
+    this.slot = slot;
     this.pool = pool;
     this.budgets = budgets;
     this.sessions = sessions;
@@ -76,6 +75,13 @@ final class BatchSelector {
           && !selection.requests.isEmpty()) {
         continue;
 
+      } else if (!budgets.isProposerReady(slot, pending.queue, nowNanos)) {
+        pool.setState(
+            pending,
+            State.SCHEDULED,
+            Math.max(
+                nowNanos + OrderingLimits.BATCH_INTERVAL_NANOS,
+                budgets.getProposerReadyNanos(slot, pending.queue.client)));
       } else if (!isInOrder(pending)) {
         pending.state = State.EARLY;
       } else if (signed.getEncodedSize() <= freeBytes

@@ -101,6 +101,29 @@ final class ClientBudgets {
         budget.estimateWorkCostNanos(nowNanos));
   }
 
+  /**
+   * Returns whether {@code slot} stays out of debt for the client of {@code queue} even if the
+   * requests that it has proposed get the highest price. Otherwise the voters could hold its next
+   * batch, with the other clients' requests in it.
+   */
+  boolean isProposerReady(int slot, ClientQueue queue, long nowNanos) {
+    long unpaidNanos = getBudget(queue.client).proposers[slot].getUnpaidNanos(nowNanos);
+    boolean isContended = isContended(queue.client, nowNanos);
+    for (int index = 0;
+        index < queue.requests.size() && unpaidNanos <= OrderingLimits.BURST_NANOS;
+        index++) {
+      PendingRequest pending = queue.requests.get(index);
+      if (pending.state == PendingRequest.State.PROPOSED) {
+        unpaidNanos +=
+            OrderingLimits.DEBTOR_PRICE_FACTOR
+                * (isContended
+                    ? RequestCosts.getPenalizedCostNanos(pending.signed)
+                    : RequestCosts.getCostNanos(pending.signed, false));
+      }
+    }
+    return unpaidNanos <= OrderingLimits.BURST_NANOS;
+  }
+
   void recordAnswered(SignedRequest signed, long nowNanos) {
     if (RequestCosts.isLight(signed)) {
       ClientId client = signed.request().getClient();

@@ -68,7 +68,7 @@ public final class Ordering {
             new ProposalValidator(pool, sessions, authenticator),
             schedule,
             voter);
-    selector = new BatchSelector( pool, budgets, sessions);
+    selector = new BatchSelector(context.getSlot(), pool, budgets, sessions);
     proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
   }
 
@@ -191,6 +191,8 @@ public final class Ordering {
       }
     }
     proposer.proposeBatches(nowNanos);
+    PendingRequest first = pool.findFirstTimer(); // A selection may have deferred it.
+    context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
     proposalVoter.addVotes(nowNanos);
     voter.sendVotes();
   }
@@ -320,6 +322,10 @@ public final class Ordering {
     proposer.handleVoid(nowNanos);
     for (PendingRequest pending : pool.listRequests()) {
 
+      if (pending.isCarried) {
+        pending.startNanos = nowNanos; // Its proposer starts again, which is no reason to hedge.
+        pending.isCarried = false;
+      }
       if (pending.vote == Vote.OPEN) {
         voter.addVote(pending.signed.digest(), pending.signed.body());
       }

@@ -124,7 +124,7 @@ final class Proposer {
         encoded.digest(),
         new OpenBatch(encoded, frame, selection.requests(), selection.dueNanos()));
 
-    peers.multicast(frame);
+    peers.multicast(frame, nowNanos);
     voter.addVote(encoded.digest(), encoded.bytes());
     context.getCounters().increment(ReplicaCounter.PROPOSED_BATCHES);
     if (selection.requests().stream()
@@ -150,7 +150,6 @@ final class Proposer {
         Math.max(backoffNanos, 2 * ProposalSchedule.getTimeoutNanos(schedule.proposalTime));
     if (context.isDue(sentNanos + timeoutNanos, nowNanos)) {
       for (OpenBatch batch : openBatches.values()) {
-
         peers.multicast(batch.frame, nowNanos);
       }
       sentNanos = nowNanos;
