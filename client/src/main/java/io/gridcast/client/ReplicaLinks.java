@@ -255,6 +255,9 @@ final class ReplicaLinks implements LinkListener {
       applyView(oldView, nowNanos);
     }
     updateActiveMask(nowNanos);
+    if (!links[slot].isFor(link)) {
+      return; // The masks now describe the key of the link that has replaced it.
+    }
     if (Slots.contains(activeMask, slot)) {
       listener.onMemberFrame(slot, frame, frameBytes, nowNanos);
     } else if (Slots.contains(memberMask, slot)) {

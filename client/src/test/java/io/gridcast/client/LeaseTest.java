@@ -103,6 +103,38 @@ class LeaseTest {
   }
 
   @Test
+  void doesNotCountAFrameForTheLinkThatReplacesItsOwn() {
+    CoreFixture fixture = CoreFixture.createConnected();
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.ROLE, StreamStart.at(1), recorder, recorder::recordFailure);
+    ScriptedGroup group = fixture.group;
+    // The network routes the member's endpoint to an impostor, and the successor's to the member.
+    ScriptedReplica impostor = new ScriptedReplica(group, 3);
+    fixture.router = slot -> slot == 3 ? impostor : group.replicas[slot];
+    fixture.getReplica(3).disconnect();
+    fixture.runFor(200 * MILLI);
+    fixture.router = slot -> group.replicas[slot];
+    group.endpoint = 1;
+    ScriptedReplica successor = new ScriptedReplica(group, 3);
+    group.view =
+        group.view.replaceSuccessor(
+            3, new Member(Member.State.JOINING, 2, successor.identity.getKey(), 1));
+    group.announceView();
+    fixture.runFor(SECOND);
+    assertThat(impostor.link).isNotNull();
+    assertThat(fixture.getReplica(3).link).isNotNull();
+
+    // Below a quorum, the client prefers the standby link. No poll precedes the forged frames.
+    List.of(0, 1, 2, 6).forEach(slot -> fixture.getReplica(slot).disconnect());
+    for (ScriptedReplica sender : List.of(impostor, fixture.getReplica(4), fixture.getReplica(5))) {
+      sender.injectFrame(Forgeries.createDelivery(StreamId.ROLE, 1));
+    }
+    fixture.runFor(SECOND);
+
+    assertThat(recorder.calls).containsExactly("start 1");
+  }
+
+  @Test
   void countsLeaseFromNonceCreationNotFromGrant() {
     CoreFixture fixture = new CoreFixture();
     Arrays.stream(fixture.group.replicas).forEach(replica -> replica.sendDelayNanos = 4 * SECOND);
