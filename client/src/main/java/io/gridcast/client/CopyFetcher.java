@@ -51,6 +51,11 @@ final class CopyFetcher {
                   << backoffShift);
       return -1;
     }
+    return replaceSource(ballot, nowNanos);
+  }
+
+  /** Ends the source's timeout during a wait. Returns the same as {@link #pollSource}. */
+  int replaceSource(Ballot<?> ballot, long nowNanos) {
     int holderMask = ballot.getHolderMask() & links.getActiveMask();
     if ((holderMask & ~askedMask) == 0) {
       askedMask = 0;

@@ -22,7 +22,7 @@ final class RequestSender {
   /**
    * A primary that stays just within each timeout would otherwise raise the timeout without limit.
    */
-  private static final long MAX_PRIMARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+  static final long MAX_PRIMARY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
   private final ReplicaLinks links;
   private final LinkEstimate estimate;
@@ -96,13 +96,15 @@ final class RequestSender {
       return request.fetcher.getDeadlineNanos();
     }
     if (nowNanos >= request.retryAtNanos) {
+      int recipientCount = Thresholds.MATCHING_COPIES;
       if (Integer.bitCount(request.recipientMask) > 1) {
+        recipientCount = Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
         int slotMask = links.getDrainedMask() & ~request.finalReplyMask;
         submitRequest(request, slotMask & request.recipientMask, nowNanos);
         fetchReply(request, slotMask & ~request.recipientMask, false, nowNanos);
         request.resendDelayNanos = Math.min(2 * request.resendDelayNanos, MAX_RESEND_DELAY_NANOS);
       }
-      submitRequest(request, addRecipients(request, Thresholds.MATCHING_COPIES), nowNanos);
+      submitRequest(request, addRecipients(request, recipientCount), nowNanos);
       scheduleResend(request, nowNanos);
     }
     return request.retryAtNanos;

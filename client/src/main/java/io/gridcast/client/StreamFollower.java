@@ -25,6 +25,7 @@ final class StreamFollower {
   private final CellClock clock;
   private final LinkEstimate estimate;
   private final CopyFetcher fetcher;
+  private final SourceLagDetector lagDetector;
   private final StreamWindow window;
 
   private EventTally tally;
@@ -49,7 +50,7 @@ final class StreamFollower {
       EventListener listener,
       ReplicaLinks links,
       LinkEstimate estimate,
-      CellClock clock) {
+      CellClock clock, long nowNanos) {
     this.stream = cursor.stream();
     this.listener = listener;
     this.links = links;
@@ -57,6 +58,7 @@ final class StreamFollower {
     this.estimate = estimate;
     this.window = new StreamWindow(estimate);
     this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
+    this.lagDetector = new SourceLagDetector(estimate, nowNanos);
     this.tally = new EventTally(cursor.nextSequence());
     this.statedSequence = cursor.nextSequence();
     this.maxPreviousMicros = cursor.maxPreviousMicros();
@@ -95,6 +97,7 @@ final class StreamFollower {
   /** While paused, nothing is delivered and the window stands still, so the replicas stop too. */
   void setPaused(boolean paused) {
     isPaused = paused;
+    lagDetector.endRun();
     hasNews = true;
   }
 
@@ -129,13 +132,24 @@ final class StreamFollower {
       statePosition(0, nowNanos);
     }
     Ballot<Event> ballot = tally.findIncompleteBallot();
-    int sourceSlot = ballot == null ? -1 : fetcher.pollSource(ballot, nowNanos);
+    int sourceSlot = ballot == null ? -1 : pollSource(ballot, nowNanos);
     if (sourceSlot >= 0) {
       restart(1 << sourceSlot, nowNanos);
     } else if (ballot == null) {
       fetcher.stopWaiting();
     }
     return Math.min(fetcher.getDeadlineNanos(), Math.min(stalledRestartNanos, idleRestartNanos));
+  }
+
+  /** Returns the slot to ask for whole copies now, or -1. */
+  private int pollSource(Ballot<Event> ballot, long nowNanos) {
+    int slot = fetcher.pollSource(ballot, nowNanos);
+    if (slot >= 0) {
+      lagDetector.endRun();
+    } else if (lagDetector.shouldReplaceSource(tally, ballot.getAgreedLength(), nowNanos)) {
+      return fetcher.replaceSource(ballot, nowNanos);
+    }
+    return slot;
   }
 
   /** Moves every member's window, and has those in {@code restartMask} send everything again. */
@@ -161,6 +175,7 @@ final class StreamFollower {
       fetcher.stopWaiting();
       if (event != null) {
         window.consumeEvent(event);
+        lagDetector.recordEvent(event);
       }
       if (event == null) {
         hasSkippedGap = true;

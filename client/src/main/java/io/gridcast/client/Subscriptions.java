@@ -52,7 +52,7 @@ final class Subscriptions {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      follower = new StreamFollower(cursor, listener, links, estimate, lease.getClock());
+      follower = new StreamFollower(cursor, listener, links, estimate, lease.getClock(), polledAtNanos);
       isResuming = start.isCursor();
       if (isResuming) {
         follower.verifyPosition();
@@ -102,6 +102,7 @@ final class Subscriptions {
   private final Consumer<PendingMessage> submitter;
   private final @Nullable Entry[] entries = new Entry[STREAMS.length];
   private int endedMask;
+  private long polledAtNanos;
 
   Subscriptions(
       GroupAccess access,
@@ -206,6 +207,7 @@ final class Subscriptions {
 
   /** Delivers events, and returns the next deadline. */
   long poll(long nowNanos) {
+    polledAtNanos = nowNanos;
     long deadlineNanos = Long.MAX_VALUE;
     for (StreamId stream : STREAMS) {
       if ((endedMask & (1 << stream.ordinal())) != 0) {

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -117,6 +118,43 @@ class PrimaryTest {
 
     assertThat(recorder.calls).containsExactly("start 1", "event 1", "event 2");
     assertThat(wholeCopies).hasSize(2);
+  }
+
+  @Test
+  void leavesPrimariesThatSendEachLargeEventJustBeforeItsTimeout() {
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.OUTBOX, StreamStart.at(1), recorder, failure -> {});
+    for (ScriptedReplica replica : hostileReplicas) {
+      AtomicLong sendAtNanos = new AtomicLong(Long.MIN_VALUE);
+      replica.outputFilter =
+          frame -> {
+            if (!(frame instanceof ReplicaFrame.Delivery)) {
+              return frame;
+            }
+            long nowNanos = fixture.scheduler.nowNanos;
+            sendAtNanos.set(Math.max(nowNanos, sendAtNanos.get()) + 12 * MILLI);
+            fixture.scheduler.schedule(
+                sendAtNanos.get() - nowNanos, () -> replica.injectFrame(frame));
+            return null;
+          };
+    }
+    fixture.runFor(10 * MILLI);
+
+    for (int count = 1; count <= 500; count++) {
+      fixture.group.emitEvent(Event.Kind.APPLICATION, Transaction.NO_EXPIRY, PAYLOAD);
+      fixture.runFor(4 * MILLI);
+      int pendingCount = count - (recorder.calls.size() - 1);
+      assertThat(pendingCount * 4L * MILLI).isLessThan(200 * MILLI);
+    }
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 500));
+  }
+
+  @Test
+  void addsRecipientsBeyondTwoSilentMembersAndAnIsolatedOne() {
+    hostileReplicas.forEach(ScriptedReplica::becomeSilent);
+    fixture.getReplica((primarySlot + 2) % Thresholds.SLOT_COUNT).becomeSilent();
+
+    assertThat(submitLargeUpdate().latencyNanos).isLessThan(SECOND);
   }
 
   @Test
