@@ -296,18 +296,22 @@ public final class CellLog {
     }
   }
 
-  /** Returns whether following the sender could overwrite committed records. */
+  /**
+   * Returns whether following the sender could overwrite committed records, or its reports refer to
+   * a state that this log does not lead to.
+   */
   private boolean isFromOtherLog(int sender, ControlFrame frame) {
     LogPosition last = node.store.getLast();
+    boolean isReport = frame.message() instanceof Reports;
     if (frame.senderBranchId() == last.getBranchId()
         || last.index() == 0
-        || !(frame.message() instanceof Append || frame.message() instanceof SnapshotChunk)) {
+        || !(isReport || frame.message() instanceof Append || frame.message() instanceof SnapshotChunk)) {
       return false;
     }
     Probe probe = node.peers.get(sender).probe;
     return probe == null
         || probe.last().getBranchId() != frame.senderBranchId()
-        || !probe.last().covers(last);
+        || !(isReport ? last.covers(probe.last()) : probe.last().covers(last));
   }
 
   private void dispatchFrame(int sender, ControlFrame frame, long nowNanos) {

@@ -181,6 +181,41 @@ class HistoryTest {
   }
 
   @Test
+  void ignoresVotesOfAHostThatWasPausedThroughAForcedStart() {
+    List<MemoryStorage> backups = copyDisks(cell);
+    cell.runTraffic(0, 3000);
+    SimulatedHost coordinator = cell.getCoordinator();
+    SimulatedHost paused = cell.hosts.get(6);
+    cell.getReplica(0, 6).sendVote(new Digest(1, 2, 3, 4));
+    cell.runFor(5);
+    cell.linkFilter = (sender, receiver) -> sender != 6 && receiver != 6;
+    paused.pausedUntilNanos = cell.nowNanos + 10_000_000_000L;
+    cell.entries.clear();
+    for (SimulatedHost host : cell.hosts.subList(0, 6)) {
+      host.crash();
+      host.storage = backups.get(host.index).copySynced();
+      host.start();
+    }
+    cell.runFor(500);
+    coordinator.core.forceColdStart();
+    cell.runFor(8000);
+    assertThat(coordinator.getLogStatus().coordinatorHost()).isEqualTo(coordinator.index);
+
+    // Its vote names a void that the new history has not reached.
+    cell.linkFilter = (sender, receiver) -> receiver != 6 || sender == coordinator.index;
+    paused.isPollDeferred = true;
+    cell.runFor(1501);
+    paused.isPollDeferred = false;
+    cell.runFor(500);
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.waitUntil(2000, () -> paused.getLogStatus().halted());
+    long batchCount = cell.countBatches(0);
+    cell.runTraffic(0, 100);
+
+    assertThat(cell.countBatches(0)).isGreaterThan(batchCount);
+  }
+
+  @Test
   void onlyFormatAndForcedStartBeginHistory() {
     HistoryId first = getCertifiedHistory();
     raiseTerm(cell, 40);
