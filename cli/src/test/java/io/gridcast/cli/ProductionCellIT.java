@@ -55,7 +55,7 @@ class ProductionCellIT {
     gridcast = Installation.unpack(scratch);
     administration = scratch.resolve("administration");
     List<String> reimageCommand =
-        List.of("touch", scratch.resolve("reimaged-{group}-{slot}").toString());
+        List.of("touch", scratch.resolve("reimaged-{group}-{slot}-{endpoint}").toString());
     Inventory local = Inventory.createLocal(1, Ports.findFreeRange(Inventory.getLocalPortCount(1)));
     Inventory inventory =
         new Inventory(
@@ -140,9 +140,9 @@ class ProductionCellIT {
     FileTrees.copyTree(
         getOriginalBundle(0).resolve(relativePath), getMachine(0).resolve(relativePath));
     gridcast.getOutput("image", "pin", "--dir", getMachine(1), image);
-    assertThat(scratch.resolve("reimaged-0-1")).doesNotExist();
+    assertThat(scratch.resolve("reimaged-0-1-1")).doesNotExist();
     gridcast.getOutput("rebuild", "--dir", getMachine(0), "--group", 0, "--slot", 1);
-    assertThat(scratch.resolve("reimaged-0-1")).exists();
+    assertThat(scratch.resolve("reimaged-0-1-1")).exists();
 
     List<HostBundle> hosts = Deployment.openHostBundles(getMachine(1));
     long pid = StatusCollector.collectStatus(hosts).groups().get(0).replicas().get(1).pid();

@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.config.Inventory;
@@ -90,6 +91,8 @@ final class HostConfigurator {
       Path replicaConfigs)
       throws IOException {
     RecoverySpec recovery = bundle.inventory().recovery();
+    checkHook(bundle, "reimage_command", recovery.reimageCommand());
+    checkHook(bundle, "replica_wrapper", recovery.replicaWrapper());
     List<String> command = new ArrayList<>(isolation.getChildPrefix());
     if (!recovery.reimageCommand().isEmpty()) {
       String wordCount = Integer.toString(recovery.reimageCommand().size());
@@ -111,6 +114,17 @@ final class HostConfigurator {
         JavaCommands.createReplicaCommand(options, getSizingFlags(bundle), replicaConfigs));
     command.addAll(listSharedFlushOptions(bundle, options));
     return command;
+  }
+
+  /** Only hosts run the hooks, so `upgrade`, `status` and `client` accept a released inventory. */
+  private static void checkHook(HostBundle bundle, String key, List<String> hook) {
+    if (!hook.isEmpty() && hook.stream().noneMatch(argument -> argument.contains("{endpoint}"))) {
+      throw new ConfigurationException(
+          key
+              + " lacks {endpoint}, so a successor would use the guest of the running member. In "
+              + bundle.directory().resolve("inventory.toml")
+              + ", name one guest for each endpoint, as in \"group-{group}-{endpoint}\"");
+    }
   }
 
   private static List<String> listSharedFlushOptions(HostBundle bundle, LaunchOptions options)

@@ -1,5 +1,9 @@
 package io.gridcast.deployment.host;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.gridcast.deployment.config.ConfigurationException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.deployment.bundle.Deployment;
@@ -19,23 +23,37 @@ class HostConfiguratorTest {
 
   @Test
   void runsReimageCommandOnlyAfterWipeAndThenTheWrapper() throws Exception {
-    List<String> command = createReplicaCommand(List.of("echo", "reimage $HOME;"));
+    List<String> command = createReplicaCommand(List.of("echo", "reimage-{endpoint} $HOME;"));
     assertThat(runCommand(command, "0"))
         .singleElement()
         .asString()
-        .startsWith("wrapper " + JavaCommands.JAVA_PROGRAM)
+        .startsWith("wrapper-{endpoint} " + JavaCommands.JAVA_PROGRAM)
         .contains(LaunchOptions.DEFAULT.replicaMainClass());
-    assertThat(runCommand(command, "1")).hasSize(2).startsWith("reimage $HOME;");
+    assertThat(runCommand(command, "1")).hasSize(2).startsWith("reimage-{endpoint} $HOME;");
   }
 
   @Test
   void startsNoReplicaIfReimageCommandFails() throws Exception {
-    assertThat(runCommand(createReplicaCommand(List.of("false")), "1")).isEmpty();
+    assertThat(runCommand(createReplicaCommand(List.of("false", "{endpoint}")), "1")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"group-{group}, {endpoint}, reimage_command", "{endpoint}, group-{group}, replica_wrapper"})
+  void refusesHookThatNamesOneGuestForBothEndpoints(
+      String reimagedGuest, String wrapperGuest, String key) {
+    List<String> wrapper = List.of("run", wrapperGuest, "{directory}", "{socket}");
+    assertThatThrownBy(() -> createReplicaCommand(List.of("reset", reimagedGuest), wrapper))
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContainingAll(key + " lacks {endpoint}", "group-{group}-{endpoint}");
   }
 
   private List<String> createReplicaCommand(List<String> reimageCommand) throws IOException {
-    RecoverySpec recovery =
-        new RecoverySpec(0, 0, 32, 600, 1000, 4, reimageCommand, List.of("echo", "wrapper"));
+    return createReplicaCommand(reimageCommand, List.of("echo", "wrapper-{endpoint}"));
+  }
+
+  private List<String> createReplicaCommand(List<String> reimageCommand, List<String> wrapper)
+      throws IOException {
+    RecoverySpec recovery = new RecoverySpec(0, 0, 32, 600, 1000, 4, reimageCommand, wrapper);
     HostBundle bundle =
         Deployment.createDevelopment(
                 directory, Inventory.createLocal(1, 9000).withRecovery(recovery), null)
