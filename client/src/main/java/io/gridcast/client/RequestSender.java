@@ -98,7 +98,8 @@ final class RequestSender {
     if (nowNanos >= request.retryAtNanos) {
       int recipientCount = Thresholds.MATCHING_COPIES;
       if (Integer.bitCount(request.recipientMask) > 1) {
-        recipientCount = Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
+        recipientCount =
+            Thresholds.QUORUM; // The correct one of 3 may have failed with an open link.
         int slotMask = links.getDrainedMask() & ~request.finalReplyMask;
         submitRequest(request, slotMask & request.recipientMask, nowNanos);
         fetchReply(request, slotMask & ~request.recipientMask, false, nowNanos);

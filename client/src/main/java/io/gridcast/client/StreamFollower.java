@@ -50,7 +50,8 @@ final class StreamFollower {
       EventListener listener,
       ReplicaLinks links,
       LinkEstimate estimate,
-      CellClock clock, long nowNanos) {
+      CellClock clock,
+      long nowNanos) {
     this.stream = cursor.stream();
     this.listener = listener;
     this.links = links;

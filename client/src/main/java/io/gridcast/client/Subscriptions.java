@@ -52,7 +52,8 @@ final class Subscriptions {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      follower = new StreamFollower(cursor, listener, links, estimate, lease.getClock(), polledAtNanos);
+      follower =
+          new StreamFollower(cursor, listener, links, estimate, lease.getClock(), polledAtNanos);
       isResuming = start.isCursor();
       if (isResuming) {
         follower.verifyPosition();

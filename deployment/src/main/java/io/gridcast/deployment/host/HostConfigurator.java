@@ -1,8 +1,8 @@
 package io.gridcast.deployment.host;
 
-import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
+import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.deployment.files.FileTrees;

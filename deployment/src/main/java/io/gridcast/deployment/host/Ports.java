@@ -22,7 +22,7 @@ public final class Ports {
    * Both endpoints of 60 groups stay below 16384, where some systems start the ports of outgoing
    * connections.
    */
-  private static final String DEFAULT_SEARCH_RANGE = "2000-7499";
+  private static final String DEFAULT_SEARCH_RANGE = "5000-7499";
 
   private static final int MAX_ATTEMPTS = 200;
 

@@ -1,13 +1,11 @@
 package io.gridcast.deployment.host;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.gridcast.deployment.config.ConfigurationException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoverySpec;
 import java.io.IOException;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the generated replica command with hooks that record their arguments. */
 class HostConfiguratorTest {
@@ -38,7 +38,10 @@ class HostConfiguratorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"group-{group}, {endpoint}, reimage_command", "{endpoint}, group-{group}, replica_wrapper"})
+  @CsvSource({
+    "group-{group}, {endpoint}, reimage_command",
+    "{endpoint}, group-{group}, replica_wrapper"
+  })
   void refusesHookThatNamesOneGuestForBothEndpoints(
       String reimagedGuest, String wrapperGuest, String key) {
     List<String> wrapper = List.of("run", wrapperGuest, "{directory}", "{socket}");

@@ -305,7 +305,9 @@ public final class CellLog {
     boolean isReport = frame.message() instanceof Reports;
     if (frame.senderBranchId() == last.getBranchId()
         || last.index() == 0
-        || !(isReport || frame.message() instanceof Append || frame.message() instanceof SnapshotChunk)) {
+        || !(isReport
+            || frame.message() instanceof Append
+            || frame.message() instanceof SnapshotChunk)) {
       return false;
     }
     Probe probe = node.peers.get(sender).probe;
