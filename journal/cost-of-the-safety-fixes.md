@@ -44,6 +44,8 @@ takes 20 ms. The rest is the 4 s of the outage, and then saturated cores: about 
 
 ## `containment.toml`
 
+[expensive-clients.md](expensive-clients.md) has the causes that were found later.
+
 | machines | build | late of 149,614 | p99 ms | overdue rebuilds | payload MB/s |
 | --- | --- | --- | --- | --- | --- |
 | cell | `b759403` | 197 | 132 | 5 | 354 |
