@@ -134,5 +134,5 @@ Not built:
 ## Allocation
 
 `gridcast bench` reports `allocated_bytes_per_message`, from the JVM's count for each ordering thread. It is about
-9.6 KB in `one-group.toml`, and 18 KB under `cell.toml`'s attacks. The JDK's TLS classes and the provider alone
+7.8 KB in `one-group.toml`, and 9.4 KB in a `cell.toml` of 100 s (`55e538c`). The JDK's TLS classes and the provider alone
 allocate over 1 KB a message. Young collections take 1 to 2% of a replica's CPU, which bounds what the goal would gain.
