@@ -9,16 +9,21 @@ import java.util.function.LongSupplier;
  * See journal/round-pacing.md.
  */
 final class RoundPacer {
-  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A round waits about this long for a core also on a host that has some to spare. */
-  private static final long TOLERATED_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long TOLERATED_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(800);
 
   /** The interval for each further unit of waiting. */
-  private static final long GAIN = 10;
+  private static final long GAIN = 30;
 
   /** A message waits for two rounds, and a proposed one for three. */
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final int RISE_SAMPLES = 3;
+
+  /** The pacing itself ends the waits, so a quick fall would bring them back. */
+  private static final int FALL_SAMPLES = 30;
 
   private final LongSupplier coreWaitSource;
   private long sampleStartNanos;
@@ -40,8 +45,9 @@ final class RoundPacer {
       long totalNanos = coreWaitSource.getAsLong();
       long excessNanos = (totalNanos - coreWaitNanos) / roundCount - TOLERATED_WAIT_NANOS;
       long targetNanos = Math.max(0, Math.min(2 * MAX_INTERVAL_NANOS, GAIN * excessNanos));
-      // The pacing itself ends the waits, so it falls more slowly than it rises.
-      intervalNanos += (targetNanos - intervalNanos) / (targetNanos > intervalNanos ? 3 : 6);
+      intervalNanos +=
+          (targetNanos - intervalNanos)
+              / (targetNanos > intervalNanos ? RISE_SAMPLES : FALL_SAMPLES);
       intervalNanos = Math.min(MAX_INTERVAL_NANOS, intervalNanos);
       sampleStartNanos = nowNanos;
       coreWaitNanos = totalNanos;

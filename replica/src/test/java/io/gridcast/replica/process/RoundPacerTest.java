@@ -14,9 +14,9 @@ class RoundPacerTest {
   @Test
   void spacesRoundsOnlyWhileTheyWaitForACore() {
     assertThat(runRounds(500, MILLISECOND / 4)).isZero();
-    assertThat(runRounds(500, MILLISECOND)).isBetween(4 * MILLISECOND, 5 * MILLISECOND);
+    assertThat(runRounds(500, MILLISECOND)).isBetween(5 * MILLISECOND, 6 * MILLISECOND);
     assertThat(runRounds(50, 50 * MILLISECOND)).isEqualTo(20 * MILLISECOND);
-    assertThat(runRounds(1000, 0)).isLessThan(MILLISECOND / 100);
+    assertThat(runRounds(3000, 0)).isLessThan(MILLISECOND / 100);
   }
 
   /** Returns the last interval. */
