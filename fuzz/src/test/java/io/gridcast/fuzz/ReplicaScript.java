@@ -1,5 +1,6 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.wormhole.api.ViewCertificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -327,6 +328,15 @@ final class ReplicaScript implements Network {
     core.onNotice(new LogEntry.ViewCommitted(++logIndex, getMicros(), 0, view, 0), nowNanos);
   }
 
+  private void sendCertificate(Digest nonceRoot) {
+    byte[] signature = new byte[Signer.SIGNATURE_BYTES];
+    core.onNotice(
+        new WormholeNotice.Certificate(
+            new ViewCertificate(
+                HistoryId.UPGRADED, 1, view, logIndex, getMicros(), 0, nonceRoot, OWN_SLOT, signature)),
+        nowNanos);
+  }
+
   private void pollReplica() {
     do {
       for (Runnable task; (task = tasks.poll()) != null; ) {
@@ -345,6 +355,8 @@ final class ReplicaScript implements Network {
     if (call instanceof WormholeCall.Vote vote) {
       assertThat(vote.viewNumber()).isEqualTo(view.number());
       votes.add(vote.digest());
+    } else if (call instanceof WormholeCall.CertificateRequest request) {
+      tasks.add(() -> sendCertificate(request.nonceRoot()));
     } else if (call instanceof WormholeCall.Accusation accusation
         && accusation.slot() != HOSTILE_SLOT) {
       // The other members never answer in this script.
