@@ -1,5 +1,6 @@
 package io.gridcast.bench.report;
 
+import java.util.Optional;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.AuditViews;
 import io.gridcast.bench.result.IncarnationId;
@@ -89,7 +90,11 @@ final class RecoveryChecker {
       NavigableSet<Long> times =
           wipeTimes.computeIfAbsent(
               List.of(event.group(), event.slot()), unused -> new TreeSet<>());
-      long wipeMicros = Objects.requireNonNullElse(times.floor(joinMicros), joinMicros);
+      long latestWipeMicros =
+          findUnfinishedTurn(event)
+              .map(rebuild -> rebuild.startMicros() - 1)
+              .orElse(joinMicros);
+      long wipeMicros = Objects.requireNonNullElse(times.floor(latestWipeMicros), joinMicros);
       times.add(wipeMicros);
       long ageMicros =
           membership.getRemovalMicros().getOrDefault(replica, runEndMicros) - wipeMicros;
@@ -105,6 +110,28 @@ final class RecoveryChecker {
                     + " s");
       }
     }
+  }
+
+  /**
+   * Returns the rebuild during which the incarnation of {@code join} restarted on the predecessor's directory: its
+   * admission did not finish that rebuild, or a successor joined beside it.
+   */
+  private Optional<MembershipHistory.Rebuild> findUnfinishedTurn(AuditEvent join) {
+    if (join.type() == AuditEvent.Type.SUCCESSOR) {
+      return Optional.empty();
+    }
+    IncarnationId replica = identifyReplica(join);
+    long joinMicros = membership.getRunMicros(join);
+    long evidenceMicros =
+        membership.listEvents(AuditEvent.Type.SUCCESSOR).stream()
+            .filter(event -> event.group() == join.group() && event.slot() == join.slot())
+            .filter(event -> event.viewNumber() > join.viewNumber())
+            .map(membership::getRunMicros)
+            .reduce(membership.getAdmissionMicros().getOrDefault(replica, Long.MAX_VALUE), Math::min);
+    return membership.listRebuilds().stream()
+        .filter(rebuild -> rebuild.removed().group() == join.group() && rebuild.removed().slot() == join.slot())
+        .filter(rebuild -> rebuild.startMicros() <= joinMicros && evidenceMicros < rebuild.endMicros())
+        .findFirst();
   }
 
   private boolean isRemovalExplained(MembershipHistory.Removal removal) {

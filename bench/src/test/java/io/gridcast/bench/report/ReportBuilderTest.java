@@ -315,6 +315,25 @@ class ReportBuilderTest {
         "rebuild_interval_s = 15\n" + createFault("kill", "for_s = 1"), Kind.EXPOSURE_EXCEEDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"VIEW, 2, MEMBER", "SUCCESSOR, 3, JOINING"})
+  void keepsTheAgeOfAPredecessorThatRestartsDuringItsTurn(
+      AuditEvent.Type type, long incarnation, String reason) throws IOException {
+    RebuildKind kind = RebuildKind.PLANNED;
+    addSilentStrike(1);
+    addAudit(1, AuditEvent.Type.REBUILD_STARTED, 1, 14, kind, "NONE");
+    addAudit(2, AuditEvent.Type.VIEW, 1, 15, kind, "DOWN:CRASHED");
+    addAudit(3, AuditEvent.Type.VIEW, 2, 16, kind, "JOINING");
+    addAudit(4, type, incarnation, 17, kind, reason);
+    addAudit(106, AuditEvent.Type.VIEW, 3, 18, kind, "JOINING:SWAPPED");
+    addAudit(107, AuditEvent.Type.VIEW, 3, 19, kind, "MEMBER");
+    addAudit(107, AuditEvent.Type.REBUILD_FINISHED, 3, 19, kind, "NONE");
+    hosts.get(0).add(new HostRecord.End(108_000_000));
+
+    buildReport(
+        "rebuild_interval_s = 15\n" + createFault("kill", "for_s = 1"), Kind.EXPOSURE_EXCEEDED);
+  }
+
   @Test
   void countsExposureFromTheLastRebuild() throws IOException {
     addRebuild(RebuildKind.PLANNED);
