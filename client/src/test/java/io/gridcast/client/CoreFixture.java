@@ -167,7 +167,9 @@ final class CoreFixture implements Network {
     } else {
       replicaEnd.close();
     }
-    clientLinks[slot] = clientEnd;
+    if (isListening) {
+      clientLinks[slot] = clientEnd;
+    }
     return clientEnd;
   }
 

@@ -36,7 +36,7 @@ class LinkRecoveryTest {
     }
 
     assertThat(blocked.isClosed).isTrue();
-    assertThat(blocked.getQueuedBytes()).isLessThanOrEqualTo(ReplicaLink.MAX_QUEUED_BYTES);
+    assertThat(blocked.getQueuedBytes()).isPositive().isLessThanOrEqualTo(ReplicaLink.MAX_QUEUED_BYTES);
   }
 
   @Test

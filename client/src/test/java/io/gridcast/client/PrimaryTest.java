@@ -158,6 +158,17 @@ class PrimaryTest {
   }
 
   @Test
+  void queuesOneLargeRequestForPrimaryThatStopsReading() {
+    MemoryLink blocked = fixture.clientLinks[primarySlot];
+    blocked.isBlocked = true;
+    for (int count = 0; count < 4; count++) {
+      assertThat(submitLargeUpdate().latencyNanos).isLessThan((count == 0 ? 60 : 5) * MILLI);
+    }
+
+    assertThat(blocked.getQueuedBytes()).isBetween(PAYLOAD.length, 2 * PAYLOAD.length);
+  }
+
+  @Test
   void fetchesAnnouncedViewThatPrimaryWithholds() {
     fixture.group.replaceIncarnation((primarySlot + 3) % Thresholds.SLOT_COUNT);
     long viewNumber = fixture.group.view.number();
