@@ -36,7 +36,9 @@ class LinkRecoveryTest {
     }
 
     assertThat(blocked.isClosed).isTrue();
-    assertThat(blocked.getQueuedBytes()).isPositive().isLessThanOrEqualTo(ReplicaLink.MAX_QUEUED_BYTES);
+    assertThat(blocked.getQueuedBytes())
+        .isPositive()
+        .isLessThanOrEqualTo(ReplicaLink.MAX_QUEUED_BYTES);
   }
 
   @Test

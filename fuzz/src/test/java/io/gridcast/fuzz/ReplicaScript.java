@@ -1,6 +1,5 @@
 package io.gridcast.fuzz;
 
-import io.gridcast.wormhole.api.ViewCertificate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -41,6 +40,7 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
@@ -333,7 +333,15 @@ final class ReplicaScript implements Network {
     core.onNotice(
         new WormholeNotice.Certificate(
             new ViewCertificate(
-                HistoryId.UPGRADED, 1, view, logIndex, getMicros(), 0, nonceRoot, OWN_SLOT, signature)),
+                HistoryId.UPGRADED,
+                1,
+                view,
+                logIndex,
+                getMicros(),
+                0,
+                nonceRoot,
+                OWN_SLOT,
+                signature)),
         nowNanos);
   }
 

@@ -121,7 +121,7 @@ final class Flood implements Behaviour {
       case 1 -> new PeerFrame.Fetched(attacker.createRandomDigest(), padding);
       case 2 ->
           Objects.requireNonNullElse(
-              attacker.proposer.createVoidedProposal(), new PeerFrame.Pong(0));
+              attacker.proposer.createVoidedProposal(padding), new PeerFrame.Pong(0));
       default ->
           new PeerFrame.Fetch(
               committedDigests.isEmpty()

@@ -28,6 +28,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,7 +41,7 @@ import org.jspecify.annotations.Nullable;
 public final class HostileClient implements LinkListener {
   /** The ways of abusing a group. */
   public enum Tactic {
-    /** Each replica gets other requests, so that every member proposes. */
+    /** Each replica gets other requests as their sole recipient, so that every member proposes. */
     SPREAD,
     /** Each replica gets another body for the same sequence number. */
     EQUIVOCATE,
@@ -58,7 +59,9 @@ public final class HostileClient implements LinkListener {
     /** A new session for each request, so that each evicts another. */
     NEW_SESSIONS,
     /** Retries, urgent leases, and subscriptions that restart. */
-    REPEAT
+    REPEAT,
+    /** Each replica gets other requests to vote for, so that every member hedges. */
+    PARTIAL
   }
 
   /** Hostile replicas recognize an accomplice by sessions from here on. */
@@ -74,6 +77,10 @@ public final class HostileClient implements LinkListener {
   private static final int LARGE_OPERATION_COUNT = 4;
   private static final int POINT_COUNT = 256;
 
+  /** Their requests ask for a proposal at once. */
+  private static final Set<Tactic> SOLE_RECIPIENT_TACTICS =
+      Set.of(Tactic.SPREAD, Tactic.MANY_OPERATIONS, Tactic.LARGE, Tactic.NEW_SESSIONS);
+
   private final Credential credential;
   private final Signer signer;
   private final Network network;
@@ -83,6 +90,7 @@ public final class HostileClient implements LinkListener {
   private final long[] dialNanos = new long[Thresholds.SLOT_COUNT];
   private final int[] endpoints = new int[Thresholds.SLOT_COUNT];
   private final long[] sequences = new long[Thresholds.SLOT_COUNT];
+  private final long[] openSessions = new long[Thresholds.SLOT_COUNT];
   private final AtomicLong actionCount = new AtomicLong();
 
   /** Null until a replica announces it. A request signed before then would be invalid. */
@@ -140,12 +148,13 @@ public final class HostileClient implements LinkListener {
         link.send(
             new ClientFrame.LeaseRequest(Digest.ZERO, true).encode()); // It names the history.
         links[slot] = link;
+        openSessions[slot] = 0;
         dialNanos[slot] = nowNanos + REDIAL_NANOS;
       } else if (link != null
           && historyId != null
           && link.getQueuedBytes() == 0
           && isTarget(slot)) {
-        link.send(createFrame(tactics.get(tacticIndex), slot));
+        sendFrame(link, tactics.get(tacticIndex), slot);
         actionCount.incrementAndGet();
       }
     }
@@ -205,11 +214,25 @@ public final class HostileClient implements LinkListener {
         || slot >= links.length - Thresholds.MAX_HOSTILE;
   }
 
+  private void sendFrame(Link link, Tactic tactic, int slot) {
+    byte[] frame = createFrame(tactic, slot);
+    if (SOLE_RECIPIENT_TACTICS.contains(tactic)
+        && Decoder.decode(frame, ClientFrame::readFrom) instanceof ClientFrame.Submit submit) {
+      long session = submit.request().request().session();
+      if (openSessions[slot] != session) {
+        openSessions[slot] = session;
+        link.send(new ClientFrame.OpenSession(session, 0).encode());
+      }
+      frame = ClientFrame.CompactSubmit.compress(submit.request(), true).encode();
+    }
+    link.send(frame);
+  }
+
   private byte[] createFrame(Tactic tactic, int slot) {
     long sequence = ++sequences[slot];
     long session = firstSession + slot;
     return switch (tactic) {
-      case SPREAD -> createSubmission(session, sequence, createUpdates(1, 0));
+      case SPREAD, PARTIAL -> createSubmission(session, sequence, createUpdates(1, 0));
       case EQUIVOCATE -> createSubmission(firstSession, sequence, createUpdates(1, 0));
 
       case SPLIT -> createSplitSubmission(sequence, slot < Thresholds.QUORUM ? 0 : 1);

@@ -2,7 +2,9 @@ package io.gridcast.hostile;
 
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.OrderingLimits;
@@ -159,11 +161,19 @@ final class HostileProposer {
     }
   }
 
-  /** Returns a valid proposal whose index precedes every void, or null before the first request. */
-  PeerFrame.@Nullable Proposal createVoidedProposal() {
-    return pastRequests.isEmpty()
-        ? null
-        : new PeerFrame.Proposal(
-            new Batch(attacker.getSlot(), 0, List.of(pastRequests.getLast())).encode());
+  /**
+   * Returns a proposal of {@code padding} whose index precedes every void, so that nobody checks
+   * its signature. Returns null before the first request.
+   */
+  PeerFrame.@Nullable Proposal createVoidedProposal(byte[] padding) {
+    if (pastRequests.isEmpty()) {
+      return null;
+    }
+    SignedRequest last = pastRequests.getLast();
+    List<Operation> operations = List.of(new Operation(Operation.Kind.UPDATE, padding));
+    Request request = new Request(last.request().credential(), 1, 1, 0, 0, false, operations);
+    SignedRequest padded =
+        new SignedRequest(request, request.encode(), Digest.ZERO, last.signature());
+    return new PeerFrame.Proposal(new Batch(attacker.getSlot(), 0, List.of(padded)).encode());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.InvariantViolation;
 import io.gridcast.simulator.cluster.RawClient;
@@ -30,7 +31,7 @@ class AttackEffectTest {
   private final Scenario scenario;
 
   AttackEffectTest(boolean hasDirectVotes) {
-    group = new AttackedGroup(hasDirectVotes);
+    group = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
     scenario = group.scenario;
   }
 

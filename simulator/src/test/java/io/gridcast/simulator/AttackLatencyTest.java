@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileClient;
+import io.gridcast.simulator.AttackedGroup.FirstProposers;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -23,10 +25,12 @@ class AttackLatencyTest {
   private static final long MAX_P99_NANOS = 10 * Nanos.MILLISECOND;
   private static final int REBUILT_SLOT = 3;
 
+  private final boolean hasDirectVotes;
   private final AttackedGroup group;
 
   AttackLatencyTest(boolean hasDirectVotes) {
-    group = new AttackedGroup(hasDirectVotes);
+    this.hasDirectVotes = hasDirectVotes;
+    group = new AttackedGroup(hasDirectVotes, FirstProposers.HOSTILE_SLOTS);
   }
 
   @ParameterizedTest
@@ -50,8 +54,10 @@ class AttackLatencyTest {
     group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
     assertTimely("SLOW ramp", 16 * Nanos.SECOND);
 
+    // A slow proposer keeps its rank, so in a busy group its clients wait for a hedge.
+    long hedgeNanos = hasDirectVotes ? 0 : CellSettings.DEFAULT.getHedgeDelayNanos();
     assertThat(getPercentile(group.measureLatencies(Nanos.SECOND), 50))
-        .isLessThan(normalNanos + Nanos.MILLISECOND);
+        .isLessThan(normalNanos + hedgeNanos + Nanos.MILLISECOND);
   }
 
   @ParameterizedTest

@@ -44,12 +44,22 @@ final class AttackedGroup {
   private final SplittableRandom random;
   private final long seed;
 
-  AttackedGroup(boolean hasDirectVotes) {
-    this(hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
+  /** Which slots propose the substations' requests first. For the console, the hostile ones do. */
+  enum FirstProposers {
+    ALL_SLOTS,
+    HOSTILE_SLOTS
   }
 
-  AttackedGroup(CellSettings settings) {
-    this(settings, CLIENT_COUNT);
+  AttackedGroup(boolean hasDirectVotes) {
+    this(hasDirectVotes, FirstProposers.ALL_SLOTS);
+  }
+
+  AttackedGroup(boolean hasDirectVotes, FirstProposers proposers) {
+    this(
+        hasDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes(),
+        CLIENT_COUNT,
+        1,
+        proposers);
   }
 
   AttackedGroup(CellSettings settings, int clientCount) {
@@ -57,6 +67,10 @@ final class AttackedGroup {
   }
 
   AttackedGroup(CellSettings settings, int clientCount, long seed) {
+    this(settings, clientCount, seed, FirstProposers.ALL_SLOTS);
+  }
+
+  AttackedGroup(CellSettings settings, int clientCount, long seed, FirstProposers proposers) {
     this.seed = seed;
     random = new SplittableRandom(seed);
     scenario = new Scenario(settings, seed);
@@ -64,11 +78,12 @@ final class AttackedGroup {
     for (int slot = 0; slot <= Thresholds.MAX_HOSTILE; slot++) {
       scenario.rebuildSlot(slot);
     }
-    // The hostile slots are the first two proposers of substation 14 and of the console.
     for (int index = 1; index < clientCount; index++) {
+      int substation =
+          proposers == FirstProposers.ALL_SLOTS ? 10 + index : Thresholds.SLOT_COUNT * (30 + index);
       clients.add(
           new SimulatedClient(
-              scenario.environment, scenario.group, ClientId.ofSubstation(10 + index)));
+              scenario.environment, scenario.group, ClientId.ofSubstation(substation)));
     }
     clients.add(new SimulatedClient(scenario.environment, scenario.group, ClientId.ofConsole(7)));
     scenario.waitUntil(

@@ -7,20 +7,21 @@ import io.gridcast.client.SendOptions;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.Operation;
+import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A burst on disks whose syncs take 12 ms. Times are simulated. */
 class BurstScenarioTest {
   private static final int MESSAGES_PER_SECOND = 700;
 
-  private final AttackedGroup group = new AttackedGroup(CellSettings.DEFAULT, 14);
+  private final AttackedGroup group =
+      new AttackedGroup(CellSettings.DEFAULT, 14, 1, FirstProposers.HOSTILE_SLOTS);
 
   @Test
   void burstUnderSlowCensorsStaysTimelyAndCommandsGoFirst() {
@@ -31,9 +32,6 @@ class BurstScenarioTest {
         AttackedGroup.HOSTILE_SLOTS,
         Attack.createDefault(AttackKind.SLOW),
         Attack.createDefault(AttackKind.CENSOR));
-    // The median of one burst's 50 commands varies by a tenth between runs, so 4 are pooled.
-    LongStream.Builder commandNanos = LongStream.builder();
-    LongStream.Builder updateNanos = LongStream.builder();
     for (int count = 0; count < 4; count++) {
       group.measureBurst(MESSAGES_PER_SECOND / 10, 2 * Nanos.SECOND);
       AttackedGroup.BurstLatencies burst =
@@ -41,12 +39,9 @@ class BurstScenarioTest {
       assertThat(Arrays.stream(burst.updateNanos()).max().orElseThrow())
           .isLessThan(Scenario.DEADLINE_NANOS);
       assertThat(burst.commandNanos()).hasSizeGreaterThan(30);
-      Arrays.stream(burst.commandNanos()).forEach(commandNanos);
-      Arrays.stream(burst.updateNanos()).forEach(updateNanos);
+      assertThat(getMedian(burst.commandNanos()))
+          .isLessThan(getMedian(burst.updateNanos()) * 2 / 3);
     }
-
-    assertThat(getMedian(commandNanos.build().sorted().toArray()))
-        .isLessThan(getMedian(updateNanos.build().sorted().toArray()) * 2 / 3);
   }
 
   /** Small requests go to all members and large ones to the primary, in one session's pipeline. */

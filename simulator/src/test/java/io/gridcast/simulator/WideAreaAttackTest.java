@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.simulator.AttackedGroup.FirstProposers;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import org.junit.jupiter.api.Test;
@@ -19,7 +20,8 @@ class WideAreaAttackTest {
   @ParameterizedTest
   @CsvSource({"SLOW,CENSOR,1", "SLOW,CENSOR,6", "EQUIVOCATE,LIE,1", "EQUIVOCATE,LIE,7"})
   void keepsTheMedianAndMeetsTheDeadline(AttackKind first, AttackKind second, long seed) {
-    AttackedGroup group = new AttackedGroup(SETTINGS, AttackedGroup.CLIENT_COUNT, seed);
+    AttackedGroup group =
+        new AttackedGroup(SETTINGS, AttackedGroup.CLIENT_COUNT, seed, FirstProposers.HOSTILE_SLOTS);
     long[] normalNanos = group.measureLatencies(2 * Nanos.SECOND);
     group.startAttack(
         AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(first), Attack.createDefault(second));
@@ -51,7 +53,7 @@ class WideAreaAttackTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 6, 7})
   void meetsTheDeadlineInABurstWithSlowMembers(long seed) {
-    AttackedGroup group = new AttackedGroup(SETTINGS, 14, seed);
+    AttackedGroup group = new AttackedGroup(SETTINGS, 14, seed, FirstProposers.HOSTILE_SLOTS);
     group.startAttack(
         AttackedGroup.HOSTILE_SLOTS,
         Attack.createDefault(AttackKind.SLOW),

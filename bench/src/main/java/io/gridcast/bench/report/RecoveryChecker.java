@@ -1,6 +1,5 @@
 package io.gridcast.bench.report;
 
-import java.util.Optional;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.result.AuditViews;
 import io.gridcast.bench.result.IncarnationId;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -91,9 +91,7 @@ final class RecoveryChecker {
           wipeTimes.computeIfAbsent(
               List.of(event.group(), event.slot()), unused -> new TreeSet<>());
       long latestWipeMicros =
-          findUnfinishedTurn(event)
-              .map(rebuild -> rebuild.startMicros() - 1)
-              .orElse(joinMicros);
+          findUnfinishedTurn(event).map(rebuild -> rebuild.startMicros() - 1).orElse(joinMicros);
       long wipeMicros = Objects.requireNonNullElse(times.floor(latestWipeMicros), joinMicros);
       times.add(wipeMicros);
       long ageMicros =
@@ -113,8 +111,8 @@ final class RecoveryChecker {
   }
 
   /**
-   * Returns the rebuild during which the incarnation of {@code join} restarted on the predecessor's directory: its
-   * admission did not finish that rebuild, or a successor joined beside it.
+   * Returns the rebuild during which the incarnation of {@code join} restarted on the predecessor's
+   * directory: its admission did not finish that rebuild, or a successor joined beside it.
    */
   private Optional<MembershipHistory.Rebuild> findUnfinishedTurn(AuditEvent join) {
     if (join.type() == AuditEvent.Type.SUCCESSOR) {
@@ -127,10 +125,15 @@ final class RecoveryChecker {
             .filter(event -> event.group() == join.group() && event.slot() == join.slot())
             .filter(event -> event.viewNumber() > join.viewNumber())
             .map(membership::getRunMicros)
-            .reduce(membership.getAdmissionMicros().getOrDefault(replica, Long.MAX_VALUE), Math::min);
+            .reduce(
+                membership.getAdmissionMicros().getOrDefault(replica, Long.MAX_VALUE), Math::min);
     return membership.listRebuilds().stream()
-        .filter(rebuild -> rebuild.removed().group() == join.group() && rebuild.removed().slot() == join.slot())
-        .filter(rebuild -> rebuild.startMicros() <= joinMicros && evidenceMicros < rebuild.endMicros())
+        .filter(
+            rebuild ->
+                rebuild.removed().group() == join.group()
+                    && rebuild.removed().slot() == join.slot())
+        .filter(
+            rebuild -> rebuild.startMicros() <= joinMicros && evidenceMicros < rebuild.endMicros())
         .findFirst();
   }
 

@@ -37,8 +37,10 @@ class ReplicaSupervisorTest {
       supervisor.killReplica(ENDPOINT);
       startReplica(ENDPOINT, 2);
       startReplica(ENDPOINT.getOther(), 1);
+      startReplica(new ReplicaEndpoint(1, 0), 1);
 
       waitUntil(() -> supervisor.getReplicaPid(ENDPOINT.getOther(), 1) != 0);
+      waitUntil(() -> supervisor.getReplicaPid(new ReplicaEndpoint(1, 0), 1) != 0);
       assertThat(config.getReplicaOutputFile(0)).content().doesNotContain("is still running");
       assertThat(supervisor.getReplicaPid(ENDPOINT, 2)).isZero();
       runScript("kill -CONT " + blocker.pid());

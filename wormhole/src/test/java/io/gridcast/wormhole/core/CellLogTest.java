@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CellLogTest {
   private final SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
@@ -100,8 +101,9 @@ class CellLogTest {
   }
 
   /** Hosts 2s and 2s + 1 are site s, and round trips between sites take 10, 15 or 20 ms. */
-  @Test
-  void commitsWithin150MillisWhenCoordinatorsSiteIsCutOff() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsWithin150MillisWhenCoordinatorsSiteIsCutOff(boolean hasCheckpoints) {
     SimulatedCell wide =
         new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 60));
     wide.getDelayNanos =
@@ -111,6 +113,7 @@ class CellLogTest {
                 : (2 + (sender / 2 + receiver / 2) % 3) * 2_500_000;
     wide.hosts.forEach(host -> host.syncNanos = 1_000_000);
     wide.startAllHosts();
+    wide.hosts.forEach(host -> host.replicas.get(0).checkpointing = hasCheckpoints);
 
     for (int round = 0; round < 100; round++) {
       wide.linkFilter = (sender, receiver) -> true;
