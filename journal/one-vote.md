@@ -68,3 +68,6 @@ restarting direct requests' timers at a void.
 `peak.toml` for 15 s on a shared 32-core machine, one run each, so these do not compare well. `bbc4acf`, while the machine was
 nearly idle: none late, 2,482 batches, 0.126 ms of CPU a message. This ordering, with 23 cores busy: all completed, 9% late, 10,561 batches,
 0.152 ms. Seven proposers make four times as many batches as one did. On 8 cores, where replicas get only C1, that load collapsed.
+
+`storm.toml`, shortened to 40 s, on that machine with 27 cores busy: 3.2% late, a p99 of 293 ms and no correct member excluded.
+Without the proposer's check of its own allowance, 3.4% were late and the p99 was 1,383 ms.
