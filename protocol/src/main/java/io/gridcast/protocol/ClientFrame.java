@@ -122,16 +122,23 @@ public sealed interface ClientFrame extends Encodable {
 
     /** Rebuilds the request that the client signed. */
     public SignedRequest expand(Credential credential, OpenSession open) {
-      return SignedRequest.attachSignature(
-          new Request(
-              credential,
-              open.session(),
-              sequence,
-              expiryMicros,
-              open.epochMicros(),
-              urgent,
-              operations),
-          signature);
+      SignedRequest signed =
+          SignedRequest.attachSignature(
+              new Request(
+                  credential,
+                  open.session(),
+                  sequence,
+                  expiryMicros,
+                  open.epochMicros(),
+                  urgent,
+                  operations),
+              signature);
+      if (signed.body().length > Limits.MAX_REQUEST_BYTES) {
+        // Peers could not decode a proposal of it, and would accuse the proposer.
+        throw new MalformedDataException(
+            "requestBytes=" + signed.body().length + " exceeds " + Limits.MAX_REQUEST_BYTES);
+      }
+      return signed;
     }
 
     @Override

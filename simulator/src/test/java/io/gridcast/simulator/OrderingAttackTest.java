@@ -7,6 +7,8 @@ import io.gridcast.api.Role;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileClient;
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.ReplicaFrame;
@@ -22,11 +24,13 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Attacks on single rules of the ordering, in simulated time with seed 1. */
 class OrderingAttackTest {
@@ -66,6 +70,47 @@ class OrderingAttackTest {
         .extracting(ReplicaFrame.Reply::status)
         .containsOnly(ReplicaFrame.Status.REVOKED);
     assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void compactRequestAboveTheSizeLimitGetsNoMemberAccused(int excessBytes) {
+    Scenario scenario = new Scenario();
+    RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100));
+    Operation[] operations = new Operation[5];
+    Arrays.fill(operations, new Operation(Operation.Kind.UPDATE, new byte[55_000]));
+    int freeBytes = Limits.MAX_REQUEST_BYTES - client.signRequest(1, 1, operations).body().length;
+    operations[0] =
+        new Operation(Operation.Kind.UPDATE, new byte[55_000 + freeBytes + excessBytes]);
+
+    client.sendFrame(0, new ClientFrame.OpenSession(1, 0).encode());
+    client.sendFrame(
+        0, ClientFrame.CompactSubmit.compress(client.signRequest(1, 1, operations), true).encode());
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+    assertThat(client.getReplies()).hasSize(1 - excessBytes);
+  }
+
+  @Test
+  void proposerThatResendsLargeBatchesThroughAnOutageIsNotThrottled() {
+    Scenario scenario = new Scenario();
+    Faults.ALL_HOSTS.forEach(host -> scenario.faults.partitionControlChannel(List.of(host)));
+    Operation[] operations = new Operation[4];
+    Arrays.fill(operations, new Operation(Operation.Kind.MULTICAST, new byte[64_000]));
+    for (int index = 0; index < 16; index++) {
+      RawClient client = scenario.createHostileClient(ClientId.ofSubstation(100 + index));
+      client.sendFrame(0, new ClientFrame.OpenSession(1, 0).encode());
+      client.sendFrame(
+          0,
+          ClientFrame.CompactSubmit.compress(client.signRequest(1, 1, operations), true).encode());
+    }
+    scenario.cell.runFor(9 * Nanos.SECOND);
+
+    assertThat(scenario.sumCounter(ReplicaCounter.REJECTED_DUPLICATE)).isPositive();
+    assertThat(List.of(ReplicaCounter.REJECTED_OVER_BUDGET, ReplicaCounter.ACCUSATIONS))
+        .map(scenario::sumCounter)
+        .containsExactly(0L, 0L);
   }
 
   @Test
