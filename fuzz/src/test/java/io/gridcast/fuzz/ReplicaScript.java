@@ -127,6 +127,7 @@ final class ReplicaScript implements Network {
                 (key, message, signature) -> signature[0] == 0,
                 Runnable::run,
                 () -> nowNanos,
+                () -> 0,
                 new Random(1)::nextLong,
                 List.of(),
                 update -> {}),

@@ -59,6 +59,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.verifier(),
                 ports.spareThread(),
                 ports.clock(),
+                ports.coreWait(),
                 ports.random(),
                 ports.hostRoster(),
                 ports.rosterSink()));

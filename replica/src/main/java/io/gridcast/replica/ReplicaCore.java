@@ -43,6 +43,7 @@ public final class ReplicaCore implements ReplicaHandler {
   private final ReplicaPorts ports;
   private final ActiveApplication application;
   private final HeartbeatSender heartbeats;
+  private final LoadMeter loadMeter;
   private final Executor executor;
   private final ReadPredictor readPredictor;
 
@@ -68,6 +69,7 @@ public final class ReplicaCore implements ReplicaHandler {
     context = new ReplicaContext(settings, ports);
     heartbeats = new HeartbeatSender(context);
 
+    loadMeter = new LoadMeter(ports.coreWait());
     executor =
         new Executor(
             ports.stateStore(), application, settings.group(), settings.checkpointIntervalMicros());
@@ -144,6 +146,7 @@ public final class ReplicaCore implements ReplicaHandler {
   @Override
   public long poll(long nowNanos) {
     pollNanos = nowNanos;
+    loadMeter.countRound();
     if (!hasSentHello) {
       hasSentHello = true;
       ports
@@ -212,10 +215,11 @@ public final class ReplicaCore implements ReplicaHandler {
     context.pollBy(nextTickNanos);
     acceptedLinks.closeOverdueLinks(nowNanos);
     clients.removeIdleAccounts(nowNanos);
+    clients.reportLoad(loadMeter.sampleLevel());
     ordering.runTick(nowNanos);
     if (delivery != null) {
       markFaultySources();
-      peers.runTick(nowNanos);
+      peers.runTick(loadMeter.isSaturated(), nowNanos);
 
       int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
 

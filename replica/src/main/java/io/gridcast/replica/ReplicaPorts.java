@@ -17,6 +17,7 @@ import java.util.function.LongSupplier;
  * @param key the public half of the incarnation's TLS key
  * @param spareThread runs optional work beside the core, or drops it; no result depends on which
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
+ * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
  * @param hostRoster the roster updates that the host has kept
  * @param rosterSink offers an applied roster update to the host
@@ -30,6 +31,7 @@ public record ReplicaPorts(
     Verifier verifier,
     Executor spareThread,
     LongSupplier clock,
+    LongSupplier coreWait,
     LongSupplier random,
     List<RosterUpdate> hostRoster,
     Consumer<RosterUpdate> rosterSink) {
@@ -44,6 +46,7 @@ public record ReplicaPorts(
         verifier,
         spareThread,
         clock,
+        coreWait,
         random,
         hostRoster,
         rosterSink);

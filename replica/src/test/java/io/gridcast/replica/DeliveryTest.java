@@ -111,6 +111,7 @@ class DeliveryTest {
                 Runnable::run,
                 () -> nowNanos,
                 () -> 0,
+                () -> 0,
                 List.of(),
                 update -> {}),
             version -> new Application());

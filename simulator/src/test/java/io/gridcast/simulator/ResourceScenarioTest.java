@@ -146,19 +146,7 @@ class ResourceScenarioTest {
                     ports.wormhole().send(call);
                   }
                 };
-            return factory.apply(
-                new ReplicaPorts(
-                    ports.key(),
-                    ports.network(),
-                    wormhole,
-                    ports.batchLog(),
-                    ports.stateStore(),
-                    ports.verifier(),
-                    ports.spareThread(),
-                    ports.clock(),
-                    ports.random(),
-                    ports.hostRoster(),
-                    ports.rosterSink()));
+            return factory.apply(ports.withWormhole(wormhole));
           }
         };
     scenario.group.setWrapperFactory(

@@ -1,6 +1,7 @@
 package io.gridcast.bench.host;
 
 import io.gridcast.bench.RunClock;
+import io.gridcast.bench.ThreadPriorities;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
@@ -37,6 +38,7 @@ final class AttackController {
 
   /** Follows the audit log and gives orders until {@code isFinished}. */
   void runAttacks(BooleanSupplier isFinished) throws IOException, InterruptedException {
+    ThreadPriorities.raiseCurrentThread();
     try {
       do {
         long tick = Math.floorDiv(context.clock().getMicros(), TICK_MICROS) + 1;

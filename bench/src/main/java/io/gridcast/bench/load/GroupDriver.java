@@ -37,6 +37,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -52,6 +53,11 @@ final class GroupDriver {
   /** For loading and reading back the state, where latency does not count. */
   private static final SendOptions BULK_OPTIONS =
       SendOptions.DEFAULT.withExpiry(Duration.ofMinutes(1)).withTimeout(Duration.ofSeconds(90));
+
+  /** Those that {@code GridClient} sends as urgent. */
+  private static final Set<Invocation.Kind> URGENT_KINDS =
+      Set.of(
+          Invocation.Kind.COMMAND, Invocation.Kind.COMMAND_CLAIM, Invocation.Kind.COMMAND_RESULT);
 
   private final int group;
   private final long seed;
@@ -205,7 +211,7 @@ final class GroupDriver {
     SendOptions options =
         kind.isQuery() || kind == Invocation.Kind.RECORD_LOAD
             ? BULK_OPTIONS
-            : sendOptions.withUrgent(kind == Invocation.Kind.COMMAND);
+            : sendOptions.withUrgent(URGENT_KINDS.contains(kind));
     CompletableFuture<Result> result =
         kind.isQuery() ? client.query(payload, options) : client.update(payload, options);
     return result.handle((answer, error) -> recordCall(invocation, answer, error));

@@ -54,7 +54,9 @@ final class FailureDetector {
         && !isOverdue(peer, nowNanos);
   }
 
-  void runTick(List<Peer> peers, long nowNanos) {
+  void runTick(List<Peer> peers, boolean isHostSaturated, long nowNanos) {
+    // A cell's hosts carry the same groups, so a slower one is saturated too.
+    int minTimeoutTicks = isHostSaturated ? EXTENDED_TIMEOUT_TICKS : SILENT_TICKS;
 
     int promptCount = 0;
     for (Peer peer : peers) {
@@ -74,7 +76,7 @@ final class FailureDetector {
       } else if (isFlooding(peer)) {
         accuse(peer, AccusationReason.FLOODING);
       } else if (Math.min(peer.slowTickCount, peer.silentTickCount)
-          >= Math.max(SILENT_TICKS, peer.extendedTimeoutTicks)) {
+          >= Math.max(minTimeoutTicks, peer.extendedTimeoutTicks)) {
         accuse(
             peer,
             peer.extendedTimeoutTicks > SILENT_TICKS

@@ -147,12 +147,12 @@ public final class Peers implements LinkListener {
     }
   }
 
-  public void runTick(long nowNanos) {
+  public void runTick(boolean isHostSaturated, long nowNanos) {
     for (Peer peer : peers) {
       // A reachable member fetches a batch at its commit, so old credit would only serve a flood.
       peer.fetchCredit /= detector.isResponsive(peer, nowNanos) ? 2 : 1;
     }
-    detector.runTick(peers, nowNanos);
+    detector.runTick(peers, isHostSaturated, nowNanos);
     restrictHosts();
   }
 

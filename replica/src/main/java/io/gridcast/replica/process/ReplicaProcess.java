@@ -113,6 +113,7 @@ public final class ReplicaProcess {
             new Ed25519Verifier(),
             new SpareThread(),
             BootClock::getNanos,
+            CoreWaitMeter.openForThisThread(),
             random::nextLong,
             launch.readRoster(),
             new RosterExporter(launch.directory()));
@@ -125,7 +126,7 @@ public final class ReplicaProcess {
     handler = core;
     network.listen(addresses.get(addressIndex), core);
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
-    RoundPacer pacer = new RoundPacer(CoreWaitMeter.openForThisThread(), BootClock.getNanos());
+    RoundPacer pacer = new RoundPacer(ports.coreWait(), BootClock.getNanos());
     orderingHandle.start(
         nowNanos -> {
           orderingLoop.pauseUntil(pacer.countRound(nowNanos));

@@ -266,6 +266,7 @@ public final class SimulatedReplica {
             this::verifySignature,
             Runnable::run,
             orderingThread::getMonotonicNanos,
+            orderingThread::getCoreWaitNanos,
             random::nextLong,
             List.of(),
             update -> {});

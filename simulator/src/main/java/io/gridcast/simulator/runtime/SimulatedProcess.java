@@ -36,6 +36,7 @@ public final class SimulatedProcess {
   private long roundCpuNanos;
   private long enqueuedNanos;
   private long runQueueDelayNanos;
+  private long coreWaitNanos;
   private boolean isInRunQueue;
   private boolean hasPriority;
   private int pauseCount;
@@ -93,6 +94,11 @@ public final class SimulatedProcess {
     return machine.toEpochMicros(getSimulatedNanos());
   }
 
+  /** Returns the total time that the process has spent in the run queue. */
+  public long getCoreWaitNanos() {
+    return coreWaitNanos;
+  }
+
   /** Accounts for a blocking call. */
   public void blockFor(long durationNanos) {
     busyUntilNanos = getSimulatedNanos() + durationNanos;
@@ -114,6 +120,7 @@ public final class SimulatedProcess {
   void blockForDiskRequest(long durationNanos) {
     chargeCpu(CpuCost.DISK_REQUEST, 0);
     blockFor(durationNanos + runQueueDelayNanos);
+    coreWaitNanos += runQueueDelayNanos;
     chargeCpu(CpuCost.WAKE_UP, 0);
   }
 
@@ -167,6 +174,7 @@ public final class SimulatedProcess {
     if (isAlive && pauseCount == 0) {
       roundTimer.cancel();
       runQueueDelayNanos = scheduler.getNowNanos() - enqueuedNanos;
+      coreWaitNanos += runQueueDelayNanos;
       if (enqueuedNanos > busyUntilNanos + Nanos.MICROSECOND || runQueueDelayNanos > 0) {
         chargeCpu(CpuCost.WAKE_UP, 0);
       }
