@@ -18,6 +18,12 @@ final class LinkEstimate {
   /** From this size on, a request, reply or event crosses even a fast link only once. */
   private static final int LARGE_FRAME_BYTES = 4096;
 
+  /**
+   * Coalescing must not expose small messages to a hostile primary. A request of this size is bulk
+   * data, whatever its messages' sizes.
+   */
+  private static final int LARGE_COALESCED_BYTES = 4 * LARGE_FRAME_BYTES;
+
   /** Below this size, a digest saves too little of a packet. */
   private static final int MIN_DIGESTED_BYTES = 256;
 
@@ -138,10 +144,12 @@ final class LinkEstimate {
   }
 
   /** Returns how many members get a request of {@code frameBytes} at first. */
-  int getRecipientCount(int frameBytes) {
+  int getRecipientCount(int frameBytes, int messageCount) {
+    boolean isLarge =
+        frameBytes >= Math.min(messageCount * LARGE_FRAME_BYTES, LARGE_COALESCED_BYTES);
     // No member can delay a request that all get, so that is preferred while it meets the deadline.
     boolean wouldBeLate = meanNanos + getCopiesNanos(frameBytes) > DEADLINE_NANOS;
-    if (frameBytes < LARGE_FRAME_BYTES && !(wouldBeLate && areCopiesSlow(frameBytes))) {
+    if (!isLarge && !(wouldBeLate && areCopiesSlow(frameBytes))) {
       return Thresholds.SLOT_COUNT;
     }
     boolean isRateKnown = sampleCount >= MIN_SAMPLE_COUNT || nanosPerByte == 0;

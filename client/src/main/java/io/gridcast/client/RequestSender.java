@@ -42,7 +42,8 @@ final class RequestSender {
 
   /** Sends a new request. {@code inFlightBytes} includes it. */
   void sendRequest(InFlightRequest request, long inFlightBytes, long nowNanos) {
-    int recipientCount = estimate.getRecipientCount(request.getFrameBytes());
+    int recipientCount =
+        estimate.getRecipientCount(request.getFrameBytes(), request.messages.size());
     request.copyCount = recipientCount;
     request.primarySlot = links.choosePrimary(links.getActiveMask());
     request.transferNanos = estimate.getTransferNanos(inFlightBytes);

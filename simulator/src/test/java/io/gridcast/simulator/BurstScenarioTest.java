@@ -14,6 +14,7 @@ import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
+import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 /** A burst on disks whose syncs take 12 ms. Times are simulated. */
@@ -73,6 +74,33 @@ class BurstScenarioTest {
 
     assertThat(client.getResultCount()).isEqualTo(150);
     assertThat(client.getMaxLatencyNanos()).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  /** The client's primary is in slot 0, and the next in slot 1. */
+  @Test
+  void hostilePrimaryCannotDelayCoalescedSmallMessages() {
+    Scenario scenario = group.scenario;
+    SimulatedClient client =
+        new SimulatedClient(scenario.environment, scenario.group, ClientId.ofSubstation(42));
+    for (int count = 0; count < 8; count++) {
+      submitMessagesAndWait(client, 1);
+    }
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SILENT));
+    LongSummaryStatistics latencyNanos = new LongSummaryStatistics();
+    client.setLatencyListener(latencyNanos);
+
+    submitMessagesAndWait(client, 4);
+
+    assertThat(latencyNanos.getCount()).isEqualTo(4);
+    assertThat(latencyNanos.getMax()).isLessThan(10 * Nanos.MILLISECOND);
+  }
+
+  private void submitMessagesAndWait(SimulatedClient client, int messageCount) {
+    for (int key = 0; key < messageCount; key++) {
+      client.submitMessage(
+          Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[2048], SendOptions.DEFAULT);
+    }
+    group.scenario.waitUntil("outcomes", () -> !client.hasPendingMessages());
   }
 
   private static long getMedian(long[] sortedValues) {
