@@ -57,3 +57,7 @@ A capped link slows only the host that has the role, so the first handover is ne
 With every CPU 50 times slower, the simulator held 7 elections in 10 s. The election timeout now grows to 3 measured
 round trips, and there were none. A cap of 2.5 times the configured timeout brought them back. The price is a slower
 failover while the whole cell is slow: up to 6 timeouts in place of one.
+
+**That was one start time.** Over 16 start times, 10 still had 1 to 3 elections, 8 of them in the first second: a sudden
+slowdown looks like a crash until a few pings have arrived. With 4 round trips and an overload that builds up over 2 s, the scenario
+still failed at 3 of 8 of those start times, so we kept neither change.
