@@ -35,8 +35,8 @@ import java.util.function.Function;
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
 
-  /** Half of the multicasts go to one member, which proposes them. */
-  private static final int MAX_MULTICAST_BYTES = 8192;
+  /** Half of the telemetry and of the multicasts go to one member, which proposes them. */
+  private static final int MAX_BULK_BYTES = 8192;
 
   private record Answer(long version, long value) {}
 
@@ -103,7 +103,7 @@ final class CallRecorder {
         PointUpdate update =
             new PointUpdate(point, (double) id)
                 .withAlarm(kind == Call.Kind.ALARM)
-                .withAttachment(createData(id, MAX_PADDING_BYTES));
+                .withAttachment(createData(id, kind == Call.Kind.ALARM ? MAX_PADDING_BYTES : MAX_BULK_BYTES));
         yield new Request(
             update.encode(),
             id,
@@ -134,7 +134,7 @@ final class CallRecorder {
             bytes -> new Answer(command.decodeResult(bytes).commandNumber(), 0));
       }
       case MULTICAST ->
-          new Request(createData(id, MAX_MULTICAST_BYTES), id, bytes -> new Answer(0, 0));
+          new Request(createData(id, MAX_BULK_BYTES), id, bytes -> new Answer(0, 0));
       case POINT_READ -> {
         GridQuery.ReadPoint query = new GridQuery.ReadPoint(substation, point);
         yield new Request(

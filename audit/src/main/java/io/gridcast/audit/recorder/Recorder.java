@@ -34,7 +34,6 @@ public final class Recorder implements AutoCloseable {
   private static final Duration SHORT_EXPIRY = Duration.ofMillis(300);
   private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(30);
 
-  /** At the default rate, a burst makes a group switch from direct votes to proposals. */
   private static final int BURST_FACTOR = 7;
 
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(750);

@@ -35,7 +35,6 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileReplicaMain;
 import io.gridcast.hostile.Impostor;
 import io.gridcast.hostile.StolenKeys;
-import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,7 +43,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -56,7 +54,6 @@ public final class Scenario {
   private static final int REBUILD_INTERVAL_SECONDS = 20;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
   private static final long POLL_MILLIS = 100;
-  private static final int MIN_BATCHES_PER_PATH = 20;
 
   /**
    * The result of a run.
@@ -74,8 +71,7 @@ public final class Scenario {
   private final StallReporter stallReporter = new StallReporter();
   private final List<Phase> phases = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private final Set<ReplicaCounter> unusedPaths =
-      EnumSet.of(ReplicaCounter.DIRECT_VOTES, ReplicaCounter.PROPOSED_BATCHES);
+  private final OrderingPaths orderingPaths = new OrderingPaths();
   private long phaseStartMicros = Clock.readMicros();
 
   private Scenario(LocalCell cell, Adversary adversary) {
@@ -123,7 +119,7 @@ public final class Scenario {
       }
       scenario.checkAttackEffects();
       History history = recorder.finishRecording(scenario.phases);
-      scenario.checkOrderingPaths();
+      scenario.orderingPaths.findFailure(history).ifPresent(scenario.failures::add);
       return new Outcome(history, scenario.failures);
     }
   }
@@ -377,28 +373,13 @@ public final class Scenario {
     while (Clock.readMicros() < deadlineMicros) {
       DeploymentStatus status = cell.getStatus();
       adversary.updateOrders(status.groups());
-      recordOrderingPaths(status);
+      orderingPaths.recordCounters(status);
       if (condition.test(status)) {
         return true;
       }
       Thread.sleep(POLL_MILLIS);
     }
     return false;
-  }
-
-  private void recordOrderingPaths(DeploymentStatus status) {
-    status.groups().stream()
-        .flatMap(group -> group.replicas().stream())
-        .forEach(
-            replica ->
-                unusedPaths.removeIf(
-                    counter -> replica.getCounter(counter) >= MIN_BATCHES_PER_PATH));
-  }
-
-  private void checkOrderingPaths() {
-    unusedPaths.forEach(
-        counter ->
-            failures.add("no replica's counter=" + counter + " reached " + MIN_BATCHES_PER_PATH));
   }
 
   private void checkAttackEffects() {
