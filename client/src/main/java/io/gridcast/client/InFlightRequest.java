@@ -34,6 +34,7 @@ final class InFlightRequest {
   int primarySlot;
   int copyCount;
   int recipientMask;
+  int repeatedMask;
   long transferNanos;
   long resendDelayNanos;
   long retryAtNanos;

@@ -70,13 +70,22 @@ final class RequestSender {
     }
   }
 
-  /** Resumes a request on newly active slots. A copy that is costly waits for the retry timer. */
+  /**
+   * Resumes a request on newly active slots. A costly copy is repeated once for each of at most 4
+   * recipients. Further ones wait for the retry timer, so that reconnecting cannot fill the link.
+   */
   void resumeRequest(InFlightRequest request, int slotMask, long nowNanos) {
     if (request.copyCount == Thresholds.SLOT_COUNT) {
       submitRequest(request, slotMask, nowNanos);
-    } else {
-      fetchReply(request, slotMask, false, nowNanos);
+      return;
     }
+    int repeatMask = slotMask & request.recipientMask & ~request.repeatedMask;
+    while (Integer.bitCount(repeatMask | request.repeatedMask) > Thresholds.QUORUM) {
+      repeatMask &= repeatMask - 1;
+    }
+    request.repeatedMask |= repeatMask;
+    submitRequest(request, repeatMask, nowNanos);
+    fetchReply(request, slotMask & ~repeatMask, false, nowNanos);
   }
 
   /** Sends what is due for an unanswered request, and returns its next deadline. */

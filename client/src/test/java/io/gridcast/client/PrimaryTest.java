@@ -169,6 +169,23 @@ class PrimaryTest {
   }
 
   @Test
+  void resendsLargeRequestAtOnceToRecipientsThatHaveReconnected() {
+    fixture.group.isCommitting = false;
+    CoreFixture.Call call =
+        fixture.submit(new Operation(Operation.Kind.UPDATE, new byte[60_000]), SendOptions.DEFAULT);
+    fixture.runFor(100 * MILLI);
+    for (int count = 0; count < 2; count++) {
+      Arrays.stream(fixture.group.replicas).forEach(ScriptedReplica::disconnect);
+      fixture.runFor(200 * MILLI);
+      assertThat(countSubmits()).as("one more copy for each recipient").isEqualTo(3 + 3);
+    }
+    fixture.group.isCommitting = true;
+    fixture.runFor(2 * SECOND);
+
+    assertThat(call.result).isNotNull();
+  }
+
+  @Test
   void fetchesAnnouncedViewThatPrimaryWithholds() {
     fixture.group.replaceIncarnation((primarySlot + 3) % Thresholds.SLOT_COUNT);
     long viewNumber = fixture.group.view.number();
