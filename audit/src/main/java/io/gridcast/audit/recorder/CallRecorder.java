@@ -103,7 +103,8 @@ final class CallRecorder {
         PointUpdate update =
             new PointUpdate(point, (double) id)
                 .withAlarm(kind == Call.Kind.ALARM)
-                .withAttachment(createData(id, kind == Call.Kind.ALARM ? MAX_PADDING_BYTES : MAX_BULK_BYTES));
+                .withAttachment(
+                    createData(id, kind == Call.Kind.ALARM ? MAX_PADDING_BYTES : MAX_BULK_BYTES));
         yield new Request(
             update.encode(),
             id,
@@ -133,8 +134,7 @@ final class CallRecorder {
             id,
             bytes -> new Answer(command.decodeResult(bytes).commandNumber(), 0));
       }
-      case MULTICAST ->
-          new Request(createData(id, MAX_BULK_BYTES), id, bytes -> new Answer(0, 0));
+      case MULTICAST -> new Request(createData(id, MAX_BULK_BYTES), id, bytes -> new Answer(0, 0));
       case POINT_READ -> {
         GridQuery.ReadPoint query = new GridQuery.ReadPoint(substation, point);
         yield new Request(
