@@ -141,7 +141,7 @@ final class CpuShares implements AutoCloseable {
       totalDemand += observation.getTransferDemand(0) + observation.getTransferDemand(1);
     }
     double joinerShare =
-        TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand + orderedCount);
+        TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand);
     // An operator waits for these, so their start-up counts as a transfer too.
     if (Math.abs(joinerShare * orderedCount - backgroundShare) > MIN_CHANGE * backgroundShare) {
       backgroundSetter.raiseShare(joinerShare * orderedCount);

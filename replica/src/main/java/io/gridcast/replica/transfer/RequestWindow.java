@@ -11,7 +11,8 @@ import java.util.concurrent.TimeUnit;
  * windows of a host periodically drop to one request, at the same time, and measure the usual one.
  */
 final class RequestWindow {
-  private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  /** The limit is otherwise half the base latency, since jitter grows with that. */
+  private static final long MIN_QUEUEING_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final long CALIBRATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CALIBRATION_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
 
@@ -48,7 +49,7 @@ final class RequestWindow {
     if (phaseNanos >= DRAIN_NANOS && phaseNanos < CALIBRATION_NANOS && !isFirst) {
       isCalibrated = true;
       baseLatencyNanos += (latencyNanos - baseLatencyNanos) / 2;
-    } else if (latencyNanos - baseLatencyNanos <= MAX_QUEUEING_NANOS) {
+    } else if (latencyNanos - baseLatencyNanos <= Math.max(MIN_QUEUEING_LIMIT_NANOS, baseLatencyNanos / 2)) {
       delayedCount = 0;
       size = Math.min(NodeRequest.WINDOW, size + 1);
     } else if (++delayedCount >= size) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RequestWindowTest {
   @Test
   void growsOnLongPathAndShrinksToOneWhileResponsesQueue() {
-    assertThat(listSizes(40, 41, 47, 60, 60, 60, 60, 60, 60, 60, 43))
+    assertThat(listSizes(40, 41, 47, 61, 61, 61, 61, 61, 61, 61, 43))
         .containsExactly(2L, 3L, 4L, 4L, 4L, 4L, 3L, 2L, 1L, 1L, 2L);
   }
 
