@@ -140,8 +140,7 @@ final class CpuShares implements AutoCloseable {
       orderedCount += observation.isOrdered ? 1 : 0;
       totalDemand += observation.getTransferDemand(0) + observation.getTransferDemand(1);
     }
-    double joinerShare =
-        TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand);
+    double joinerShare = TRANSFER_SHARES_PER_GROUP * observations.size() / Math.max(1, totalDemand);
     // An operator waits for these, so their start-up counts as a transfer too.
     if (Math.abs(joinerShare * orderedCount - backgroundShare) > MIN_CHANGE * backgroundShare) {
       backgroundSetter.raiseShare(joinerShare * orderedCount);

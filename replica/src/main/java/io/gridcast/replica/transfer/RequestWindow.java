@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 final class RequestWindow {
   /** The limit is otherwise half the base latency, since jitter grows with that. */
   private static final long MIN_QUEUEING_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
   private static final long CALIBRATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CALIBRATION_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
 
@@ -49,7 +50,8 @@ final class RequestWindow {
     if (phaseNanos >= DRAIN_NANOS && phaseNanos < CALIBRATION_NANOS && !isFirst) {
       isCalibrated = true;
       baseLatencyNanos += (latencyNanos - baseLatencyNanos) / 2;
-    } else if (latencyNanos - baseLatencyNanos <= Math.max(MIN_QUEUEING_LIMIT_NANOS, baseLatencyNanos / 2)) {
+    } else if (latencyNanos - baseLatencyNanos
+        <= Math.max(MIN_QUEUEING_LIMIT_NANOS, baseLatencyNanos / 2)) {
       delayedCount = 0;
       size = Math.min(NodeRequest.WINDOW, size + 1);
     } else if (++delayedCount >= size) {
