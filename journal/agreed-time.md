@@ -47,3 +47,10 @@ power failure.
 - Discarding them at every host also dropped probes after each suspension, and `heapAndDiskStopGrowingUnderSteadyLoad` then
   exceeded its disk limit by 1%. Only a host that does not know the time discards them now. That test samples a retention
   of two or three rounds against a limit of 3/2, so it probably has no margin.
+
+## An epoch without a cold start
+
+Seed 8621 cut off the coordinator 1.5 s after a cold start and a suspend. Its successor had not yet learned the time, and
+began another epoch while the replicas ran. They learn an epoch from a view, and none followed, so they would have applied the old
+epoch's requests and expired the new one's. Such an epoch now commits a view in each group. Forbidding that host to campaign was
+rejected: with 4 voters there is no cold start either, and the cell would wait for the one host that knew the time.

@@ -19,8 +19,7 @@ public sealed interface LogEntry extends WormholeNotice {
   /**
    * A new view. It voids all open votes for batches.
    *
-   * @param epochMicros see {@link ViewCertificate}; every replica restarts when it changes, so a
-   *     view precedes the epoch's first batch
+   * @param epochMicros see {@link ViewCertificate}; a view precedes the epoch's first batch
    * @param joinerSettings the opaque settings from the hello of the joiner that it names, or 0
    */
   record ViewCommitted(

@@ -7,6 +7,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.core.Command.Batch;
@@ -41,6 +42,8 @@ final class CellState {
   /** When the cell last started after an outage of unknown length. */
   long epochMicros;
 
+  private boolean admitsBoots;
+
   private final Consumer<AuditEvent> auditLog;
   private long cellIndex;
   private long previousMicros;
@@ -57,6 +60,7 @@ final class CellState {
 
   void beginRecord(LogRecord record) {
     cellIndex = record.index();
+    admitsBoots = !record.boots().isEmpty();
     previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
   }
@@ -69,6 +73,9 @@ final class CellState {
     } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
       epochMicros = epoch.epochMicros();
       groups.values().forEach(group -> group.postponeSchedule(nowMicros - previousMicros));
+      if (!admitsBoots) {
+        groups.values().forEach(this::announceEpoch);
+      }
     } else if (command instanceof Command.SetTransferRate rate) {
       transferRates[rate.host()] = rate.bytesPerSecond();
     } else {
@@ -190,6 +197,20 @@ final class CellState {
     group.applications.put(group.getNextIndex(), version);
     group.history.appendEntry(
         new LogEntry.ApplicationActivated(group.getNextIndex(), nowMicros, version));
+  }
+
+  /** Without a cold start no replica restarts, so no other view would carry the new epoch. */
+  private void announceEpoch(GroupState group) {
+    View view = group.view;
+    commitView(group, new View(view.number() + 1, view.slots(), view.successors()), 0);
+    Member member = view.slots().get(0);
+    recordAudit(
+        AuditEvent.Type.VIEW,
+        group,
+        0,
+        member.incarnation(),
+        RebuildKind.NONE,
+        member.state().name());
   }
 
   void commitView(GroupState group, View view, long joinerSettings) {

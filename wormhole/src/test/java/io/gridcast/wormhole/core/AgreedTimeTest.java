@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -140,6 +141,29 @@ class AgreedTimeTest {
 
     assertThat(getEpochMicros()).isGreaterThan(epochMicros + HOUR_MICROS);
     assertThat(cell.hosts).noneMatch(AgreedTimeTest::hasSkewAlarm);
+  }
+
+  @Test
+  void viewAnnouncesTheEpochOfACoordinatorThatNeverLearnedTheTime() {
+    for (SimulatedHost host : cell.hosts) {
+      host.machineBootCount++;
+      // A probe has type 0 after the frame's header, and then the wall clock and the epoch.
+      host.onFrameSent =
+          frame -> {
+            if (frame[33] == 0) {
+              ByteBuffer.wrap(frame).putLong(42, 0);
+            }
+          };
+    }
+    restartCellAfter(1000);
+    long epochMicros = getEpochMicros();
+    long batchCount = cell.countBatches(0);
+
+    cell.getCoordinator().crash();
+    cell.runTraffic(0, 1000);
+
+    assertThat(cell.countBatches(0)).isGreaterThan(batchCount);
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros);
   }
 
   private void restartCellAfter(long outageMillis) {
