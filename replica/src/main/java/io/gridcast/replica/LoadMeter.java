@@ -12,6 +12,11 @@ final class LoadMeter {
   /** The level rises while a round waits longer than this, and falls otherwise. */
   private static final long TARGET_WAIT_NANOS = TimeUnit.MICROSECONDS.toNanos(800);
 
+  /** The target long after an overload. A busy cell that meets its deadline stays below it. */
+  private static final long RELAXED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final int RECOVERY_SAMPLE_COUNT = 300;
+
   /** With this wait in each of a message's rounds, the tail is beyond the deadline. */
   private static final long OVERLOAD_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -28,6 +33,7 @@ final class LoadMeter {
   private long coreWaitNanos;
   private int roundCount;
   private int overloadSampleCount;
+  private int recoverySamplesLeft = RECOVERY_SAMPLE_COUNT;
   private double level;
 
   LoadMeter(LongSupplier coreWaitSource) {
@@ -50,13 +56,17 @@ final class LoadMeter {
     long waitNanos = (totalNanos - coreWaitNanos) / Math.max(1, roundCount);
     coreWaitNanos = totalNanos;
     roundCount = 0;
-    double change = MAX_FALL_PER_SAMPLE * ((double) waitNanos / TARGET_WAIT_NANOS - 1);
+    recoverySamplesLeft = Math.max(0, recoverySamplesLeft - 1);
+    long targetNanos = recoverySamplesLeft > 0 ? TARGET_WAIT_NANOS : RELAXED_WAIT_NANOS;
+    double change = MAX_FALL_PER_SAMPLE * ((double) waitNanos / targetNanos - 1);
     level += Math.min(MAX_RISE_PER_SAMPLE, change);
     level = Math.max(0, Math.min(LoadReport.OVERLOAD_LEVEL - 1, level));
     overloadSampleCount += waitNanos > OVERLOAD_WAIT_NANOS ? 1 : -1;
     overloadSampleCount = Math.max(0, Math.min(MAX_OVERLOAD_SAMPLE_COUNT, overloadSampleCount));
-    return overloadSampleCount >= OVERLOAD_SAMPLE_COUNT
-        ? LoadReport.OVERLOAD_LEVEL
-        : (int) Math.round(level);
+    if (overloadSampleCount < OVERLOAD_SAMPLE_COUNT) {
+      return (int) Math.round(level);
+    }
+    recoverySamplesLeft = RECOVERY_SAMPLE_COUNT;
+    return LoadReport.OVERLOAD_LEVEL;
   }
 }

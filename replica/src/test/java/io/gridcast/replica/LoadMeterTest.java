@@ -25,6 +25,13 @@ class LoadMeterTest {
     assertThat(sampleLevels(20, 0)).containsSubsequence(4, 3, 2, 1).endsWith(0);
   }
 
+  @Test
+  void hostThatStaysBusyAfterAnOverloadReturnsToLevelZero() {
+    sampleLevels(16, 30);
+    assertThat(sampleLevels(290, 1)).doesNotContain(0);
+    assertThat(sampleLevels(60, 1)).endsWith(0);
+  }
+
   private List<Integer> sampleLevels(int sampleCount, long waitMillis) {
     List<Integer> levels = new ArrayList<>();
     while (levels.size() < sampleCount) {

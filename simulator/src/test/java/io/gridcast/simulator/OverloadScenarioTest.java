@@ -41,7 +41,10 @@ class OverloadScenarioTest {
     measureLatencies(1);
     scenario.cell.limitCpu(1, 0.88);
 
-    Latencies saturated = measureLatencies(13);
+    Latencies saturated = measureLatencies(6);
+    scenario.getReplica(3).getProcess().pause(); // On an idle cell, it would be accused.
+    measureLatencies(7);
+    scenario.getReplica(3).getProcess().resume();
     measureLatencies(4);
     Latencies scheduled = measureLatencies(4);
 
