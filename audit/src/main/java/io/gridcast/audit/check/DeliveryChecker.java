@@ -20,14 +20,14 @@ final class DeliveryChecker {
   /** A stream evicts events from seven eighths of the default {@code stream_mib}. */
   private static final long RETENTION_BYTES = 56L << 20;
 
-  /** An upper bound on the size of a recorded event, without a record's data. */
+  /** An upper bound on the size of a recorded event, without its call's payload. */
   private static final int MAX_EVENT_BYTES = 512;
 
   private final GroupHistory history;
   private final Verdict verdict;
   private final List<AppliedWrite> writes;
   private final Map<Long, Long> numbersByCallId;
-  private final long maxStreamBytes;
+  private final long lastEvictableSequence;
 
   DeliveryChecker(
       GroupHistory history,
@@ -38,9 +38,20 @@ final class DeliveryChecker {
     this.verdict = verdict;
     this.writes = writes;
     this.numbersByCallId = numbersByCallId;
-    long recordCount =
-        writes.stream().filter(write -> write.call().kind() == Call.Kind.RECORD_WRITE).count();
-    maxStreamBytes = (long) writes.size() * MAX_EVENT_BYTES + recordCount * Call.MAX_RECORD_BYTES;
+    lastEvictableSequence = findLastEvictableSequence(writes);
+  }
+
+  /** Returns the sequence of the newest write that may exceed the retention with all later ones. */
+  private static long findLastEvictableSequence(List<AppliedWrite> writes) {
+    long byteCount = 0;
+    for (int index = writes.size() - 1; index >= 0; index--) {
+      AppliedWrite write = writes.get(index);
+      byteCount += MAX_EVENT_BYTES + write.call().payloadLength();
+      if (byteCount > RETENTION_BYTES) {
+        return write.event().sequence();
+      }
+    }
+    return 0;
   }
 
   void checkSubscriber(Subscriber subscriber) {
@@ -128,7 +139,7 @@ final class DeliveryChecker {
       return subscriber.replay() || hasGapAfter(gaps, write.computeCommandExpiry());
     }
     return subscriber.replay()
-        && (maxStreamBytes > RETENTION_BYTES
+        && (write.event().sequence() <= lastEvictableSequence
             || hasGapAfter(gaps, write.event().timestampMicros() + RETENTION_MICROS));
   }
 

@@ -19,10 +19,9 @@ public record Call(
     int key,
     long value,
     long digest,
+    int payloadLength,
     long invokeMicros,
     long expiryMicros) {
-  public static final int MAX_RECORD_BYTES = 16 * 1024;
-
   /** The operation. */
   public enum Kind {
     TELEMETRY,

@@ -17,7 +17,7 @@ public record History(
     List<Completion> completions,
     List<Subscriber> subscribers,
     List<Phase> phases) {
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public static History read(Path file) throws IOException {
     try (InputStream input = new GZIPInputStream(Files.newInputStream(file))) {

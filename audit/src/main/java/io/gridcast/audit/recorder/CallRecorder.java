@@ -24,6 +24,7 @@ import io.gridcast.grid.message.RecordWrite;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
@@ -34,6 +35,8 @@ import java.util.function.Function;
 /** Submits messages and records them with their results. One thread at a time may submit. */
 final class CallRecorder {
   private static final int MAX_PADDING_BYTES = 256;
+  private static final int MAX_RECORD_BYTES = 16 * 1024;
+  private static final int LARGE_RECORD_BYTES = 64 * 1024;
 
   /** Half of the telemetry and of the multicasts go to one member, which proposes them. */
   private static final int MAX_BULK_BYTES = 8192;
@@ -45,9 +48,14 @@ final class CallRecorder {
   private final Random random;
   private final List<Call> calls = new ArrayList<>();
   private final Queue<Completion> completions = new ConcurrentLinkedQueue<>();
+  private volatile boolean writesLargeRecords;
 
   CallRecorder(long seed) {
     random = new Random(seed);
+  }
+
+  void setLargeRecords(boolean enabled) {
+    writesLargeRecords = enabled;
   }
 
   CompletableFuture<Completion> submitCall(
@@ -76,6 +84,7 @@ final class CallRecorder {
             key,
             request.value,
             digest,
+            request.payload.length,
             invokeMicros,
             expiryMicros));
     return future.handle(
@@ -114,7 +123,8 @@ final class CallRecorder {
             });
       }
       case RECORD_WRITE -> {
-        RecordWrite write = new RecordWrite(key, createData(id, Call.MAX_RECORD_BYTES));
+        byte[] data = createData(id, MAX_RECORD_BYTES);
+        RecordWrite write = new RecordWrite(key, writesLargeRecords ? Arrays.copyOf(data, LARGE_RECORD_BYTES) : data);
         yield new Request(
             write.encode(),
             Digests.computeDigest(write.data()),

@@ -74,6 +74,11 @@ public final class Recorder implements AutoCloseable {
     sender.start();
   }
 
+  /** Sets whether each record that is written has the maximum length. */
+  public void setLargeRecords(boolean enabled) {
+    calls.setLargeRecords(enabled);
+  }
+
   /**
    * Stops the load, reads every key back, and reads the streams again from new connections. The
    * checker reports whatever is still missing after a wait has timed out.

@@ -1,10 +1,12 @@
 package io.gridcast.audit.scenario;
 
+import io.gridcast.audit.recorder.Clock;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.host.Host;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
 final class HostFaults {
   private static final String DATA_FILE_PATTERN =
       ".*/(segment-[01]|snapshot|batches-[0-9]+|state\\.dat)";
+
+  private static final long THROTTLE_PAUSE_MILLIS = 20;
 
   private HostFaults() {}
 
@@ -39,6 +43,22 @@ final class HostFaults {
     sendSignal(
         signal,
         hosts.stream().flatMap(host -> host.findWormholeProcess().orElseThrow().descendants()));
+  }
+
+  static void killProcess(long pid) {
+    ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly);
+  }
+
+  /** Pauses the host's wormhole repeatedly, each time for less than the election timeout. */
+  static void throttleWormhole(Host host, Duration duration)
+      throws IOException, InterruptedException {
+    ProcessHandle wormhole = host.findWormholeProcess().orElseThrow();
+    long endMicros = Clock.readMicros() + duration.toMillis() * 1000;
+    while (Clock.readMicros() < endMicros) {
+      sendSignal("STOP", Stream.of(wormhole));
+      Thread.sleep(THROTTLE_PAUSE_MILLIS);
+      sendSignal("CONT", Stream.of(wormhole));
+    }
   }
 
   /** Unlinks the cell log, the batch logs and the state files of a running host. */

@@ -45,6 +45,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -54,6 +56,9 @@ public final class Scenario {
   private static final int REBUILD_INTERVAL_SECONDS = 20;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
   private static final long POLL_MILLIS = 100;
+
+  /** A swap takes at least this long, so a shorter delay ends within it or just after it. */
+  private static final int MAX_SWAP_FAULT_DELAY_MILLIS = 1000;
 
   /**
    * The result of a run.
@@ -66,7 +71,15 @@ public final class Scenario {
     void runStep() throws IOException, InterruptedException;
   }
 
+  /** A planned rebuild whose two processes run. */
+  private record Swap(Host host, long predecessorPid, long successorPid) {}
+
+  private interface SwapFault {
+    void injectFault(Swap swap) throws IOException, InterruptedException;
+  }
+
   private final LocalCell cell;
+  private final Random random;
   private final Adversary adversary;
   private final StallReporter stallReporter = new StallReporter();
   private final List<Phase> phases = new ArrayList<>();
@@ -74,7 +87,8 @@ public final class Scenario {
   private final OrderingPaths orderingPaths = new OrderingPaths();
   private long phaseStartMicros = Clock.readMicros();
 
-  private Scenario(LocalCell cell, Adversary adversary) {
+  private Scenario(LocalCell cell, Adversary adversary, long seed) {
+    random = new Random(seed);
     this.cell = cell;
     this.adversary = adversary;
   }
@@ -106,16 +120,23 @@ public final class Scenario {
       recorder.startLoad();
       Scenario scenario =
           new Scenario(
-              cell, new Adversary(cell, groupRatePerSecond, seed, negativeControl ? 3 : 2));
+              cell, new Adversary(cell, groupRatePerSecond, seed, negativeControl ? 3 : 2), seed);
       scenario.runPhase("warm-up", false, () -> scenario.holdFaults(8));
       scenario.runPhase("no fault", true, () -> scenario.holdFaults(4));
       if (negativeControl) {
         scenario.runThreeLiars();
       } else {
         scenario.runSingleHostFaults();
+        scenario.runSwapFaults();
         scenario.runAttacks();
-        scenario.runCellFaults();
-        scenario.runCombinedFaults();
+        scenario.runOperationsBesideLiars(recorder);
+        try (RevokedClient revoked = new RevokedClient(deployment)) {
+          Step checkRefusals = () -> scenario.failures.addAll(revoked.listUnrefusedCalls());
+          scenario.runPhase("2 liars, a client revoked", true, checkRefusals);
+          scenario.runCellFaults();
+          scenario.runCombinedFaults();
+          scenario.runPhase("2 liars, the revoked client returns", false, checkRefusals);
+        }
       }
       scenario.checkAttackEffects();
       History history = recorder.finishRecording(scenario.phases);
@@ -141,6 +162,82 @@ public final class Scenario {
         "coordinator cut off",
         true,
         () -> isolateHosts(Set.of(findCoordinator().getBundle().getSlot())));
+    runPhase(
+        "coordinator slow",
+        true,
+        () -> HostFaults.throttleWormhole(findCoordinator(), Duration.ofSeconds(6)));
+  }
+
+  private void runSwapFaults() throws IOException, InterruptedException {
+    runSwapFault("successor killed", true, swap -> HostFaults.killProcess(swap.successorPid));
+    runSwapFault("predecessor killed", true, swap -> HostFaults.killProcess(swap.predecessorPid));
+    runSwapFault("host killed", true, swap -> restartHosts(List.of(swap.host), () -> {}));
+    runSwapFault(
+        "coordinator killed", true, swap -> restartHosts(List.of(findCoordinator()), () -> {}));
+  }
+
+  /** Injects {@code fault} at a random time in the next planned rebuild. */
+  private void runSwapFault(String name, boolean deadlinePromised, SwapFault fault)
+      throws IOException, InterruptedException {
+    runPhase(
+        "in a swap: " + name,
+        deadlinePromised,
+        () -> {
+          List<Swap> swaps = new ArrayList<>();
+          waitForRecovery(status -> findSwap(status).map(swaps::add).isPresent());
+          for (Swap swap : swaps) {
+            Thread.sleep(random.nextInt(MAX_SWAP_FAULT_DELAY_MILLIS));
+            System.err.println("  isSwapPending=" + findSwap(cell.getStatus()).isPresent());
+            fault.injectFault(swap);
+          }
+          holdFaults(1);
+          waitForRecovery(status -> status.isReady() && !hasSuccessor(status));
+        });
+  }
+
+  private Optional<Swap> findSwap(DeploymentStatus status) {
+    for (GroupReport group : status.groups()) {
+      for (ReplicaReport replica : group.replicas()) {
+        Long predecessorPid = replica.pid();
+        Long successorPid = replica.successor() == null ? null : replica.successor().pid();
+        if (predecessorPid != null && successorPid != null) {
+          Host host = cell.getHosts().get(replica.committed().slot());
+          return Optional.of(new Swap(host, predecessorPid, successorPid));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean hasSuccessor(DeploymentStatus status) {
+    return status.groups().stream()
+        .flatMap(group -> group.replicas().stream())
+        .anyMatch(replica -> replica.successor() != null);
+  }
+
+  private void runOperationsBesideLiars(Recorder recorder)
+      throws IOException, InterruptedException {
+    adversary.setAttacks(LIE, FALSE_ACK);
+    recorder.setLargeRecords(true);
+    runPhase("2 liars, records of 64 KiB", true, () -> holdFaults(5));
+    recorder.setLargeRecords(false);
+    runPhase("2 liars, a rollout", true, this::rollOutImage);
+  }
+
+  /** Completes the rollout in group 0. Group 1 enters the later phases with both images. */
+  private void rollOutImage() throws IOException, InterruptedException {
+    Host host = findCoordinator();
+    NewImage image =
+        NewImage.prepareImage(
+            host.getBundle(), cell.getDeployment().getDirectory().resolve("new-application.jar"));
+    host.getAdminClient().pinImage(image.digest(), false);
+    holdFaults(1);
+    for (int slot = 0; slot < cell.getHosts().size(); slot++) {
+      rebuildSlot(slot);
+    }
+    waitForRecovery(
+        status ->
+            status.findGroup(0).orElseThrow().getApplication().equals(image.applicationVersion()));
   }
 
   private void runAttacks() throws IOException, InterruptedException {
@@ -226,6 +323,7 @@ public final class Scenario {
           Host coordinator = findCoordinator();
           restartHosts(List.of(coordinator), () -> HostFaults.eraseDisk(coordinator));
         });
+    runSwapFault("2 liars, all killed", false, swap -> restartHosts(hosts, () -> {}));
     runPhase("2 liars, 3 hosts cut off", false, () -> isolateHosts(Set.of(3, 4, 6)));
     runPhase("2 liars, all hosts paused", false, () -> pauseHosts(hosts, 2));
     runPhase(
@@ -263,7 +361,7 @@ public final class Scenario {
     status.getAlarms().stream()
         .filter(
             alarm ->
-                Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED)
+                Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED, AlarmType.REPLICA_DIVERGED)
                     .contains(alarm.alarm().type()))
         .forEach(alarm -> failures.add("phase=\"" + name + "\" ended with alarm=" + alarm.alarm()));
   }

@@ -113,6 +113,18 @@ class CheckerTest {
   }
 
   @Test
+  void acceptsGapInReplayOnlyIfLaterWritesFillTheStream() {
+    alarmsReplayed = true;
+    setFields(calls, 0, Map.of("payloadLength", 64 << 20));
+    int lastIndex = alarms.size() - 1;
+    int callIndex = (int) alarms.get(lastIndex).logIndex() - 1;
+    setFields(alarms, lastIndex, Map.of("type", "GAP", "number", lastIndex + 2));
+    assertViolations(Promise.NO_LOSS);
+    setFields(calls, callIndex, Map.of("payloadLength", 64 << 20));
+    assertViolations();
+  }
+
+  @Test
   void detectsWriteAppliedTwice() {
     groupStream.add(groupStream.get(5));
     setFields(
@@ -298,7 +310,7 @@ class CheckerTest {
   private void addCall(String client, Call.Kind kind, long version, long value) {
     long id = calls.size() + 1L;
     long timeMicros = id * SECOND_MICROS;
-    calls.add(new Call(id, 0, client, kind, 0, 0, id, id, timeMicros, timeMicros + SECOND_MICROS));
+    calls.add(new Call(id, 0, client, kind, 0, 0, id, id, 100, timeMicros, timeMicros + SECOND_MICROS));
     completions.add(
         new Completion(
             id, Completion.Outcome.APPLIED, timeMicros + 1000, id, timeMicros, version, value, ""));
