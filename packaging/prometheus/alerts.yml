@@ -90,7 +90,7 @@ groups:
       - alert: GridcastSafetyAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"fork|diverged|files_lost|exposure_exceeded|throttled"}) > 0
+          (gridcast_alarms{type=~"fork|diverged|data_missing|files_lost|exposure_exceeded|throttled"}) > 0
         labels: {severity: critical}
         annotations:
           summary: Cell {{ $labels.cell }} has the alarm {{ $labels.type }}; gridcast status gives details.

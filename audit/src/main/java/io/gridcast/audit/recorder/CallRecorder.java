@@ -124,7 +124,9 @@ final class CallRecorder {
       }
       case RECORD_WRITE -> {
         byte[] data = createData(id, MAX_RECORD_BYTES);
-        RecordWrite write = new RecordWrite(key, writesLargeRecords ? Arrays.copyOf(data, LARGE_RECORD_BYTES) : data);
+        RecordWrite write =
+            new RecordWrite(
+                key, writesLargeRecords ? Arrays.copyOf(data, LARGE_RECORD_BYTES) : data);
         yield new Request(
             write.encode(),
             Digests.computeDigest(write.data()),

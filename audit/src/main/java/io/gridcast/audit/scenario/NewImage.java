@@ -1,8 +1,8 @@
 package io.gridcast.audit.scenario;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.host.ImageCaches;
 import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.host.ImageCaches;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.FileSystem;

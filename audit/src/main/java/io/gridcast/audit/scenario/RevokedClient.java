@@ -35,7 +35,8 @@ final class RevokedClient implements AutoCloseable {
     try (GroupClient newSession = runtime.connect(bundle, 0)) {
       return Stream.of(firstSession, newSession)
           .flatMap(session -> Stream.of(session.query(QUERY), session.multicast(new byte[1])))
-          .map(call -> call.<Object>handle((result, error) -> error == null ? result : error).join())
+          .map(
+              call -> call.<Object>handle((result, error) -> error == null ? result : error).join())
           .filter(outcome -> !(outcome instanceof RevokedException))
           .map(outcome -> "expected RevokedException for a revoked client, but outcome=" + outcome)
           .toList();

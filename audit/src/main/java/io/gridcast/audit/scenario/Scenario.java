@@ -361,7 +361,11 @@ public final class Scenario {
     status.getAlarms().stream()
         .filter(
             alarm ->
-                Set.of(AlarmType.FORK, AlarmType.CRASH_LOOP, AlarmType.DIVERGED, AlarmType.REPLICA_DIVERGED)
+                Set.of(
+                        AlarmType.FORK,
+                        AlarmType.CRASH_LOOP,
+                        AlarmType.DIVERGED,
+                        AlarmType.REPLICA_DIVERGED)
                     .contains(alarm.alarm().type()))
         .forEach(alarm -> failures.add("phase=\"" + name + "\" ended with alarm=" + alarm.alarm()));
   }

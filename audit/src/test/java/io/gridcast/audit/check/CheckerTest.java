@@ -310,7 +310,8 @@ class CheckerTest {
   private void addCall(String client, Call.Kind kind, long version, long value) {
     long id = calls.size() + 1L;
     long timeMicros = id * SECOND_MICROS;
-    calls.add(new Call(id, 0, client, kind, 0, 0, id, id, 100, timeMicros, timeMicros + SECOND_MICROS));
+    calls.add(
+        new Call(id, 0, client, kind, 0, 0, id, id, 100, timeMicros, timeMicros + SECOND_MICROS));
     completions.add(
         new Completion(
             id, Completion.Outcome.APPLIED, timeMicros + 1000, id, timeMicros, version, value, ""));

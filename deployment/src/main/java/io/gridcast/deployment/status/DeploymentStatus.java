@@ -1,7 +1,6 @@
 package io.gridcast.deployment.status;
 
 import io.gridcast.wormhole.admin.CellStatus;
-import io.gridcast.wormhole.admin.WormholeStatus;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,9 +65,7 @@ public record DeploymentStatus(
   static List<CellAlarm> collectAlarms(List<HostReport> hosts) {
     Map<List<Object>, CellAlarm> alarms = new LinkedHashMap<>();
     for (HostReport host : hosts) {
-      WormholeStatus status = host.status();
-      for (CellStatus.Alarm alarm :
-          status == null ? List.<CellStatus.Alarm>of() : status.cell().alarms()) {
+      for (CellStatus.Alarm alarm : host.alarms()) {
         alarms.putIfAbsent(
             List.of(host.getCell(), alarm.type(), alarm.group(), alarm.slot()),
             new CellAlarm(host.getCell(), alarm));

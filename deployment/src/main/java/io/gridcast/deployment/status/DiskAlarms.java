@@ -51,6 +51,12 @@ public final class DiskAlarms {
         alarms.add(alarm);
       }
     }
+    alarms.addAll(listSpaceAlarms(bundle, maxStateBytes));
+    return Alarms.addAlarms(status, alarms);
+  }
+
+  /** Needs no wormhole, since a full disk ends that process. */
+  static List<Alarm> listSpaceAlarms(HostBundle bundle, long maxStateBytes) {
     for (Path directory :
         List.of(bundle.getReplicasDirectory(), bundle.getWormholeDataDirectory())) {
       long freeBytes = directory.toFile().getUsableSpace();
@@ -59,11 +65,10 @@ public final class DiskAlarms {
         String message =
             "directory=%s has freeMib=%s, below minFreeMib=%s"
                 .formatted(directory, freeBytes >> 20, minFreeBytes >> 20);
-        alarms.add(new Alarm(CellStatus.AlarmType.DISK_LOW, -1, status.host(), message));
-        break;
+        return List.of(new Alarm(CellStatus.AlarmType.DISK_LOW, -1, bundle.getSlot(), message));
       }
     }
-    return Alarms.addAlarms(status, alarms);
+    return List.of();
   }
 
   /**

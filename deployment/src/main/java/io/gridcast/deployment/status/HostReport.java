@@ -1,7 +1,9 @@
 package io.gridcast.deployment.status;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.WormholeStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param pid the wormhole's process, also while it is paused, or null if none is running
  * @param status the answer, or null if there was none
  * @param error why there was no answer, or empty
+ * @param alarms those of {@code status}, or without it those that need no wormhole
  */
 public record HostReport(
-    HostBundle bundle, @Nullable Long pid, @Nullable WormholeStatus status, String error) {
+    HostBundle bundle,
+    @Nullable Long pid,
+    @Nullable WormholeStatus status,
+    String error,
+    List<Alarm> alarms) {
+  public HostReport(
+      HostBundle bundle, @Nullable Long pid, @Nullable WormholeStatus status, String error) {
+    this(bundle, pid, status, error, status == null ? List.of() : status.cell().alarms());
+  }
+
   public int getCell() {
     return bundle.host().cell();
   }

@@ -131,7 +131,12 @@ public final class StatusCollector {
       WormholeStatus status = bundle.createAdminClient(ANSWER_TIMEOUT).getStatus();
       return new HostReport(bundle, status.pid(), DiskAlarms.addAlarms(bundle, status), "");
     } catch (IOException | RefusedException e) {
-      return new HostReport(bundle, findWormholePid(bundle), null, String.valueOf(e.getMessage()));
+      return new HostReport(
+          bundle,
+          findWormholePid(bundle),
+          null,
+          String.valueOf(e.getMessage()),
+          DiskAlarms.listSpaceAlarms(bundle, 0));
     }
   }
 

@@ -135,12 +135,7 @@ public final class Alarms {
       checkSlot(id, slot, facts.slots().get(slot.slot()));
     }
     if (group.stalled()) {
-      List<Integer> activeSlots =
-          group.slots().stream()
-              .filter(
-                  slot -> slot.state() == Member.State.MEMBER && slot.progress() == Progress.ACTIVE)
-              .map(GroupStatus.Slot::slot)
-              .toList();
+      List<Integer> activeSlots = listSlots(group, Member.State.MEMBER, Progress.ACTIVE);
       addAlarm(
           AlarmType.STALLED,
           id,
@@ -148,6 +143,31 @@ public final class Alarms {
           "group=%s makes no progress: activeSlots=%s, quorum=%s"
               .formatted(id, activeSlots, Thresholds.QUORUM));
     }
+    checkJoiners(group);
+  }
+
+  /** One of the blocked joiners must be correct, so that hostile ones cannot raise the alarm. */
+  private void checkJoiners(GroupStatus group) {
+    List<Integer> blockedSlots = listSlots(group, Member.State.JOINING, Progress.BLOCKED);
+    long memberCount =
+        group.slots().stream().filter(slot -> slot.state() == Member.State.MEMBER).count();
+    if (memberCount < Thresholds.QUORUM && blockedSlots.size() > Thresholds.MAX_HOSTILE) {
+      addAlarm(
+          AlarmType.DATA_MISSING,
+          group.group(),
+          -1,
+          ("no reachable replica has the committed data of group=%s: blockedSlots=%s"
+                  + " checkpointIndex=%s lastIndex=%s; its directories may be old, empty or"
+                  + " another group's")
+              .formatted(group.group(), blockedSlots, group.checkpointIndex(), group.lastIndex()));
+    }
+  }
+
+  private static List<Integer> listSlots(GroupStatus group, Member.State state, Progress progress) {
+    return group.slots().stream()
+        .filter(slot -> slot.state() == state && slot.progress() == progress)
+        .map(GroupStatus.Slot::slot)
+        .toList();
   }
 
   private void addFailureAlarm(int group, WormholeCall.FailureReport report) {

@@ -15,9 +15,11 @@ import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AlarmsTest {
@@ -25,6 +27,8 @@ class AlarmsTest {
   private long transferRate = 70_000_000;
   private long ageMillis = 1_320_000;
   private boolean overdue;
+  private int memberCount;
+  private int blockedJoinerCount;
   private String rolloutFailure = "";
   private Map<Integer, String> unreachableHosts = Map.of();
 
@@ -61,23 +65,44 @@ class AlarmsTest {
             tuple(AlarmType.OVERDUE, "not a member for downSeconds=61, lastStop=CRASHED"));
   }
 
+  @Test
+  void reportsMissingDataIfThreeJoinersAreBlockedWithoutQuorum() {
+    memberCount = 3;
+    blockedJoinerCount = 2;
+    assertThat(listAlarms()).isEmpty();
+
+    blockedJoinerCount = 3;
+    assertThat(listAlarms()).extracting(Alarm::type).containsExactly(AlarmType.DATA_MISSING);
+
+    memberCount = 4;
+    assertThat(listAlarms()).isEmpty();
+  }
+
+  private GroupStatus.Slot createSlot(int index) {
+    boolean isJoiner = index >= memberCount && index < memberCount + blockedJoinerCount;
+    Member.State otherState = index < memberCount ? Member.State.MEMBER : Member.State.DOWN;
+    return new GroupStatus.Slot(
+        index,
+        isJoiner ? Member.State.JOINING : otherState,
+        1,
+        ageMillis,
+        0,
+        RebuildKind.NONE,
+        "",
+        false,
+        overdue,
+        Digest.ZERO,
+        Digest.ZERO,
+        isJoiner ? Progress.BLOCKED : Progress.ACTIVE,
+        0,
+        Optional.empty());
+  }
+
   private List<Alarm> listAlarms() {
-    GroupStatus.Slot slot =
-        new GroupStatus.Slot(
-            0,
-            Member.State.DOWN,
-            1,
-            ageMillis,
-            0,
-            RebuildKind.NONE,
-            "",
-            false,
-            overdue,
-            Digest.ZERO,
-            Digest.ZERO,
-            Progress.ACTIVE,
-            0,
-            Optional.empty());
+    List<GroupStatus.Slot> slots =
+        IntStream.range(0, Math.max(1, memberCount + blockedJoinerCount))
+            .mapToObj(this::createSlot)
+            .toList();
     GroupStatus.Local local = new GroupStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
     Diagnostics.Group facts =
         new Diagnostics.Group(
@@ -85,7 +110,7 @@ class AlarmsTest {
             "",
             "",
             Optional.empty(),
-            List.of(new Diagnostics.Slot(61, "CRASHED", 1)));
+            Collections.nCopies(slots.size(), new Diagnostics.Slot(61, "CRASHED", 1)));
     return Alarms.listAlarms(
         new CellStatus(
             new LogStatus(
@@ -117,7 +142,7 @@ class AlarmsTest {
                     List.of(),
                     -1,
                     0,
-                    List.of(slot),
+                    slots,
                     local,
                     Optional.empty())),
             new Diagnostics(

@@ -71,6 +71,7 @@ public record CellStatus(
     APPLICATION_FAILED,
     STALLED,
     THROTTLED,
-    TRANSFER_TOO_SLOW
+    TRANSFER_TOO_SLOW,
+    DATA_MISSING
   }
 }
