@@ -35,8 +35,8 @@ public final class Ed25519Verifier implements Verifier {
       }
       verifier.update(message);
       if (!verifier.verify(signature)) {
-        return false; // The verifier is dropped, since a provider need not reset it after a
-                      // failure.
+        // The verifier is dropped, since a provider need not reset it after a failure.
+        return false;
       }
       if (idleVerifiers.size() >= MAX_CACHED_KEYS) {
         idleVerifiers.clear();
