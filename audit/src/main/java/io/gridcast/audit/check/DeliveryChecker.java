@@ -20,6 +20,9 @@ final class DeliveryChecker {
   /** A stream evicts events from seven eighths of the default {@code stream_mib}. */
   private static final long RETENTION_BYTES = 56L << 20;
 
+  /** Half of a stream is divided among its senders, and can hold events of any age. */
+  private static final long SENDER_SHARES_BYTES = 32L << 20;
+
   /** An upper bound on the size of a recorded event, without its call's payload. */
   private static final int MAX_EVENT_BYTES = 512;
 
@@ -41,17 +44,18 @@ final class DeliveryChecker {
     lastEvictableSequence = findLastEvictableSequence(writes);
   }
 
-  /** Returns the sequence of the newest write that may exceed the retention with all later ones. */
+  /** Returns the sequence of the newest write that a full stream may have evicted, or 0. */
   private static long findLastEvictableSequence(List<AppliedWrite> writes) {
     long byteCount = 0;
+    long sequence = 0;
     for (int index = writes.size() - 1; index >= 0; index--) {
       AppliedWrite write = writes.get(index);
       byteCount += MAX_EVENT_BYTES + write.call().payloadLength();
-      if (byteCount > RETENTION_BYTES) {
-        return write.event().sequence();
+      if (sequence == 0 && byteCount > RETENTION_BYTES - SENDER_SHARES_BYTES) {
+        sequence = write.event().sequence();
       }
     }
-    return 0;
+    return byteCount > RETENTION_BYTES ? sequence : 0;
   }
 
   void checkSubscriber(Subscriber subscriber) {
