@@ -160,3 +160,49 @@ No run below failed a safety check, apart from the halt above and the negative c
 | `4439cb5` | coordinator, blackouts and the steps by hand, 7 hosts of 4 cores | held, 103 ms |
 
 `65cf3f9` differs from `4439cb5` in the product only by the smallest burst of a checkpoint's writes.
+
+## After the rewrite of ordering, swaps and transfer
+
+A model that wrote none of that code repeated the audit, and added phases for swaps, a slow coordinator, large
+records, a rollout and a revocation.
+
+**An outage set the next timeout.** After a restart of all hosts beside 2 liars, single clients completed 2 or 3 calls
+and then none for 6 to 8 s, while their group served the others. No check fails on that, since those phases promise
+no deadline; completions counted by client showed it. The hedge of a large request waited 1.5 times the last
+latency, which was the outage. That latency now counts only up to 300 ms, or twice the one before the outage. A
+fixed cap was not tried: in a lasting overload it would triple the bytes of every large request.
+
+**Two silent states.** With old or exchanged replica directories on all hosts, `status` said `unavailable`, had no
+alarm for a minute, and then only `overdue`. The first idea was the counter `missing_batch`, but it was 0 there. The
+joiners' `blocked` heartbeats were already in the cell log, so `data_missing` needed no logic in the wormhole. And
+`disk_low` vanished once the disk was full, because it was attached to the answer of a wormhole that had exited.
+
+**A check that waived itself.** Once a history exceeded the stream's retention, the checker accepted any gap in a
+replay. The first stricter rule demanded the newest 56 MiB, and reported 1,446 losses. Both replays held 55.2 MiB of
+payload, so the streams were full, and the rule was wrong: half of a stream belongs to its senders' shares, and a quarter of
+the retained events were older than an evicted one of the same sender. The rule now demands the newest 24 MiB.
+
+**Late calls after a start.** On 8 cores, C2 compiler threads took 2.8 cores from second 8 to 16 of the load, and the
+ordering threads of all 14 replicas 0.9. Only the 7 wormholes and the recorder run C2.
+
+**Tests seen failing.** Each fix was removed, and its tests run.
+
+| removed | failed |
+| --- | --- |
+| the watch on data files | 7 of 8 in `DataFileWatcherTest`, and the deletion test of `DevCellIT` |
+| the call depth limit | `recursionHasTheSameOutcomeBeforeAndAfterCompilation` |
+| the early initialization of classes | 2 cases of `givesTheSameResultAtTheFirstAndLaterCalls` |
+| the exit on a JVM error | `endsOnAStackOverflowInsteadOfReplying` |
+| the exclusion by a gateway's lease | 6 of 7 in `GatewayLeaseTest`, and `standbyLeavesCommandsToActiveGateway` without its wait for the probe; not `gatewayThatIsCutOffLeavesCommandsToOther` |
+
+**Expensive clients in child JVMs.** `expensive-client.toml` on 8 cores of a busy machine, the first two rows alternately:
+
+| the clients run | their applied messages | payload MB/s | honest messages over 200 ms |
+| --- | --- | --- | --- |
+| in the generator | 39,946, 38,417, 40,298 | 41, 35, 34 | 54, 6, 136 |
+| in child JVMs | 47,355, 31,073, 35,599 | 28, 29, 32 | 31, 5, 0 |
+| the same, with C2 | 40,490, 43,333 | 29, 27 | 14, 0 |
+
+The count of messages is within the noise, but the bytes are 19% lower. The guess that C1 limits the children was wrong:
+their network thread uses a tenth of a core. A child's main thread spends its first seconds, of the fault's 38, on starting,
+which may explain the difference.

@@ -56,6 +56,9 @@ final class LinkEstimate {
   private long meanNanos;
   private long lastLatencyNanos;
 
+  /** The last latency before the requests that overlap the newest counted sample. */
+  private long priorLatencyNanos;
+
   LinkEstimate(long hedgeDelayNanos) {
     this.hedgeDelayNanos = hedgeDelayNanos;
   }
@@ -84,6 +87,7 @@ final class LinkEstimate {
     if (nowNanos - latencyNanos >= countedAtNanos) { // One outage delays all overlapping requests.
       sampleCount++;
       countedAtNanos = nowNanos;
+      priorLatencyNanos = lastLatencyNanos;
     }
     meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
     lastLatencyNanos = latencyNanos;
@@ -117,7 +121,9 @@ final class LinkEstimate {
 
   /** Returns how long the primary gets to commit a request, with {@code byteCount} in flight. */
   long getProposalTimeoutNanos(long byteCount) {
-    return getExpectedLatencyNanos() * 3 / 2
+    // After an outage, a primary that drops the request would stall the session for as long again.
+    long maxLatencyNanos = Math.max(MAX_SAMPLE_NANOS, 2 * priorLatencyNanos);
+    return Math.min(getExpectedLatencyNanos(), maxLatencyNanos) * 3 / 2
         + getTransferNanos(byteCount)
         + hedgeDelayNanos
         + 2 * MARGIN_NANOS;

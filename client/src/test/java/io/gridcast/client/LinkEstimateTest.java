@@ -1,0 +1,36 @@
+package io.gridcast.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LinkEstimateTest {
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final LinkEstimate estimate = new LinkEstimate(3 * NANOS_PER_MILLI);
+  private long nowNanos;
+
+  @Test
+  void outageDoesNotDelayTheNextHedge() {
+    addOverlappingSamples(5);
+    addOverlappingSamples(8000);
+
+    assertThat(estimate.getProposalTimeoutNanos(0)).isLessThan(500 * NANOS_PER_MILLI);
+  }
+
+  @Test
+  void sustainedLatencyDelaysTheHedge() {
+    addOverlappingSamples(5);
+    addOverlappingSamples(2000);
+    addOverlappingSamples(2000);
+
+    assertThat(estimate.getProposalTimeoutNanos(0)).isGreaterThan(2000 * NANOS_PER_MILLI);
+  }
+
+  private void addOverlappingSamples(long latencyMillis) {
+    nowNanos += latencyMillis * NANOS_PER_MILLI;
+    for (int index = 0; index < 4; index++) {
+      estimate.addSample(100, 7, 16, latencyMillis * NANOS_PER_MILLI, nowNanos);
+    }
+  }
+}
