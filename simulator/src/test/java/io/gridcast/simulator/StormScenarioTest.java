@@ -39,6 +39,23 @@ class StormScenarioTest {
     assertThat(storm.getMaxCommandNanos()).isLessThan(Scenario.DEADLINE_NANOS);
   }
 
+  /** {@code maxRequestCount} is one second of the client's allowance, and its burst. */
+  @ParameterizedTest
+  @CsvSource({"LARGE,44", "MANY_OPERATIONS,27"})
+  void clientThatMakesEveryMemberProposeGetsAtMostItsRate(
+      HostileClient.Tactic tactic, int maxRequestCount) {
+    AttackedGroup group = new AttackedGroup(true);
+    long initialCount = group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
+    Faults.ALL_HOSTS.forEach(host -> group.scenario.faults.slowDisk(host, 20 * Nanos.MILLISECOND));
+    group.startHostileClient(0, tactic);
+
+    group.measureLatencies(Nanos.SECOND);
+
+    assertThat(group.scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES) - initialCount)
+        .isPositive()
+        .isLessThanOrEqualTo(maxRequestCount);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void shortBurstOfTwentyFiveTimesTheRateStaysFast(long seed) {

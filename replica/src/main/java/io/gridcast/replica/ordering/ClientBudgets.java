@@ -22,6 +22,9 @@ final class ClientBudgets {
     /** Pays for the work of applying, which is known only afterwards. */
     final Allowance work = new Allowance();
 
+    /** Separate from {@code requests}, on which a proposer and its voters must nearly agree. */
+    final Allowance spread = new Allowance();
+
     final Allowance[] proposers = new Allowance[Thresholds.SLOT_COUNT];
     long maxWorkCostNanos;
 
@@ -37,6 +40,7 @@ final class ClientBudgets {
     boolean isIdle(long nowNanos) {
       return requests.isIdle(nowNanos)
           && work.isIdle(nowNanos)
+          && spread.isIdle(nowNanos)
           && Arrays.stream(proposers).allMatch(allowance -> allowance.isIdle(nowNanos));
     }
   }
@@ -50,6 +54,19 @@ final class ClientBudgets {
 
   void chargeClient(SignedRequest signed, long nowNanos) {
     chargeRequest(getBudget(signed.request().getClient()).requests, signed, 1, nowNanos);
+  }
+
+  /**
+   * Surcharges a request that others have admitted while this member is a primary of its client
+   * too. Returns the end of the debt for such requests.
+   */
+  long chargeSpread(SignedRequest signed, long nowNanos) {
+    ClientId client = signed.request().getClient();
+    Allowance spread = getBudget(client).spread;
+    if (isContended(client, nowNanos)) {
+      chargeRequest(spread, signed, OrderingLimits.SPREAD_PRICE_FACTOR, nowNanos);
+    }
+    return spread.getReadyNanos();
   }
 
   void chargeProposer(int slot, SignedRequest signed, long nowNanos) {
@@ -84,7 +101,9 @@ final class ClientBudgets {
   /** Returns the end of {@code client}'s debt. */
   long getReadyNanos(ClientId client) {
     Budget budget = getBudget(client);
-    return Math.max(budget.requests.getReadyNanos(), budget.work.getReadyNanos());
+    return Math.max(
+        budget.requests.getReadyNanos(),
+        Math.max(budget.work.getReadyNanos(), budget.spread.getReadyNanos()));
   }
 
   /** Returns the end of the debt that the proposer in {@code slot} has for {@code client}. */

@@ -125,11 +125,14 @@ public final class Ordering {
 
   /** Delays {@code client}'s next requests by the work that applying its last one took. */
   public void chargeWork(ClientId client, long workNanos, long nowNanos) {
-    long readyNanos = budgets.chargeWork(client, workNanos, nowNanos);
+    // Work is known only afterwards, so all of its sessions' windows may be admitted already.
+    delayRequests(client, budgets.chargeWork(client, workNanos, nowNanos), nowNanos);
+  }
+
+  private void delayRequests(ClientId client, long readyNanos, long nowNanos) {
     if (readyNanos <= nowNanos) {
       return;
     }
-    // Work is known only afterwards, so all of its sessions' windows may be admitted already.
     for (PendingRequest pending : pool.getRequests(client)) {
       if (pending.state == State.SCHEDULED || pending.state == State.DUE) {
         selector.removeRequest(pending);
@@ -158,7 +161,13 @@ public final class Ordering {
     // Charges count from the commit, so a member that applies a backlog sees no false debt.
     long commitNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros) + clockOffsetNanos;
     while (!unchargedRequests.isEmpty()) {
-      budgets.chargeClient(unchargedRequests.remove(), commitNanos);
+      SignedRequest signed = unchargedRequests.remove();
+      budgets.chargeClient(signed, commitNanos);
+      ClientId client = signed.request().getClient();
+      if (pool.isSoleRecipient(client)) {
+        // Each sole recipient admits a whole burst before it learns of the others' requests.
+        delayRequests(client, budgets.chargeSpread(signed, commitNanos), nowNanos);
+      }
     }
     if (!batch.isDirect()) {
       proposalVoter.addLateCredit(batch.proposer());

@@ -47,6 +47,9 @@ public final class OrderingLimits {
   /** Multiplies a proposer's price for a client that is deep in debt, as accomplices become. */
   static final int DEBTOR_PRICE_FACTOR = 8;
 
+  /** Multiplies the price for a client that has several primaries at once. */
+  static final int SPREAD_PRICE_FACTOR = 4;
+
   /** How long one light request raises the prices for other clients. */
   static final long CONTENTION_NANOS = 2000 * MILLISECOND;
 

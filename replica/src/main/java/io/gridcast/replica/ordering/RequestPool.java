@@ -85,6 +85,11 @@ final class RequestPool {
     return queue == null ? List.of() : queue.requests;
   }
 
+  /** Returns whether this member is the sole recipient of a pending request of {@code client}. */
+  boolean isSoleRecipient(ClientId client) {
+    return getRequests(client).stream().anyMatch(pending -> pending.isSoleRecipient);
+  }
+
   /** Returns a copy, in the order of arrival. */
   List<PendingRequest> listRequests() {
     return List.copyOf(requests.values());
