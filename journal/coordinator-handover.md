@@ -19,7 +19,7 @@ beyond 3 times that of the other hosts. Otherwise uniform loss would always make
 
 ## When to act
 
-At each ping interval the coordinator adds up each host's advantage beyond 25% and 1 ms, at most 2 ms at a time. It
+At each ping interval the coordinator adds up each host's advantage beyond 25% and 3 ms, at most 2 ms at a time. It
 hands over at 10 ms. So a term lasts at least a second, and a small advantage between sites acts after several.
 
 | first version | what the tests found | change |
@@ -61,3 +61,26 @@ failover while the whole cell is slow: up to 6 timeouts in place of one.
 **That was one start time.** Over 16 start times, 10 still had 1 to 3 elections, 8 of them in the first second: a sudden
 slowdown looks like a crash until a few pings have arrived. With 4 round trips and an overload that builds up over 2 s, the scenario
 still failed at 3 of 8 of those start times, so we kept neither change.
+
+## The cost of a change of role
+
+In `cell.toml` on 7 busy hosts, one stall of 200 to 300 ms made nearly all of 454 late messages. One wormhole's CPU rose
+from 0.4 to 1.6 cores for seconds. We inferred a change of role, after which C2 compiled again; no log showed the roles then.
+
+- The wormhole uses C1 alone again. C2 without uncommon traps was not tried.
+- The handover's margin rose from 1 to 3 ms, since load alone gives these hosts quorum delays of 7 to 16 ms. The cost of loss
+  rose by a third to match. The results above predate that. Raising the step to 5 ms missed the 2 s for outbound loss.
+- A host's first campaign loaded classes for about 20 ms on an idle machine. The wormhole now loads them at its start.
+  A first term's lambdas are still linked, and its methods interpreted, while commits wait.
+
+## A checkpoint in the last records of a term
+
+A checkpoint that the lost coordinator had appended committed with the next term's first record. It voided the votes that
+the candidate had collected, and casting them again took two more round trips. Between sites that exceeded the limit of 150 ms.
+
+| option | outcome |
+| --- | --- |
+| a vote survives one checkpoint | on paper: it changes when a replica may discard a batch |
+| after 1.5 heartbeats of silence, followers acknowledge to each other | chosen: 36 frames, and all 100 simulated cuts are within 150 ms |
+
+The followers apply the coordinator's commit rule to the same acknowledgements. `model/wormhole_log.pml` lacks this step.

@@ -64,7 +64,7 @@ C2's thread has no good priority. With 8 groups and all 7 hosts on 8 cores:
 
 At real-time priority it starves the kernel's disk threads. The stalls at ordinary priority were in plain Java code, so we attribute
 them to locks of the JVM that the waiting compiler holds. We chose ordinary priority, whose p99 was 39 and 41 ms, against 58 to 88
-for the other two and 43 for C1.
+for the other two and 43 for C1. We later [returned to C1](coordinator-handover.md#the-cost-of-a-change-of-role).
 
 ## A lone commit
 

@@ -162,11 +162,10 @@ class ResourceScenarioTest {
 
   @Test
   void floodOfCallsDoesNotScaleTheControlChannelsLoad() {
-    // A quarter of the calls are votes, so both rates exceed the votes' budget.
-    long bytesAtLowRate = measureControlBytes(20);
-    long bytesAtHighRate = measureControlBytes(200);
+    long bytesAtLowRate = measureControlBytes(10);
+    long bytesAtHighRate = measureControlBytes(100);
 
-    assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4);
+    assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4).isLessThan(1_000_000);
   }
 
   /** Each round ends with a suspension, which makes the round's batches obsolete. */
@@ -203,6 +202,10 @@ class ResourceScenarioTest {
                   new WormholeCall.Accusation(random.nextInt(5), 1, AccusationReason.SLOW),
                   new WormholeCall.CertificateRequest(digest)));
       hostiles.forEach(hostile -> hostile.injectCall(flood));
+      if (flood instanceof WormholeCall.Vote) { // With a second vote, both rates exceed the budget.
+        WormholeCall vote = scenario.createVote(new Digest(call, 1, 0, 0));
+        hostiles.forEach(hostile -> hostile.injectCall(vote));
+      }
       scenario.cell.runFor(Nanos.MILLISECOND / callsPerMillisecond);
     }
     return scenario.environment.getControlChannel().getSentBytes() - initialBytes;

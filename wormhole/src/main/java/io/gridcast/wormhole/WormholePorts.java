@@ -67,6 +67,9 @@ public interface WormholePorts {
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);
 
+  /** Writes {@code message} to this wormhole's log, without blocking. */
+  default void logMessage(String message) {}
+
   /** Returns whether the replicas' file system has too little space for them to run. */
   default boolean isDiskFull() {
     return false;

@@ -7,7 +7,6 @@ import io.gridcast.deployment.config.IsolationSpec;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,27 +109,7 @@ public final class Isolation implements AutoCloseable {
         List.of("chrt", "--all-tasks", "--rr", "--pid", REAL_TIME_PRIORITY, Long.toString(pid));
     // The second pass covers a thread that started or ended during the first.
     ChildProcesses.findFailure(command);
-    Optional<String> failure = ChildProcesses.findFailure(command);
-    lowerCompilerPriority(pid);
-    return failure;
-  }
-
-  /**
-   * A long compilation at real-time priority would starve the kernel's disk and network threads.
-   */
-  private static void lowerCompilerPriority(long pid) throws IOException {
-    try (DirectoryStream<Path> threads =
-        Files.newDirectoryStream(Path.of("/proc/" + pid + "/task"))) {
-      for (Path thread : threads) {
-        try {
-          if (Files.readString(thread.resolve("comm")).startsWith("C2 Compiler")) {
-            ChildProcesses.findFailure(
-                List.of("chrt", "--other", "--pid", "0", thread.getFileName().toString()));
-          }
-        } catch (IOException ignored) { // The thread has ended, which a compiler thread does not.
-        }
-      }
-    }
+    return ChildProcesses.findFailure(command);
   }
 
   /** Returns the prefix that sheds what a child inherits from the wormhole. */

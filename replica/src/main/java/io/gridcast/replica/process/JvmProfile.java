@@ -91,16 +91,9 @@ public final class JvmProfile {
         : List.of();
   }
 
+  /** No C2: a change of role would invalidate its code. See journal/coordinator-handover.md. */
   public static List<String> getWormholeFlags() {
     List<String> flags = new ArrayList<>(SMALL_PROCESS_FLAGS);
-    // A wormhole lives long enough for C2. Its compiler threads start at once, so that none
-    // inherits real-time priority. See journal/wormhole-short-path.md.
-    flags.addAll(
-        List.of(
-            "-XX:TieredStopAtLevel=4",
-            "-XX:CICompilerCount=2",
-            "-XX:-UseDynamicNumberOfCompilerThreads",
-            "-XX:ReservedCodeCacheSize=64m"));
     // A serial collection of the old generation takes 40 ms, which can cause an election.
     flags.addAll(
         List.of(

@@ -71,10 +71,15 @@ final class OpenVotes {
     }
   }
 
+  /** Has no lambda, whose first use would be linked during a failover. */
   void resendAll() {
-    queues.forEach(Deque::clear);
+    for (Deque<OpenVote> queue : queues) {
+      queue.clear();
+    }
     queues.get(0).addAll(votes.values());
-    votes.values().forEach(vote -> vote.dueAtNanos = Long.MIN_VALUE);
+    for (OpenVote vote : votes.values()) {
+      vote.dueAtNanos = Long.MIN_VALUE;
+    }
   }
 
   /** Returns when to call again. */

@@ -252,11 +252,17 @@ public final class CellLog {
     }
     allowForLocalPause(nowNanos);
     if (coordinator != null && shouldStepDown(coordinator, nowNanos)) {
+      node.logRoleChange(
+          coordinator.isDiskStalled()
+              ? "stepping down, the disk is stalled"
+              : "stepping down, no quorum answers");
       node.coordinatorHost = LogNode.NO_HOST;
       updateRole(nowNanos);
     }
+    long peerAckDueAtNanos = Long.MAX_VALUE;
     if (follower != null) {
       follower.sendAnswers();
+      peerAckDueAtNanos = follower.sendPeerAckIfDue(nowNanos);
     }
     long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
     updateRole(nowNanos);
@@ -264,7 +270,7 @@ public final class CellLog {
     node.startSync(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, node.links.sendPingsIfDue(nowNanos));
     pollDeadlineNanos = Math.min(deadlineNanos, sendProbesIfDue(nowNanos));
-    return pollDeadlineNanos;
+    return Math.min(pollDeadlineNanos, peerAckDueAtNanos);
   }
 
   /** Returns when the next probes are due. */
@@ -325,6 +331,12 @@ public final class CellLog {
     } else if (message instanceof ControlMessage.Ping ping) {
       node.links.onPing(sender, ping, nowNanos);
 
+    } else if (message instanceof ControlMessage.PeerAck ack) {
+      if (follower != null
+          && frame.senderTerm() == follower.term
+          && frame.senderBranchId() == node.store.getLast().getBranchId()) {
+        follower.onPeerAck(sender, ack.index());
+      }
     } else if (message instanceof Reports reports) {
       node.application.onReports(sender, reports.bytes());
     } else {
@@ -342,7 +354,7 @@ public final class CellLog {
 
   private void dispatchReplication(int sender, ControlMessage message, long nowNanos) {
     if (message instanceof Append append) {
-      followCoordinator(sender, nowNanos).onAppend(append);
+      followCoordinator(sender, nowNanos).onAppend(append, nowNanos);
     } else if (message instanceof SnapshotChunk chunk) {
       followCoordinator(sender, nowNanos).onSnapshotChunk(chunk);
     } else if (message instanceof ControlMessage.Handover handover
@@ -358,6 +370,7 @@ public final class CellLog {
   private void onElected(LogRecord.Kind kind, List<LogRecord.Boot> coldBoots) {
     coordinator = new Coordinator(node, kind, coldBoots, node.ports.getNanos());
     node.coordinatorHost = node.host;
+    node.logRoleChange("elected");
     // The others learn of a new epoch and a new branch from a probe.
     node.broadcastMessage(election.createProbe(node.ports.getNanos()));
   }
@@ -370,6 +383,7 @@ public final class CellLog {
     election.onCoordinatorHeard(sender, nowNanos);
     if (follower == null) {
       follower = new Follower(node, sender);
+      node.logRoleChange("following");
     }
     return follower;
   }

@@ -160,6 +160,16 @@ sealed interface ControlMessage extends Encodable {
     }
   }
 
+  /**
+   * A voter's acknowledgement through {@code index}, repeated to the other followers of its term.
+   */
+  record PeerAck(long index) implements ControlMessage {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(10).putLong(index);
+    }
+  }
+
   static ControlMessage readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -205,6 +215,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getCounter(),
               decoder.getByte());
       case 9 -> new Handover(decoder.getCounter(), decoder.getCounter());
+      case 10 -> new PeerAck(decoder.getCounter());
       default -> throw new MalformedDataException("unknown control message type=" + type);
     };
   }

@@ -141,6 +141,7 @@ final class Coordinator {
       handoverDeadlineNanos =
           nowNanos + Math.min(node.heartbeatNanos + node.links.quorumDelayNanos, node.timeoutNanos);
       sendHandover();
+      node.logRoleChange("handing over to a host with a lower quorum delay");
     }
     return deadlineNanos;
   }

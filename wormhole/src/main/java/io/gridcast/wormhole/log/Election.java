@@ -152,7 +152,11 @@ final class Election {
     }
     Set<Boot> grants = campaign.grants();
     grants.add(grantor);
-    if (grants.stream().mapToInt(Boot::host).distinct().count() < Thresholds.QUORUM
+    int hostMask = 0;
+    for (Boot boot : grants) {
+      hostMask |= 1 << boot.host();
+    }
+    if (Integer.bitCount(hostMask) < Thresholds.QUORUM
         || !grants.contains(new Boot(node.host, node.bootId))
         || !grants.containsAll(campaign.coldBoots())) {
       return;
@@ -256,6 +260,10 @@ final class Election {
                   + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
           onVoteGrant(boot, grant, nowNanos + syncNanos);
         });
+    node.logRoleChange(
+        outcome == Event.HANDOVER_WON
+            ? "campaigning at the coordinator's request"
+            : "campaigning, no coordinator is heard");
   }
 
   private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {

@@ -2,11 +2,13 @@ package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotChunk;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Copies the log of one term's coordinator. */
 final class Follower {
@@ -16,6 +18,8 @@ final class Follower {
 
   private final LogNode node;
   private final int coordinatorHost;
+  private final long[] peerAckIndexes = new long[Thresholds.SLOT_COUNT];
+  private long peerAckDueAtNanos = Long.MAX_VALUE;
 
   /** The local log is known to equal the coordinator's through this index. */
   private long matchIndex;
@@ -50,7 +54,8 @@ final class Follower {
     return node.commitIndex >= termStartIndex;
   }
 
-  void onAppend(Append append) {
+  void onAppend(Append append, long nowNanos) {
+    peerAckDueAtNanos = nowNanos + node.heartbeatNanos * 3 / 2;
     LogStore store = node.store;
     termStartIndex = append.termStartIndex();
     admitIndex = Math.max(admitIndex, append.admitIndex());
@@ -80,6 +85,32 @@ final class Follower {
     }
     ackDue |= append.ackRequested();
     node.commitThrough(Math.min(append.commitIndex(), matchIndex));
+  }
+
+  /** Applies the coordinator's rule: a record of this term that a quorum of voters has synced. */
+  void onPeerAck(int host, long index) {
+    peerAckIndexes[host] = Math.max(peerAckIndexes[host], index);
+    long[] indexes = peerAckIndexes.clone();
+    Arrays.sort(indexes);
+    long quorumIndex = Math.min(indexes[indexes.length - Thresholds.QUORUM], matchIndex);
+    if (quorumIndex >= termStartIndex) {
+      node.commitThrough(quorumIndex);
+    }
+  }
+
+  /**
+   * Lets the followers commit a silent coordinator's last records before the election. The votes
+   * that those void are then cast again in time for the next term. Returns when to call again.
+   */
+  long sendPeerAckIfDue(long nowNanos) {
+    if (nowNanos >= peerAckDueAtNanos) {
+      peerAckDueAtNanos = Long.MAX_VALUE;
+      if (node.voter) {
+        node.broadcastMessage(new ControlMessage.PeerAck(syncedIndex));
+        onPeerAck(node.host, syncedIndex);
+      }
+    }
+    return peerAckDueAtNanos;
   }
 
   void onSnapshotChunk(SnapshotChunk chunk) {

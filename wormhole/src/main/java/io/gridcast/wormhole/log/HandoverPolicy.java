@@ -11,7 +11,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class HandoverPolicy {
   private static final double MARGIN_FACTOR = 1.25;
-  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** Load alone makes the hosts of a LAN differ by this much. */
+  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
   private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** The evaluations that the largest advantage needs, and so the minimum term. */

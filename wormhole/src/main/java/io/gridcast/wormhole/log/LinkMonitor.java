@@ -24,7 +24,7 @@ final class LinkMonitor {
   /**
    * What losing every frame would count as. Loss shows in the slowest commits long before the mean.
    */
-  private static final int LOSS_COST_TIMEOUTS = 6;
+  private static final int LOSS_COST_TIMEOUTS = 8;
 
   /** What is known of the link to one boot of a peer. */
   private static final class Link {

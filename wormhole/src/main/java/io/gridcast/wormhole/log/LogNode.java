@@ -9,6 +9,7 @@ import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.EnumMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -125,6 +126,18 @@ final class LogNode {
         sendMessage(receiver, message);
       }
     }
+  }
+
+  void logRoleChange(String description) {
+    ports.logMessage(
+        String.format(
+            Locale.ROOT,
+            "%s: term=%d coordinatorHost=%d candidateHost=%d quorumDelayMicros=%d",
+            description,
+            store.getTerm(),
+            coordinatorHost,
+            candidateHost,
+            links.quorumDelayNanos / 1000));
   }
 
   void countEvent(Event event) {

@@ -36,6 +36,7 @@ final class SystemPorts implements WormholePorts {
   /** Beyond this backlog a certificate is dropped, and its clients ask again. */
   private static final int MAX_QUEUED_SIGNATURES = 2048;
 
+  private final Executor logExecutor = EventLoop.startWorker("log");
   private final HostImages images;
   private final EventLoop loop;
   private final ControlChannel channel;
@@ -187,6 +188,12 @@ final class SystemPorts implements WormholePorts {
   @Override
   public void recordAudit(AuditEvent event) {
     auditLog.recordEvent(event);
+  }
+
+  @Override
+  public void logMessage(String message) {
+    Instant time = Instant.now();
+    logExecutor.execute(() -> System.err.println("wormhole: " + time + " " + message));
   }
 
   private void deliverCertificate(int endpoint, long incarnation, ViewCertificate certificate) {

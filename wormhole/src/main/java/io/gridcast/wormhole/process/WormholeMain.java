@@ -6,8 +6,14 @@ import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URL;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.jar.JarEntry;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The entry point of a wormhole process. */
 public final class WormholeMain {
@@ -36,6 +42,7 @@ public final class WormholeMain {
         Wormhole.initializeDataDirectory(config);
         return;
       }
+      preloadClasses();
       Wormhole wormhole = new Wormhole(config, filter);
       if (option.equals(EXIT_ON_EOF)) {
         new Thread(WormholeMain::exitOnEndOfInput, "stdin").start();
@@ -48,6 +55,24 @@ public final class WormholeMain {
         | RefusedException e) {
       System.err.println("wormhole: " + (e instanceof FileSystemException ? e : e.getMessage()));
       System.exit(2);
+    }
+  }
+
+  /** A host's first term would otherwise load and verify its classes while every commit waits. */
+  private static void preloadClasses() throws IOException {
+    URL url = WormholeMain.class.getResource("WormholeMain.class");
+    if (url != null && url.openConnection() instanceof JarURLConnection connection) {
+      Pattern classFile = Pattern.compile("(io/gridcast/wormhole/(core|log)/.*)\\.class");
+      for (JarEntry entry : Collections.list(connection.getJarFile().entries())) {
+        Matcher matcher = classFile.matcher(entry.getName());
+        if (matcher.matches()) {
+          try {
+            Class.forName(matcher.group(1).replace('/', '.'));
+          } catch (ClassNotFoundException e) {
+            throw new IOException("cannot load entry=" + entry.getName(), e);
+          }
+        }
+      }
     }
   }
 

@@ -122,12 +122,6 @@ class CellLogTest {
       int site = wide.getCoordinator().index / 2;
       wide.linkFilter = (sender, receiver) -> (sender / 2 == site) == (receiver / 2 == site);
       wide.voteForNextBatch(0);
-      ScriptedReplica survivor = wide.getReplica(0, (2 * site + 2) % 7);
-      long checkpointIndex =
-          wide.hosts.stream()
-              .mapToLong(host -> host.replicas.get(0).checkpointIndex)
-              .min()
-              .orElseThrow();
       long outageMillis =
           wide.waitUntil(
               499,
@@ -136,10 +130,29 @@ class CellLogTest {
                           .filter(host -> host.replicas.get(0).openDigest == null)
                           .count()
                       >= Thresholds.QUORUM);
-      // A vote that a checkpoint voids is cast again, which takes two more round trips.
-      assertThat(outageMillis)
-          .isLessThanOrEqualTo(survivor.checkpointIndex == checkpointIndex ? 150 : 190);
+      assertThat(outageMillis).as("round=%d", round).isLessThanOrEqualTo(150);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void commitsCrashedCoordinatorsRecordBeforeElectionOnlyIfQuorumHasSyncedIt(int syncedCount) {
+    SimulatedHost coordinator = cell.getCoordinator();
+    SimulatedHost follower = cell.getFollower(1);
+    cell.runFor(100);
+    for (int offset = 1; offset < 7; offset++) {
+      cell.getFollower(offset).syncNanos = offset <= syncedCount ? 5_000_000 : 100_000_000;
+    }
+    long term = follower.getLogStatus().term();
+    cell.voteForNextBatch(0);
+    cell.runFor(3);
+    coordinator.crash();
+    assertThat(cell.countBatches(0)).isZero();
+
+    cell.runFor(40);
+
+    assertThat(follower.getLogStatus().term()).isEqualTo(term);
+    assertThat(cell.countBatches(0)).isEqualTo(syncedCount >= Thresholds.QUORUM ? 1 : 0);
   }
 
   @Test
