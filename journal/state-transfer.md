@@ -276,6 +276,26 @@ uncached ones, and between machines, it gained nothing.
 - **Loading** ran at 30 to 34 MB/s with two thirds of the cores idle. A member's ordering thread ran for 43% of the time, waited on a
   futex, mostly for collections, for 32%, and for the disk for 3%. Large values off the heap would be the next step.
 
+### After those fixes
+
+One run each, on 7 other hosts. Six raw TCP senders reached 300 MB/s into the idle joiner's host. Under the workload that
+host received about 220 MB/s in all, with those senders beside a transfer: its network is a tunnel in user space.
+
+| case | result |
+| --- | --- |
+| 2 GB from 6 peers, 5,000 messages/s | 235 MB/s |
+| the same under all attacks, from 4 peers | 175 MB/s |
+| `cell-4gb.toml`, the group with 2 silent, flooding members | 120 to 150 MB/s; 29 to 40 s, and 67 s for one that the next order wiped |
+| the same, the group with 2 slow, corrupt sources | 13 to 20 s on that host |
+| an order for one slot in all groups, 6 joiners at a time | 37 s, also with twice the background share |
+| the same, 8 at a time, which is now the default | 29.5 s |
+
+The run of `cell-4gb.toml`, extended by that order and disturbed by the raw senders for 4 s, had 341 late messages of 1.4 million, no
+overdue rebuild and no restart without a fault. The p99 of a group was 131 ms during its rebuilds and 128 outside. It still misses 21 s,
+which needs about 237 MB/s. It also let the queueing limit grow to half the base latency, which shows no gain.
+
+An order still wipes an unfinished joiner. The operator may have ordered it because that joiner is compromised.
+
 ## Restarts without a fault
 
 The logs of the run with 13 such restarts were not kept, so the paths were listed from the code.

@@ -38,7 +38,7 @@ public record RecoverySpec(
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
           10_000,
-          6,
+          8,
           List.of(),
           List.of());
 

@@ -64,10 +64,10 @@ class RecoveryPlanTest {
   @Test
   void refusesScheduleThatExceedsTheTransferLimit() {
     RecoverySpec spec = RecoverySpec.DEFAULT.withStateMib(0).withInterval(6);
-    assertThat(RecoveryPlan.compute(spec, 100).violations())
+    assertThat(RecoveryPlan.compute(spec, 133).violations())
         .singleElement()
         .asString()
-        .contains("transfers_per_host=6");
+        .contains("transfers_per_host=8");
   }
 
   @Test
