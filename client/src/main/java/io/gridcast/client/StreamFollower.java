@@ -40,7 +40,13 @@ final class StreamFollower {
   private boolean isPaused;
   private boolean hasNews = true;
   private long statedSequence;
-  private boolean hasSkippedGap;
+
+  /**
+   * When to state the position after a gap, whose events may fill a member's byte window. A frame
+   * for each gap of a sparse stream would exhaust the client's frame budget at the members.
+   */
+  private long gapStatementNanos = Long.MAX_VALUE;
+
   private long restartDelayNanos = MIN_RESTART_NANOS;
   private long stalledRestartNanos = Long.MAX_VALUE;
   private long idleRestartNanos = Long.MIN_VALUE;
@@ -129,7 +135,7 @@ final class StreamFollower {
       }
     } else if (tally.getNextSequence() - statedSequence >= WINDOW_STEP
         || window.isHalfConsumed()
-        || hasSkippedGap) {
+        || nowNanos >= gapStatementNanos) {
       statePosition(0, nowNanos);
     }
     Ballot<Event> ballot = tally.findIncompleteBallot();
@@ -139,7 +145,7 @@ final class StreamFollower {
     } else if (ballot == null) {
       fetcher.stopWaiting();
     }
-    return Math.min(fetcher.getDeadlineNanos(), Math.min(stalledRestartNanos, idleRestartNanos));
+    return Math.min(Math.min(fetcher.getDeadlineNanos(), gapStatementNanos), Math.min(stalledRestartNanos, idleRestartNanos));
   }
 
   /** Returns the slot to ask for whole copies now, or -1. */
@@ -156,7 +162,7 @@ final class StreamFollower {
   /** Moves every member's window, and has those in {@code restartMask} send everything again. */
   private void statePosition(int restartMask, long nowNanos) {
     statedSequence = tally.getNextSequence();
-    hasSkippedGap = false;
+    gapStatementNanos = Long.MAX_VALUE;
     window.recordStatement(nowNanos);
     restart(restartMask, nowNanos);
     byte[] frame =
@@ -179,7 +185,7 @@ final class StreamFollower {
         lagDetector.recordEvent(event);
       }
       if (event == null) {
-        hasSkippedGap = true;
+        gapStatementNanos = Math.min(gapStatementNanos, nowNanos + MIN_RESTART_NANOS);
         if (tally.getNextSequence() - sequence >= WINDOW_STEP) {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
         }

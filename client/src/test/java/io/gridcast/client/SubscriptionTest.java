@@ -144,6 +144,28 @@ class SubscriptionTest {
   }
 
   @Test
+  void coalescesPositionFramesOfShortGaps() {
+    subscribe(StreamStart.at(1));
+    fixture.runFor(MILLI);
+    ScriptedReplica replica = fixture.getReplica(0);
+    replica.receivedFrames.clear();
+    for (long sequence = 1; sequence <= 50; sequence++) {
+      ReplicaFrame gap = new ReplicaFrame.Gap(StreamId.GROUP, sequence, sequence + 1);
+      for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+        fixture.getReplica(slot).injectFrame(gap);
+      }
+      fixture.runFor(MILLI);
+    }
+    fixture.runFor(100 * MILLI);
+
+    assertThat(recorder.calls).hasSize(51);
+    assertThat(replica.receivedFrames)
+        .filteredOn(ClientFrame.Subscribe.class::isInstance)
+        .extracting(frame -> ((ClientFrame.Subscribe) frame).nextSequence())
+        .containsExactly(51L);
+  }
+
+  @Test
   void resumesAcrossReplacementOfEveryMember() {
     subscribe(StreamStart.at(1));
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
