@@ -145,7 +145,9 @@ final class StreamFollower {
     } else if (ballot == null) {
       fetcher.stopWaiting();
     }
-    return Math.min(Math.min(fetcher.getDeadlineNanos(), gapStatementNanos), Math.min(stalledRestartNanos, idleRestartNanos));
+    return Math.min(
+        Math.min(fetcher.getDeadlineNanos(), gapStatementNanos),
+        Math.min(stalledRestartNanos, idleRestartNanos));
   }
 
   /** Returns the slot to ask for whole copies now, or -1. */

@@ -8,7 +8,6 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
-import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscriptions {
   private static final int MAX_QUEUED_BYTES = 128 * 1024;
+
+  /** Holds a window of small events, and leaves room for the client's replies. */
+  private static final int MAX_TURN_QUEUED_BYTES = 3 * MAX_QUEUED_BYTES;
 
   /** Charged for each event besides its size, for reading and encoding it. */
   private static final int EVENT_COST_BYTES = 256;
@@ -39,6 +42,10 @@ final class Subscriptions {
     final StreamKey stream;
     long nextSequence;
     long endSequence;
+
+    /** The stream's next sequence number at this subscription's previous turn. */
+    long lastStreamSequence = Long.MAX_VALUE;
+
     boolean isReady;
     int windowBytes;
     long unconsumedBytes;
@@ -50,7 +57,7 @@ final class Subscriptions {
     }
   }
 
-  private final ReplicaContext context;
+  private final LongConsumer pollScheduler;
   private final Executor executor;
   private final Map<StreamKey, Map<ClientLink, Subscription>> subscribers = new HashMap<>();
 
@@ -62,8 +69,8 @@ final class Subscriptions {
   /** The followers of the group stream, while the coalescer holds its new events. */
   private @Nullable Map<ClientLink, Subscription> waitingFollowers;
 
-  Subscriptions(ReplicaContext context, Executor executor) {
-    this.context = context;
+  Subscriptions(LongConsumer pollScheduler, Executor executor) {
+    this.pollScheduler = pollScheduler;
     this.executor = executor;
   }
 
@@ -118,7 +125,7 @@ final class Subscriptions {
       waitingFollowers.values().forEach(this::markReady);
       waitingFollowers = null;
     } else if (waitingFollowers != null) {
-      context.pollBy(coalescer.getDeadlineNanos());
+      pollScheduler.accept(coalescer.getDeadlineNanos());
     }
     for (int count = ready.size(); count > 0; count--) {
       Subscription subscription = ready.remove();
@@ -126,13 +133,13 @@ final class Subscriptions {
       ClientLink link = subscription.link;
       if (link.link.getQueuedBytes() > MAX_QUEUED_BYTES
           || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
-        context.pollBy(nowNanos + RETRY_NANOS);
+        pollScheduler.accept(nowNanos + RETRY_NANOS);
         markReady(subscription);
       } else if (!executor.maySubscribe(link.credential, subscription.stream.id())) {
         link.link.send(new ReplicaFrame.SubscriptionDenied(subscription.stream.id()).encode());
         unsubscribe(link, subscription.stream.id());
-      } else if (sendNextEvents(subscription, nowNanos)) {
-        context.pollBy(nowNanos);
+      } else if (sendPages(subscription, nowNanos)) {
+        pollScheduler.accept(nowNanos);
         markReady(subscription);
       }
     }
@@ -145,11 +152,31 @@ final class Subscriptions {
     }
   }
 
-  /** Sends a bounded run of events, and returns whether more are waiting. */
-  private boolean sendNextEvents(Subscription subscription, long nowNanos) {
+  /**
+   * Sends one page, or twice the stream's growth since the previous turn if that is more. A
+   * subscriber thus keeps up at any rate, but its backlog cannot lengthen a round.
+   *
+   * @return whether more events are waiting
+   */
+  private boolean sendPages(Subscription subscription, long nowNanos) {
+    Streams.Extent extent = executor.getStreams().getExtent(subscription.stream);
+    long newEventCount = Math.max(0, extent.nextSequence() - subscription.lastStreamSequence);
+    subscription.lastStreamSequence = extent.nextSequence();
+    long startSequence = subscription.nextSequence;
+    while (sendPage(subscription, extent, nowNanos)) {
+      if (subscription.nextSequence - startSequence >= 2 * newEventCount
+          || subscription.link.link.getQueuedBytes() > MAX_TURN_QUEUED_BYTES
+          || subscription.link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether more events are waiting. */
+  private boolean sendPage(Subscription subscription, Streams.Extent extent, long nowNanos) {
     Link link = subscription.link.link;
     StreamKey stream = subscription.stream;
-    Streams.Extent extent = executor.getStreams().getExtent(stream);
     // With its window used up, a subscriber is told nothing until it moves the window.
     long endSequence = Math.min(subscription.endSequence, extent.nextSequence());
     if (subscription.nextSequence >= endSequence

@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.replica.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ public final class JvmProfile {
           "-XX:ReservedCodeCacheSize=96m",
           "-XX:-AlwaysPreTouch",
           "-XX:MaxTenuringThreshold=15",
+          "-D" + StoreOptions.CACHE_BYTES_PROPERTY + "=" + (64 << 20),
           "-Xms320m",
           "-XX:NewSize=128m",
           "-XX:MaxNewSize=128m");

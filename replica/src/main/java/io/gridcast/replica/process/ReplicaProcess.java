@@ -21,6 +21,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
@@ -126,7 +127,11 @@ public final class ReplicaProcess {
     handler = core;
     network.listen(addresses.get(addressIndex), core);
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
-    RoundPacer pacer = new RoundPacer(ports.coreWait(), BootClock.getNanos());
+    RoundPacer pacer =
+        new RoundPacer(
+            ports.coreWait(),
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
+            BootClock.getNanos());
     orderingHandle.start(
         nowNanos -> {
           orderingLoop.pauseUntil(pacer.countRound(nowNanos));

@@ -26,15 +26,19 @@ final class RoundPacer {
   private static final int FALL_SAMPLES = 30;
 
   private final LongSupplier coreWaitSource;
+  private final LongSupplier cpuTimeSource;
   private long sampleStartNanos;
+  private long cpuNanos;
   private long coreWaitNanos;
   private int roundCount;
   private long intervalNanos;
 
-  /** {@code coreWaitSource} returns the thread's total wait for a core, in nanoseconds. */
-  RoundPacer(LongSupplier coreWaitSource, long nowNanos) {
+  /** The sources return the thread's total wait for a core and its CPU time, in nanoseconds. */
+  RoundPacer(LongSupplier coreWaitSource, LongSupplier cpuTimeSource, long nowNanos) {
     this.coreWaitSource = coreWaitSource;
+    this.cpuTimeSource = cpuTimeSource;
     sampleStartNanos = nowNanos;
+    cpuNanos = cpuTimeSource.getAsLong();
     coreWaitNanos = coreWaitSource.getAsLong();
   }
 
@@ -44,13 +48,18 @@ final class RoundPacer {
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       long totalNanos = coreWaitSource.getAsLong();
       long excessNanos = (totalNanos - coreWaitNanos) / roundCount - TOLERATED_WAIT_NANOS;
-      long targetNanos = Math.max(0, Math.min(2 * MAX_INTERVAL_NANOS, GAIN * excessNanos));
+      long totalCpuNanos = cpuTimeSource.getAsLong();
+      // Such a thread has warm caches, and its rounds are so long that each is preempted.
+      boolean isMostlyRunning = 2 * (totalCpuNanos - cpuNanos) > nowNanos - sampleStartNanos;
+      long targetNanos =
+          isMostlyRunning ? 0 : Math.max(0, Math.min(2 * MAX_INTERVAL_NANOS, GAIN * excessNanos));
       intervalNanos +=
           (targetNanos - intervalNanos)
               / (targetNanos > intervalNanos ? RISE_SAMPLES : FALL_SAMPLES);
       intervalNanos = Math.min(MAX_INTERVAL_NANOS, intervalNanos);
       sampleStartNanos = nowNanos;
       coreWaitNanos = totalNanos;
+      cpuNanos = totalCpuNanos;
       roundCount = 0;
     }
     return nowNanos + intervalNanos;

@@ -22,10 +22,20 @@ public record StoreOptions(
     int pacedSyncIntervalBytes,
     int requestBytes,
     long serveBytesPerSecond) {
+  /** The JVM profile sets this system property together with a larger heap. */
+  public static final String CACHE_BYTES_PROPERTY = "gridcast.nodeCacheBytes";
+
   /** Node sizes leave room for the record header within a whole number of blocks. */
   public static final StoreOptions DEFAULT =
       new StoreOptions(
-          32 * 1024 - 64, 8 * 1024 - 64, 4096, 8 << 20, 8 << 20, 512 * 1024, 512 * 1024, 1L << 30);
+          32 * 1024 - 64,
+          8 * 1024 - 64,
+          4096,
+          Integer.getInteger(CACHE_BYTES_PROPERTY, 8 << 20),
+          8 << 20,
+          512 * 1024,
+          512 * 1024,
+          1L << 30);
 
   /** Sizes with which a few kilobytes of state make a deep tree and many requests. */
   public static final StoreOptions TINY =

@@ -29,10 +29,10 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** An executor on an in-memory store, with an application that the test scripts. */
-final class ExecutorFixture implements StateMachine, Executor.Listener {
+public final class ExecutorFixture implements StateMachine, Executor.Listener {
   final InMemoryStateStore store = new InMemoryStateStore();
   final Map<ClientId, Long> chargedNanos = new HashMap<>();
-  Executor executor = new Executor(store, this, 0, 10_000_000);
+  public Executor executor = new Executor(store, this, 0, 10_000_000);
   BiConsumer<Message, Transaction> updateHandler = (message, transaction) -> {};
   long nowMicros = 1000;
 
@@ -88,7 +88,8 @@ final class ExecutorFixture implements StateMachine, Executor.Listener {
     return List.copyOf(replies);
   }
 
-  List<Outcome> commitOperations(ClientId client, Operation.Kind kind, int count, byte[] payload) {
+  public List<Outcome> commitOperations(
+      ClientId client, Operation.Kind kind, int count, byte[] payload) {
     return commitRequests(List.of(createRequest(client, 1, kind, count, payload)))
         .get(0)
         .outcomes();

@@ -9,7 +9,9 @@ class RoundPacerTest {
 
   private long nowNanos;
   private long coreWaitNanos;
-  private final RoundPacer pacer = new RoundPacer(() -> coreWaitNanos, 0);
+  private long cpuPercent = 20;
+  private long cpuNanos;
+  private final RoundPacer pacer = new RoundPacer(() -> coreWaitNanos, () -> cpuNanos, 0);
 
   @Test
   void spacesRoundsOnlyWhileTheyWaitForACore() {
@@ -19,11 +21,20 @@ class RoundPacerTest {
     assertThat(runRounds(3000, 0)).isLessThan(MILLISECOND / 100);
   }
 
+  @Test
+  void doesNotSpaceRoundsOfThreadThatUsesMostOfACore() {
+    cpuPercent = 65;
+    assertThat(runRounds(500, 2 * MILLISECOND)).isZero();
+    cpuPercent = 40;
+    assertThat(runRounds(500, 2 * MILLISECOND)).isPositive();
+  }
+
   /** Returns the last interval. */
   private long runRounds(int roundCount, long waitNanos) {
     long intervalNanos = 0;
     for (int round = 0; round < roundCount; round++) {
       nowNanos += 10 * MILLISECOND;
+      cpuNanos += 10 * MILLISECOND * cpuPercent / 100;
       coreWaitNanos += waitNanos;
       intervalNanos = pacer.countRound(nowNanos) - nowNanos;
     }

@@ -1,0 +1,96 @@
+package io.gridcast.replica.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.replica.execution.ExecutorFixture;
+import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.VerificationKey;
+import org.junit.jupiter.api.Test;
+
+class SubscriptionsTest {
+  private static final ClientId CONSOLE = ClientId.ofConsole(0);
+
+  private final ExecutorFixture fixture = new ExecutorFixture();
+  private final Subscriptions subscriptions = new Subscriptions(nanos -> {}, fixture.executor);
+  private final CountingLink link = new CountingLink();
+
+  /** A link whose peer reads nothing. */
+  private static final class CountingLink implements Link {
+    int frameCount;
+    int queuedBytes;
+
+    @Override
+    public VerificationKey getRemoteKey() {
+      return VerificationKey.NONE;
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      frameCount++;
+      queuedBytes += frame.length;
+    }
+
+    @Override
+    public int getQueuedBytes() {
+      return queuedBytes;
+    }
+
+    @Override
+    public void setMaxFrameBytes(int maxFrameBytes) {}
+
+    @Override
+    public void setReading(boolean reading) {}
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void sendsAllPagesThatOneRoundAppended() {
+    subscribeConsole();
+    commitUpdates(600, 200);
+
+    assertThat(link.frameCount).isEqualTo(600);
+  }
+
+  @Test
+  void sendsOnePageOfBacklogInEachRound() {
+    commitUpdates(600, 200);
+    subscribeConsole();
+
+    assertThat(link.queuedBytes).isBetween(16 * 1024, 20 * 1024);
+  }
+
+  @Test
+  void boundsQueuedBytesOfOneRound() {
+    subscribeConsole();
+    commitUpdates(600, 2000);
+
+    assertThat(link.queuedBytes).isBetween(384 * 1024, 410 * 1024);
+  }
+
+  private void subscribeConsole() {
+    Credential credential =
+        new Credential(0, CONSOLE, 1, VerificationKey.NONE, new byte[Signer.SIGNATURE_BYTES]);
+    subscriptions.subscribe(
+        new ClientLink(link, credential, new ClientAccount(CONSOLE, 0)),
+        new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
+    subscriptions.sendEvents(0);
+  }
+
+  private void commitUpdates(int updateCount, int payloadBytes) {
+    for (int index = 0; index < updateCount; index++) {
+      fixture.commitOperations(
+          ClientId.ofSubstation(index), Operation.Kind.UPDATE, 1, new byte[payloadBytes]);
+    }
+    subscriptions.onStreamChanged(StreamKey.resolve(StreamId.GROUP, CONSOLE));
+    subscriptions.sendEvents(0);
+  }
+}
