@@ -15,6 +15,15 @@ final class RequestPacer {
   /** Added to the round trip, since one request a round trip keeps the replicas saturated. */
   private static final long MAX_HEADROOM_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** What the interval and a slow request may take together. The rest of 200 ms is for stalls. */
+  private static final long LATENCY_BUDGET_NANOS = TimeUnit.MILLISECONDS.toNanos(130);
+
+  /** The limit on the interval once that budget is spent. */
+  private static final long MIN_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** Above this mean latency, only fewer requests can reduce it. */
+  private static final long OVERLOAD_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   /** A client whose mean rate is below the pace has little to coalesce, and is rarely held back. */
   private static final int BURST_REQUESTS = 3;
 
@@ -46,6 +55,14 @@ final class RequestPacer {
     long queueingNanos = Math.max(0, meanNanos - baselineNanos - baselineNanos / 4 - slackNanos);
     intervalNanos =
         Math.min(GAIN * queueingNanos, meanNanos + Math.min(queueingNanos, MAX_HEADROOM_NANOS));
+    intervalNanos = Math.min(intervalNanos, getIntervalLimitNanos(meanNanos));
+  }
+
+  /** Keeps the interval itself from making messages late. See journal/storms.md. */
+  private static long getIntervalLimitNanos(long meanLatencyNanos) {
+    long overloadNanos = Math.max(0, meanLatencyNanos - OVERLOAD_LATENCY_NANOS);
+    return Math.max(
+        LATENCY_BUDGET_NANOS - 2 * meanLatencyNanos, MIN_LIMIT_NANOS + 2 * overloadNanos);
   }
 
   /**

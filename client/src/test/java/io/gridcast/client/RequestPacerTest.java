@@ -23,4 +23,20 @@ class RequestPacerTest {
 
     assertThat(pacer.getReadyNanos(true) > 0).isEqualTo(expectedPaced);
   }
+
+  @ParameterizedTest
+  @CsvSource({"20, 35", "45, 40", "60, 70", "200, 230"})
+  void limitsTheIntervalUntilTheLatencyShowsOverload(long latencyMillis, long expectedMillis) {
+    LinkEstimate estimate = new LinkEstimate(2 * MILLI);
+    RequestPacer pacer = new RequestPacer(estimate);
+    estimate.addSample(100, 7, 50, 4 * MILLI, 0);
+
+    for (int count = 0; count < 50; count++) {
+      estimate.addSample(100, 7, 50, latencyMillis * MILLI, 0);
+      pacer.recordReply();
+      pacer.recordRequest(1, 0);
+    }
+
+    assertThat(pacer.getReadyNanos(true)).isEqualTo(expectedMillis * MILLI);
+  }
 }
