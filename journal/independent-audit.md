@@ -171,6 +171,7 @@ and then none for 6 to 8 s, while their group served the others. No check fails 
 no deadline; completions counted by client showed it. The hedge of a large request waited 1.5 times the last
 latency, which was the outage. That latency now counts only up to 300 ms, or twice the one before the outage. A
 fixed cap was not tried: in a lasting overload it would triple the bytes of every large request.
+That was not the only cause: on 8 cores, seed 1 had 390 timeouts before the change and 161 after. The rest is not traced.
 
 **Two silent states.** With old or exchanged replica directories on all hosts, `status` said `unavailable`, had no
 alarm for a minute, and then only `overdue`. The first idea was the counter `missing_batch`, but it was 0 there. The
@@ -184,6 +185,8 @@ the retained events were older than an evicted one of the same sender. The rule 
 
 **Late calls after a start.** On 8 cores, C2 compiler threads took 2.8 cores from second 8 to 16 of the load, and the
 ordering threads of all 14 replicas 0.9. Only the 7 wormholes and the recorder run C2.
+All 6 runs there missed the deadline, by 73 to 332 results and events, the slowest call taking 304 ms. None failed another
+check under the corrected rule. A run on 24 cores at a load average of 110 had 23,832 late, and no other violation.
 
 **Tests seen failing.** Each fix was removed, and its tests run.
 
