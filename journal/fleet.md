@@ -143,6 +143,19 @@ One cell with fewer groups, the same faults and one generator, at `0e1920b`, bef
 **The link rate was a wrong guess too.** Those rebuilds were called "at the link rate", against 191 to 243 MB/s measured on other machines at another time.
 Measured on the same machines just before the run, it is 427 to 687 MB/s, and the rebuild reaches half of it.
 
+## Four sites with direct votes and the handover
+
+The figures are in [the manual](../docs/fleet-performance.md#four-sites), one run each. Release 0.1.0 had 1,393 late and a p99.99 of 381 ms under attack,
+and none late at the cut, with a maximum of 191 ms. It had hosts of 8 cores and its clients in another site, so the comparison is loose.
+
+The round trips were 10 ms for sites 1-4 and 2-3, 15 ms for 1-2 and 3-4, and 20 ms for 1-3 and 2-4. Site 4 has one host, and site 1 the clients.
+
+- **The coordinator settles where it should.** In the run with the cut it was in site 2, which reaches a quorum in 10 ms, in term 2.
+  After the cut it was in site 4, which needs 15 ms against 20 from the others, in term 4.
+- **The cut's 30 late messages** spent a mean of 196 ms in `tally` and `cell_log`. The site's three links were cut one after another within a second.
+- **Under attack** the slowest messages spent 90 to 125 ms in those two stages, mostly while the first reactive rebuilds ran. Rounds on three hosts
+  then waited 2 to 3 ms for a core.
+
 ## Open leads
 
 - **Memory rose for the whole hour at `4439cb5`,** and had been level at `2361202`. Between them the wormhole moved from the serial collector to G1. The replicas' PSS stayed level. In a 200 s run on one machine, a wormhole's live heap was 18 and 21 MB at the start and the end, with the same object counts, and the resident size of one of the 7 rose by 61 MiB in one step. So G1 probably expands the heap, up to its limit of 1 GiB, without a leak. That run had 27 late messages of 527,082, with the state in memory.

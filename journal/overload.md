@@ -81,6 +81,41 @@ Together they cut discards to at most 54 ms a second, and the late messages of a
 Halving the cell log's rounds to 250 a second gave 483 late against 1,466 in one pair of runs, and no clear
 change without faults. It also halves a lane that has one batch open, so it is not kept.
 
+## Periodic telemetry on hosts with half the cores
+
+**Problem.** `cell-overload.toml` on 7 hosts of 4 cores had 12% of its commands late. The ordering threads waited for a core about
+half of the time. `RequestPacer` cannot help: it spaces requests by about one round trip, and a substation sends 6 messages a second.
+
+**Design.** Members report a load level, and in an overload a group's clients send ordinary messages at the same instants of the cell's
+time. Latency alone was rejected as the signal: before the attacks, this overload has the median that 8 cores have when they begin.
+The two parts, coalescing and alignment, were not measured apart.
+
+One run each, of 598,565 messages and about 30,000 commands. Every run completed 4,988 messages/s with no rebuild overdue.
+
+| change, on top of the row before | late commands | commands p50 / p99 / max ms | claims p50 / p99 | all, max | CPU ms a message |
+| --- | --- | --- | --- | --- | --- |
+| none (`8e49017`) | 3,698 | 111 / 537 / 1,321 | 242 / 975 | 1,494 | 3.2 |
+| periods of 75 to 600 ms, aiming at a wait of 2 ms a round | 25 | 43 / 106 / 689 | 157 / 682 | 920 | 3.4 |
+| 300 or 600 ms, aiming at 0.8 ms; also the steadier `RoundPacer` of `84eede0` | 1 | 33 / 85 / 207 | 321 / 687 | 834 | 2.9 |
+| the benchmark's claims and results are urgent, as `GridClient`'s are (kept) | 47 | 46 / 132 / 529 | 95 / 244 | 1,052 | 3.3 |
+| rounds up to 40 ms apart after an overload (`experiments/overload/longer-rounds.patch`, on `76b6104`; removed) | 509 | 74 / 226 / 751 | 150 / 431 | 1,335 | 3.3 |
+
+- **The benchmark understated the load.** It sent claims and results as ordinary messages. As urgent ones they triple the requests
+  that cannot wait, to 750 a second.
+- **What is left.** With the longest period, two slow hosts still wait 30 to 60 ms a round for the attacks' first 30 s, and their
+  votes are needed wherever two others are hostile. The late commands were not traced, since the trace keeps the slowest
+  messages, which are now all held telemetry. The fourth run also failed on one silent attacker that reported no action for 5.05 s.
+- **Wrong guess: a wait of 2 ms on the median host is healthy.** The hosts' waits differ by a factor of 10, and the sixth fastest decides.
+- **A correct member was excluded as silent** while the first run loaded its state. A member whose own host is saturated now
+  uses the long timeout.
+- **In these runs, loading the state began the periodic sending.** Without that, commands are late for an overload's first 15 s, and
+  for longer if only 3 hosts are saturated. `OverloadScenarioTest` covers a start under telemetry alone: there the commands' mean falls from 108 to 20 ms.
+- **The last row is confounded.** Its median was 100 ms before the attacks and 240 after, not 290, so probably only some groups had
+  begun to send periodically. Those that begin first lower the waits, and the others then never reach the threshold. A threshold
+  of 5 ms, or one level for all replicas of a host, is the next thing to try.
+- **Rejected: begin at 3 reports, or on a client's own latency.** Two hostile members and one slow host would meet the first.
+  The second would leave single clients of a busy cell sending periodically after a storm.
+
 ## Leads not followed
 
 - The 7 wormholes make about a quarter of the shared disk's syncs.
