@@ -73,6 +73,18 @@ from 0.4 to 1.6 cores for seconds. We inferred a change of role, after which C2 
 - A host's first campaign loaded classes for about 20 ms on an idle machine. The wormhole now loads them at its start.
   A first term's lambdas are still linked, and its methods interpreted, while commits wait.
 
+Each row is one run with 60 groups at 5,000 messages/s. Other code changed between the runs too.
+
+| run | late messages | maximum, ms | wormhole CPU, ms a message |
+| --- | --- | --- | --- |
+| `cell.toml`, C2 | 454 | 328 | 0.63 |
+| `cell.toml` for 160 s, C1; no change of role under attack | 42 | 270 | 0.82 |
+| the coordinator lost 4 times, C1 | 207 | 274 | 0.76 |
+| the same with classes loaded at the start, and the next section's change | 0 | 179 | 0.75 |
+| 30 ms of delay on the coordinator; a handover after about 1.5 s | 29 | 240 | 0.74 |
+
+In the last run the slowest messages waited 120 ms for the log during the handover itself.
+
 ## A checkpoint in the last records of a term
 
 A checkpoint that the lost coordinator had appended committed with the next term's first record. It voided the votes that
