@@ -21,4 +21,15 @@
       <artifactId>picocli</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- A scenario uses one thread and simulated time, so several can run at once. -->
+          <forkCount>0.25C</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
