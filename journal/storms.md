@@ -44,9 +44,12 @@ The limit does help when only 6 groups burst, as in `cell.toml`. Two bursts each
 
 The product also allows 130 ms minus twice the latency. With a flat 30 ms, commands lost their lead over updates in `BurstScenarioTest`.
 
+A 70 s run with one storm and all kept changes had 62,891 late of 797,865, and 20 late commands. Ten groups had 56,015 of them: their messages took up to
+600 ms from the warm-up on, apparently under the [overload schedule](overload.md) since the cold start. The other 50 groups had 6,876.
+
 ## Hostile clients
 
-`storm.toml` ran with each node confined to 4 cores. Only groups with hostile clients had late messages. Such a client
+`storm.toml` ran with each node confined to 4 cores, and an interval of 30 ms that grew above 70. Only groups with hostile clients had late messages. Such a client
 makes every member its primary, and each admits a whole burst before a commit shows the others' requests.
 A primary now charges 4 times the price for the client's requests through other members.
 
@@ -57,6 +60,7 @@ A primary now charges 4 times the price for the client's requests through other 
 
 With that variant, members disagreed on the client's debt. Voters held a correct proposer's batch for 98 ms, and `AttackLatencyTest` failed.
 So the surcharge has an allowance of its own. On simulated disks of 20 ms, a client's first second then has 19 of the largest requests, not 53.
+This last form has not run `storm.toml`.
 
 ## Wrong guesses
 
