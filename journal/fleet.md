@@ -155,6 +155,9 @@ The round trips were 10 ms for sites 1-4 and 2-3, 15 ms for 1-2 and 3-4, and 20 
 - **The cut's 30 late messages** spent a mean of 196 ms in `tally` and `cell_log`. The site's three links were cut one after another within a second.
 - **Under attack** the slowest messages spent 90 to 125 ms in those two stages, mostly while the first reactive rebuilds ran. Rounds on three hosts
   then waited 2 to 3 ms for a core.
+- **`RoundPacer` probably causes that tail.** With its gain set to 0 on `76b6104`, one run had a p50 of 41 ms, a p99 of 54, a p99.99 of 89 and a maximum
+  of 116, for 11% more CPU. The hosts were about half idle, so a wait of over 0.8 ms does not prove a lack of cores. A full cell needs the pacer, so it
+  stays. Pacing only while the host has little idle time was not tried.
 
 ## Open leads
 
