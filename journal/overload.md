@@ -116,6 +116,12 @@ One run each, of 598,565 messages and about 30,000 commands. Every run completed
 - **Rejected: begin at 3 reports, or on a client's own latency.** Two hostile members and one slow host would meet the first.
   The second would leave single clients of a busy cell sending periodically after a storm.
 
+**Removed again.** On hosts of 8 cores, 10 of 60 groups held their telemetry for up to 600 ms through a whole run at ordinary load.
+Presumably the cold start or the loading began the periodic sending, and a paced cell never fell below the wait that ends it. A mode that
+can make every message of a healthy cell late is worse than late commands in an undersized one. `274bd6f` and `76b6104` have the
+design. It needs a signal that does not depend on the mode itself, such as the offered rate against the host's cores. The long
+timeout on a saturated host stays.
+
 ## Leads not followed
 
 - The 7 wormholes make about a quarter of the shared disk's syncs.

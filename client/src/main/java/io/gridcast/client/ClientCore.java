@@ -28,7 +28,6 @@ public final class ClientCore {
 
   private final ReplicaLinks links;
   private final LeaseRenewer renewer;
-  private final OverloadSchedule schedule;
   private final RequestPipeline pipeline;
   private final Subscriptions subscriptions;
   private final Supplier<ClientStatus> statusSupplier;
@@ -61,10 +60,9 @@ public final class ClientCore {
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
     links = new ReplicaLinks(credential, network, lease, estimate, random, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
-    schedule = new OverloadSchedule(credential.group());
     pipeline =
         new RequestPipeline(
-            credential, signer, lease, links, estimate, schedule, completions, random, nowNanos);
+            credential, signer, lease, links, estimate, completions, random, nowNanos);
 
     subscriptions =
         new Subscriptions(access, links, estimate, lease, completions, this::addInternalMessage);
@@ -188,7 +186,6 @@ public final class ClientCore {
   private final class LinkEvents implements ReplicaLinks.Listener {
     @Override
     public void onLinkOpen(int slot, boolean isKeyInView, long nowNanos) {
-      schedule.setLevel(slot, 0);
       renewer.onLinkOpen(slot, isKeyInView, nowNanos);
     }
 
@@ -201,7 +198,6 @@ public final class ClientCore {
     @Override
     public void onMemberLeft(int slot) {
 
-      schedule.setLevel(slot, 0);
       pipeline.discardVotes(slot);
       subscriptions.discardVotes(slot);
     }
@@ -225,8 +221,6 @@ public final class ClientCore {
         pipeline.onReplyDigest(slot, reply, nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewNotice notice) {
         renewer.onViewNotice(slot, notice.viewNumber(), nowNanos);
-      } else if (frame instanceof ReplicaFrame.LoadReport report) {
-        schedule.setLevel(slot, report.level());
       } else {
         subscriptions.onFrame(slot, frame, frameBytes);
       }

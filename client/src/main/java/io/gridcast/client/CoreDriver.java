@@ -1,6 +1,7 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Expiry;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
@@ -114,9 +115,12 @@ final class CoreDriver {
 
   /** Posts a message whose budget is reserved. A wake-up costs more than a small message does. */
   boolean postMessage(PendingMessage message) {
+    Operation operation = message.operation;
     return postTask(
         target -> target.addReservedMessage(message),
-        message.isDelayable() && message.operation.payload().length <= MAX_DEFERRED_BYTES);
+        !message.options.urgent()
+            && operation.kind() != Operation.Kind.QUERY
+            && operation.payload().length <= MAX_DEFERRED_BYTES);
   }
 
   /** Runs {@code callback}, which must not throw, on the user's executor. */

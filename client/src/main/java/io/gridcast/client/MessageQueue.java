@@ -24,7 +24,6 @@ final class MessageQueue {
   private int urgentCount;
   private int queryCount;
   private int deferrableCount;
-  private int delayableCount;
 
   MessageQueue(Completions completions) {
     this.completions = completions;
@@ -51,15 +50,9 @@ final class MessageQueue {
     if (deferrableCount < messages.size()) {
       return Long.MIN_VALUE;
     }
-    return messages.isEmpty() ? Long.MAX_VALUE : getFirstSubmissionNanos() + MAX_DEFERRAL_NANOS;
-  }
-
-  long getFirstSubmissionNanos() {
-    return messages.getFirst().submittedAtNanos;
-  }
-
-  boolean areAllDelayable() {
-    return delayableCount == messages.size();
+    return messages.isEmpty()
+        ? Long.MAX_VALUE
+        : messages.getFirst().submittedAtNanos + MAX_DEFERRAL_NANOS;
   }
 
   boolean isNextUrgent() {
@@ -167,7 +160,6 @@ final class MessageQueue {
     byteCount += (long) sign * getEncodedSize(message);
     urgentCount += message.options.urgent() ? sign : 0;
     queryCount += isQuery(message) ? sign : 0;
-    delayableCount += message.isDelayable() ? sign : 0;
     deferrableCount += message.isDeferrable ? sign : 0;
   }
 

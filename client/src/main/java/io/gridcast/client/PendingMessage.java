@@ -27,14 +27,6 @@ final class PendingMessage {
     this.timeoutNanos = submittedAtNanos + options.timeout().toNanos();
   }
 
-  /** Returns whether the message may wait for the {@link OverloadSchedule}. */
-  boolean isDelayable() {
-    return !options.urgent()
-        && operation.kind() != Operation.Kind.QUERY
-        && Math.min(expiryNanos, timeoutNanos) - submittedAtNanos
-            >= 5 * OverloadSchedule.MAX_PERIOD_NANOS;
-  }
-
   /** Returns the earliest expiry that the message accepts in order to share a request. */
   long getEarliestExpiryNanos() {
     return expiryNanos - options.expiry().toNanos() / 16;

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /** Turns messages into requests, sends them until they are answered, and counts the replies. */
 final class RequestPipeline {
@@ -35,13 +34,11 @@ final class RequestPipeline {
   private final MessageQueue queue;
   private final Session session;
   private final RequestPacer pacer;
-  private final OverloadSchedule schedule;
   private final LinkEstimate estimate;
   private final RequestSender sender;
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
   private boolean isPacing;
-  private @Nullable PendingMessage lastMessage;
 
   RequestPipeline(
       Credential credential,
@@ -49,7 +46,6 @@ final class RequestPipeline {
       Lease lease,
       ReplicaLinks links,
       LinkEstimate estimate,
-      OverloadSchedule schedule,
       Completions completions,
       RandomGenerator random,
       long nowNanos) {
@@ -59,7 +55,6 @@ final class RequestPipeline {
     this.links = links;
 
     this.estimate = estimate;
-    this.schedule = schedule;
     this.pacer = new RequestPacer(estimate);
     this.sender = new RequestSender(links, estimate, nowNanos);
     this.completions = completions;
@@ -77,12 +72,6 @@ final class RequestPipeline {
       return;
     }
 
-    if (!message.isDeferrable) {
-      if (lastMessage != null && !lastMessage.isCompleted) {
-        schedule.recordOverlap(message.submittedAtNanos);
-      }
-      lastMessage = message;
-    }
     queue.addLast(message);
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
   }
@@ -214,12 +203,6 @@ final class RequestPipeline {
         return queue.getFlushNanos();
       }
       long readyNanos = pacer.getReadyNanos(!session.getRequests().isEmpty());
-      if (queue.areAllDelayable()) {
-        readyNanos =
-            Math.max(
-                readyNanos,
-                schedule.getSendNanos(queue.getFirstSubmissionNanos(), lease.getClock()));
-      }
       if (readyNanos > nowNanos && !queue.shouldFlush(estimate.getWindowBytes() / 2)) {
         isPacing = true;
         return readyNanos;

@@ -141,28 +141,6 @@ public sealed interface ReplicaFrame extends Encodable {
     }
   }
 
-  /**
-   * How short of cores the member's host is, from 0 to {@link #OVERLOAD_LEVEL}. A link begins at 0,
-   * and is told each change.
-   */
-  record LoadReport(int level) implements ReplicaFrame {
-    /** The level of a host that has been saturated for longer than a burst lasts. */
-    public static final int OVERLOAD_LEVEL = 5;
-
-    @Override
-    public void writeTo(Encoder encoder) {
-      encoder.putByte(9).putByte(level);
-    }
-
-    private static LoadReport readFrom(Decoder decoder) {
-      int level = decoder.getByte();
-      if (level < 0 || level > OVERLOAD_LEVEL) {
-        throw new MalformedDataException("level=" + level + " is outside 0.." + OVERLOAD_LEVEL);
-      }
-      return new LoadReport(level);
-    }
-  }
-
   static ReplicaFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
@@ -190,7 +168,6 @@ public sealed interface ReplicaFrame extends Encodable {
               Varint.readCounter(decoder),
               Fingerprint.readFrom(decoder));
       case 8 -> new ViewNotice(Varint.readCounter(decoder));
-      case 9 -> LoadReport.readFrom(decoder);
       default -> throw new MalformedDataException("unknown replica frame type=" + type);
     };
   }

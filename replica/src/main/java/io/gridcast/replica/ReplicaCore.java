@@ -215,11 +215,10 @@ public final class ReplicaCore implements ReplicaHandler {
     context.pollBy(nextTickNanos);
     acceptedLinks.closeOverdueLinks(nowNanos);
     clients.removeIdleAccounts(nowNanos);
-    clients.reportLoad(loadMeter.sampleLevel());
     ordering.runTick(nowNanos);
     if (delivery != null) {
       markFaultySources();
-      peers.runTick(loadMeter.isSaturated(), nowNanos);
+      peers.runTick(loadMeter.sampleSaturation(), nowNanos);
 
       int responsiveCount = 1 + Integer.bitCount(peers.getResponsiveSlots(nowNanos)); // And itself.
 

@@ -1,6 +1,5 @@
 package io.gridcast.replica;
 
-import static io.gridcast.protocol.ReplicaFrame.LoadReport.OVERLOAD_LEVEL;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,35 +11,21 @@ class LoadMeterTest {
   private final LoadMeter meter = new LoadMeter(() -> coreWaitNanos);
 
   @Test
-  void busyHostWithRepeatedStormsIsNotOverloaded() {
-    for (int count = 0; count < 3; count++) {
-      assertThat(sampleLevels(20, 6)).doesNotContain(OVERLOAD_LEVEL);
-      assertThat(sampleLevels(13, 60)).doesNotContain(OVERLOAD_LEVEL);
-    }
+  void reportsLongWaitsAndRemembersThemForABoundedTime() {
+    assertThat(takeSamples(20, 6)).containsOnly(false);
+    assertThat(takeSamples(100, 30)).containsOnly(true);
+    assertThat(takeSamples(17, 6)).endsWith(true, false);
   }
 
-  @Test
-  void reportsSustainedSaturationAndRecoversGradually() {
-    assertThat(sampleLevels(16, 30)).endsWith(OVERLOAD_LEVEL);
-    assertThat(sampleLevels(20, 0)).containsSubsequence(4, 3, 2, 1).endsWith(0);
-  }
-
-  @Test
-  void hostThatStaysBusyAfterAnOverloadReturnsToLevelZero() {
-    sampleLevels(16, 30);
-    assertThat(sampleLevels(290, 1)).doesNotContain(0);
-    assertThat(sampleLevels(60, 1)).endsWith(0);
-  }
-
-  private List<Integer> sampleLevels(int sampleCount, long waitMillis) {
-    List<Integer> levels = new ArrayList<>();
-    while (levels.size() < sampleCount) {
+  private List<Boolean> takeSamples(int sampleCount, long waitMillis) {
+    List<Boolean> samples = new ArrayList<>();
+    while (samples.size() < sampleCount) {
       for (int round = 0; round < 10; round++) {
         meter.countRound();
         coreWaitNanos += waitMillis * 1_000_000;
       }
-      levels.add(meter.sampleLevel());
+      samples.add(meter.sampleSaturation());
     }
-    return levels;
+    return samples;
   }
 }

@@ -2,82 +2,87 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.api.ClientId;
-import io.gridcast.client.SendOptions;
-import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.simulator.check.TestMessage;
-import io.gridcast.simulator.cluster.CellSettings;
-import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.SimulatedGroup;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import java.util.ArrayList;
+import io.gridcast.wormhole.api.AccusationReason;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.SplittableRandom;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A cell whose hosts have too few cores for its telemetry, in simulated time. */
+/** A member whose host is overloaded, so that it answers late and sometimes stalls. */
 class OverloadScenarioTest {
-  private static final int GROUP_COUNT = 8;
-  private static final int MESSAGES_PER_SECOND = 50 * GROUP_COUNT;
+  private static final int OVERLOADED_SLOT = 3;
 
-  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(GROUP_COUNT));
-  private final SplittableRandom random = new SplittableRandom(1);
-  private final List<SimulatedClient> substations = new ArrayList<>();
-  private final List<SimulatedClient> consoles = new ArrayList<>();
-
-  private record Latencies(LongSummaryStatistics telemetry, LongSummaryStatistics commands) {}
+  private final Scenario scenario = new Scenario();
+  private final SimulatedReplica overloaded = scenario.getReplica(OVERLOADED_SLOT);
 
   @Test
-  void telemetryWaitsAndCommandsAreOnTimeUntilTheOverloadEnds() {
-    for (SimulatedGroup group : scenario.cell.getGroups()) {
-      for (int index = 10; index < 18; index++) {
-        substations.add(
-            new SimulatedClient(scenario.environment, group, ClientId.ofSubstation(index)));
-      }
-      consoles.add(new SimulatedClient(scenario.environment, group, ClientId.ofConsole(7)));
+  void memberThatAnswersLateIsNotExcludedEvenWithTwoFalseAccusers() {
+    List<SimulatedReplica> hostiles =
+        List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
+    scenario.workload.setRate(20);
+
+    for (int stallSeconds : new int[] {2, 2, 2, 2, 6, 2, 6, 2}) {
+      hostiles.forEach(
+          hostile ->
+              hostile.injectCall(
+                  new WormholeCall.Accusation(
+                      OVERLOADED_SLOT, overloaded.getIncarnation(), AccusationReason.SLOW)));
+      stallMember(stallSeconds);
     }
-    measureLatencies(1);
-    scenario.cell.limitCpu(1, 0.88);
 
-    Latencies saturated = measureLatencies(6);
-    scenario.getReplica(3).getProcess().pause(); // On an idle cell, it would be accused.
-    measureLatencies(7);
-    scenario.getReplica(3).getProcess().resume();
-    measureLatencies(4);
-    Latencies scheduled = measureLatencies(4);
-
-    assertThat(scheduled.commands().getMax()).isLessThan(Scenario.DEADLINE_NANOS);
-    assertThat(scheduled.commands().getAverage()).isLessThan(saturated.commands().getAverage() / 2);
-    assertThat(scheduled.telemetry().getMax()).isLessThan(Nanos.SECOND);
-    assertThat(scheduled.telemetry().getCount()).isGreaterThan(3L * MESSAGES_PER_SECOND);
-    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
-
-    scenario.cell.limitCpu(1, 0);
-    scenario.cell.runFor(16 * Nanos.SECOND);
-    assertThat(measureLatencies(1).telemetry().getMax()).isLessThan(30 * Nanos.MILLISECOND);
-    assertThat(substations).allMatch(client -> client.getFailureCount() == 0);
+    scenario.workload.setRate(0);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(scenario.group.isMember(overloaded)).isTrue();
+    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.ACCUSATIONS)).isZero();
   }
 
-  /** Sends at Poisson times without awaiting results. One message in 20 is an urgent command. */
-  private Latencies measureLatencies(int durationSeconds) {
-    Latencies latencies = new Latencies(new LongSummaryStatistics(), new LongSummaryStatistics());
-    substations.forEach(client -> client.setLatencyListener(latencies.telemetry()));
-    consoles.forEach(client -> client.setLatencyListener(latencies.commands()));
-    for (int count = 0; count < durationSeconds * MESSAGES_PER_SECOND; count++) {
-      boolean isCommand = random.nextInt(20) == 0;
-      List<SimulatedClient> senders = isCommand ? consoles : substations;
-      senders
-          .get(random.nextInt(senders.size()))
-          .submitMessage(
-              Operation.Kind.UPDATE,
-              TestMessage.Action.PUT,
-              random.nextInt(TestMessage.KEY_COUNT),
-              new byte[100],
-              SendOptions.DEFAULT.withUrgent(isCommand));
-      scenario.cell.runFor((long) (random.nextExponential() * Nanos.SECOND / MESSAGES_PER_SECOND));
-    }
-    return latencies;
+  @Test
+  void newMemberThatStallsAtOnceIsNotExcluded() {
+    scenario.rebuildSlot(OVERLOADED_SLOT);
+    SimulatedReplica successor = scenario.getReplica(OVERLOADED_SLOT);
+
+    stallMember(10);
+
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    assertThat(scenario.group.isMember(successor)).isTrue();
+  }
+
+  @Test
+  void memberThatAnswersLateAndThenStopsIsExcluded() {
+    stallMember(2);
+
+    scenario.faults.pauseReplica(0, OVERLOADED_SLOT);
+
+    scenario.waitUntil("the suspicion", () -> findSuspicion().isPresent());
+    assertThat(findSuspicion()).contains("SLOW");
+    scenario.waitForSuccessor(overloaded);
+  }
+
+  private Optional<String> findSuspicion() {
+    return Optional.of(
+            scenario
+                .cell
+                .getHost(0)
+                .getWormhole()
+                .orElseThrow()
+                .sampleStatus()
+                .groups()
+                .get(0)
+                .slots()
+                .get(OVERLOADED_SLOT)
+                .suspicion())
+        .filter(reason -> !reason.isEmpty());
+  }
+
+  private void stallMember(int seconds) {
+    Fault pause = Faults.pauseProcess(scenario.getReplica(OVERLOADED_SLOT).getProcess());
+    scenario.cell.runFor(seconds * Nanos.SECOND);
+    pause.end();
+    scenario.cell.runFor(5 * Nanos.MILLISECOND);
   }
 }

@@ -56,7 +56,6 @@ public final class Clients {
   private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
 
   private long announcedViewNumber;
-  private int reportedLoadLevel;
 
   public Clients(
       ReplicaContext context, Executor executor, Ordering ordering, Authenticator authenticator) {
@@ -96,9 +95,6 @@ public final class Clients {
     link.setReading(!pausedAccounts.contains(account));
     if (announcedViewNumber > 0) {
       link.send(new ReplicaFrame.ViewNotice(announcedViewNumber).encode());
-    }
-    if (reportedLoadLevel > 0) {
-      link.send(new ReplicaFrame.LoadReport(reportedLoadLevel).encode());
     }
     return true;
   }
@@ -174,15 +170,6 @@ public final class Clients {
           .forEach(link -> send(link, frame.length < link.digestThreshold ? frame : notice));
     }
     leases.grantLeases(certificate, this::send);
-  }
-
-  /** Has a member tell its clients if {@code level} has changed. */
-  public void reportLoad(int level) {
-    if (context.isMember() && level != reportedLoadLevel) {
-      reportedLoadLevel = level;
-      byte[] frame = new ReplicaFrame.LoadReport(level).encode();
-      List.copyOf(links.values()).forEach(link -> send(link, frame));
-    }
   }
 
   /** Resumes paused clients, asks for leases and, on a member, sends events. */
