@@ -35,6 +35,7 @@ public record CoreSettings(
     int segmentBytes) {
   public static final int MAX_GROUPS = 1000;
   public static final Duration DEFAULT_REBUILD_INTERVAL = Duration.ofMinutes(3);
+  public static final int DEFAULT_TRANSFERS_PER_HOST = 8;
 
   private static final Duration MAX_REBUILD_DEADLINE = Duration.ofSeconds(60);
   private static final long MAX_DURATION_MILLIS = Duration.ofDays(30).toMillis();
@@ -73,7 +74,7 @@ public record CoreSettings(
         Duration.ofSeconds(3),
         Duration.ofSeconds(30),
         Duration.ofMillis(500),
-        6,
+        DEFAULT_TRANSFERS_PER_HOST,
         50_000_000,
         (2 << 20) + groups.size() * (128 << 10));
   }

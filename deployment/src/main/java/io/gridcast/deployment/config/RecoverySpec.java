@@ -1,5 +1,6 @@
 package io.gridcast.deployment.config;
 
+import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.protocol.GroupLimits;
 import java.time.Duration;
 import java.util.List;
@@ -38,7 +39,7 @@ public record RecoverySpec(
           GroupLimits.DEFAULT.streamMib(),
           GroupLimits.DEFAULT.retentionSeconds(),
           10_000,
-          8,
+          CoreSettings.DEFAULT_TRANSFERS_PER_HOST,
           List.of(),
           List.of());
 

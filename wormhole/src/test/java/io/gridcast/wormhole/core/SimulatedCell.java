@@ -33,6 +33,9 @@ import java.util.stream.IntStream;
 
 /** Seven cores on a seeded network and clock. Every delivered entry is checked for agreement. */
 final class SimulatedCell {
+  /** The admission tests start this many joiners to fill a host. */
+  private static final int MAX_TRANSFERS_PER_HOST = 6;
+
   static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
   private record Task(long atNanos, long sequence, Runnable action) {}
@@ -79,7 +82,7 @@ final class SimulatedCell {
         base.hostTimeout(),
         base.coldStartTimeout(),
         base.maxClockSkew(),
-        base.maxTransfersPerHost(),
+        MAX_TRANSFERS_PER_HOST,
         bytesPerSecond,
         8192);
   }
