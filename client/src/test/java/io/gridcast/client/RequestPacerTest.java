@@ -9,14 +9,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RequestPacerTest {
   @ParameterizedTest
   @CsvSource({"3, 2, 4, false", "3, 2, 8, true", "22, 28, 52, false", "22, 28, 120, true"})
-  void pacesOnlyBeyondTheLatencyOfAnUnloadedLane(
-      long hedgeDelayMillis, long directMillis, long laneMillis, boolean expectedPaced) {
+  void pacesOnlyBeyondTheLatencyOfAnUnloadedProposer(
+      long hedgeDelayMillis, long directMillis, long proposalMillis, boolean expectedPaced) {
     LinkEstimate estimate = new LinkEstimate(hedgeDelayMillis * MILLI);
     RequestPacer pacer = new RequestPacer(estimate);
     estimate.addSample(100, 7, 50, directMillis * MILLI, 0);
 
     for (int count = 0; count < 50; count++) {
-      estimate.addSample(100, 7, 50, laneMillis * MILLI, 0);
+      estimate.addSample(100, 7, 50, proposalMillis * MILLI, 0);
       pacer.recordReply();
       pacer.recordRequest(1, 0);
     }

@@ -56,8 +56,8 @@ import java.util.function.Consumer;
 /**
  * Drives one {@link ReplicaCore}, with the real store and grid application, from a hostile member
  * and a hostile client. The scripted wormhole commits what the replica votes for, so their bytes
- * reach execution. The replica must never throw, vote twice, send a malformed frame or accuse
- * another slot.
+ * reach execution. The replica must never throw, vote in another view, send a malformed frame or
+ * accuse another slot.
  */
 final class ReplicaScript implements Network {
   private static final int OWN_SLOT = 0;

@@ -109,6 +109,12 @@ class KnownFailureScenarioTest {
     scenario.waitUntil("the second commit", () -> scenario.countCommits(digest) == 1);
     scenario.sendMessages(10);
 
+    // After a void, the tally accepts the same digest again.
+    scenario.rebuildSlot(5);
+    castVotes(scenario, List.of(0, 1, 2, 3), scenario.createVote(digest));
+    assertThat(scenario.countCommits(digest)).isEqualTo(2);
+    scenario.sendMessages(10);
+
     assertThat(client.getReplies()).hasSize(1);
   }
 

@@ -1,7 +1,7 @@
 package io.gridcast.deployment.config;
 
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.wormhole.CoreSettings;
 import java.time.Duration;
 import java.util.List;
 

@@ -64,7 +64,8 @@ class RecoveryPlanTest {
   @Test
   void refusesScheduleThatExceedsTheTransferLimit() {
     RecoverySpec spec = RecoverySpec.DEFAULT.withStateMib(0).withInterval(6);
-    assertThat(RecoveryPlan.compute(spec, 133).violations())
+    assertThat(RecoveryPlan.compute(spec, 111).violations()).isEmpty();
+    assertThat(RecoveryPlan.compute(spec, 113).violations())
         .singleElement()
         .asString()
         .contains("transfers_per_host=8");

@@ -24,10 +24,18 @@ class GatewayRedundancyTest extends ScriptedGatewayFixture {
     ScriptedOutstation secondPath = new ScriptedOutstation();
     new GatewayProcess(secondPath.getPort());
     waitUntilLogged("connected");
+    long firstLeaseId = readLease().leaseId();
+    assertThat(firstLeaseId).isPositive();
     secondPath.close();
     waitUntil(() -> logLines.stream().anyMatch(line -> line.startsWith("outstation ")));
+    waitUntil(() -> readLease().leaseId() == 0); // An expiry would keep the identifier.
     startActiveGateway();
+    long secondLeaseId = readLease().leaseId();
+    assertThat(secondLeaseId).isNotIn(0L, firstLeaseId);
+    waitUntil(() -> logLines.stream().anyMatch(line -> line.contains("standing by")));
+
     assertCommandsSucceedOnce();
+    assertThat(readLease().leaseId()).isEqualTo(secondLeaseId);
   }
 
   @Test

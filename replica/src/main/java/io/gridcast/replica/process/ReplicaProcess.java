@@ -62,10 +62,6 @@ public final class ReplicaProcess {
     return launch;
   }
 
-  public ReplicaConfig getConfig() {
-    return config;
-  }
-
   public Identity getIdentity() {
     return identity;
   }

@@ -212,14 +212,24 @@ class StateTransferTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void fetchesMostNodesFromFasterLivePredecessor(long seed) {
+    assertThat(measurePredecessorShare(seed, 4 * MILLISECOND)).isGreaterThan(0.75);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void prefersSlightlyFasterLivePredecessor(long seed) {
+    assertThat(measurePredecessorShare(seed, 2 * MILLISECOND)).isGreaterThan(0.7);
+  }
+
+  private double measurePredecessorShare(long seed, long peerDelayNanos) {
     startSources(seed, 5);
-    sources.subList(1, 5).forEach(source -> source.responseDelayNanos = 4 * MILLISECOND);
+    sources.subList(1, 5).forEach(source -> source.responseDelayNanos = peerDelayNanos);
 
     Replica successor = cluster.startSuccessor(0, checkpoint);
     cluster.runUntil(successor.store::isRestored);
 
     model.assertStateMatches(successor.store);
-    assertThat(sources.get(0).servedBytes).isGreaterThan(stateBytes * 3 / 4);
+    return (double) sources.get(0).servedBytes / stateBytes;
   }
 
   @Test

@@ -2,14 +2,8 @@ package io.gridcast.simulator.check;
 
 /** Ends a run. It is an error, which tells it apart from an exception of a core. */
 public final class InvariantViolation extends AssertionError {
-  private final Invariant invariant;
 
   InvariantViolation(Invariant invariant, String evidence) {
     super(invariant + ": " + evidence);
-    this.invariant = invariant;
-  }
-
-  public Invariant getInvariant() {
-    return invariant;
   }
 }
