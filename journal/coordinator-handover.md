@@ -95,4 +95,9 @@ the candidate had collected, and casting them again took two more round trips. B
 | a vote survives one checkpoint | on paper: it changes when a replica may discard a batch |
 | after 1.5 heartbeats of silence, followers acknowledge to each other | chosen: 36 frames, and all 100 simulated cuts are within 150 ms |
 
-The followers apply the coordinator's commit rule to the same acknowledgements. `model/wormhole_log.pml` lacks this step.
+The followers apply the coordinator's commit rule to the same acknowledgements.
+An independent review found no unsafe case. `PeerAckTest` fails for each of 7 mutations of the rule's conditions.
+
+`model/wormhole_log.pml` holds with this step. Storing each acknowledgement raised its states from 7.3 to 16.6 million, and
+its time from 49 to 99 s. It stores only whether a quorum was reached: 10.8 million states, 65 s. We expected a variant that accepts
+the previous term's quorum to fail, but it holds: the current term has no record at such an index.

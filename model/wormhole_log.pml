@@ -17,7 +17,13 @@
  * A handover is an election that the coordinator starts. Its message may arrive at any time, also
  * after the coordinator has appended again, so it is the step in which any voter may campaign.
  *
- * Broken variants: -DHANDOVER_WITHOUT_VOTE, -DHANDOVER_WITHOUT_LOG_CHECK,
+ * Followers also commit by each other's acknowledgements. A quorum of them is available to every
+ * follower of their term at any later time, also after their senders or the coordinator have
+ * restarted or left the term. Unlike in the product, the coordinator's own counts too, so that with
+ * 3 hosts a follower outside the quorum commits.
+ *
+ * Broken variants: -DPEER_COMMIT_WITHOUT_MATCH, -DPEER_ACK_FROM_LATER_TERM,
+ * -DHANDOVER_WITHOUT_VOTE, -DHANDOVER_WITHOUT_LOG_CHECK,
  * -DNO_BOOT_ID_RULE, -DADMIT_ON_OLD_BOOT_ID, -DADMIT_BEFORE_COMMIT,
  * -DCOUNT_UNSYNCED_ENTRY, -DCOLD_START_WITHOUT_PROMISE, -DCOLD_START_ACCEPTS_ANY_BOOT,
  * -DCOLD_START_SKIPS_INTACT_DISK, -DCOLD_START_MIN=<a bare majority>.
@@ -75,6 +81,7 @@ Host hosts[HOST_COUNT];
 byte voters = ALL_HOSTS;
 byte lost_disks, restart_count;
 byte committed_ids[MAX_LENGTH], committed_length, committed_term;
+byte quorum_positions[MAX_TERM + 1]; /* By term, a mask of the positions that a quorum acknowledged. */
 byte self, peer;
 hidden byte offset, other;
 
@@ -146,7 +153,12 @@ inline acknowledge_entries(host) {
   for (offset : 0 .. MAX_LENGTH - 1) {
     if
     :: hosts[self].acknowledgers[offset] != 0 ->
-       hosts[self].acknowledgers[offset] = hosts[self].acknowledgers[offset] | (voters & bit(host))
+       hosts[self].acknowledgers[offset] = hosts[self].acknowledgers[offset] | (voters & bit(host));
+       if
+       :: count(hosts[self].acknowledgers[offset]) >= QUORUM ->
+          quorum_positions[hosts[self].term] = quorum_positions[hosts[self].term] | bit(offset)
+       :: else
+       fi
     :: else
     fi
   }
@@ -185,19 +197,36 @@ inline replicate_log() {
   acknowledge_entries(peer)
 }
 
-inline commit_through(position) {
+inline record_commit(position) {
   printf("host %d commits %d entries\n", self, position + 1);
-  hosts[self].commit_length = position + 1;
   for (offset : 0 .. position) {
     assert(offset >= committed_length || committed_ids[offset] == hosts[self].ids[offset]);
-    committed_ids[offset] = hosts[self].ids[offset];
-    hosts[self].acknowledgers[offset] = 0
+    committed_ids[offset] = hosts[self].ids[offset]
   }
   if
   :: position >= committed_length -> committed_length = position + 1; committed_term = hosts[self].term
   :: else
   fi
 }
+
+inline commit_through(position) {
+  hosts[self].commit_length = position + 1;
+  for (offset : 0 .. position) { hosts[self].acknowledgers[offset] = 0 }
+  record_commit(position)
+}
+
+/* Holds for each position from the term's first entry through the follower's match index. */
+#ifdef PEER_COMMIT_WITHOUT_MATCH
+#define is_matched(position) true
+#else
+#define is_matched(position) (hosts[self].ids[position] / 8 == hosts[self].term)
+#endif
+
+#ifdef PEER_ACK_FROM_LATER_TERM
+#define has_peer_quorum(position) has(quorum_positions[MAX_TERM], position)
+#else
+#define has_peer_quorum(position) has(quorum_positions[hosts[self].term], position)
+#endif
 
 inline restart_host() {
   printf("host %d restarts\n", self);
@@ -349,6 +378,11 @@ active proctype cell() {
        :: select (peer : 0 .. MAX_LENGTH - 1);
           if
           :: d_step { count(hosts[self].acknowledgers[peer]) >= QUORUM; commit_through(peer) }
+          :: d_step {
+               hosts[self].role == FOLLOWER && peer < hosts[self].length && is_matched(peer) &&
+               has_peer_quorum(peer);
+               record_commit(peer)
+             }
           :: else
           fi
        fi;

@@ -156,6 +156,27 @@ class CellLogTest {
   }
 
   @Test
+  void keepsCoordinatorWhoseFollowersHaveHigherCommitIndex() {
+    SimulatedHost coordinator = cell.getCoordinator();
+    cell.runFor(100);
+    cell.hosts.forEach(host -> host.syncNanos = 5_000_000);
+    long term = coordinator.getLogStatus().term();
+    cell.voteForNextBatch(0);
+    cell.runFor(3);
+    cell.linkFilter =
+        (sender, receiver) -> sender != coordinator.index && receiver != coordinator.index;
+    cell.runFor(32);
+    assertThat(cell.getFollower(1).getLogStatus().commitIndex())
+        .isGreaterThan(coordinator.getLogStatus().commitIndex());
+
+    cell.linkFilter = (sender, receiver) -> true;
+    assertCommitsWithin(10);
+
+    assertThat(coordinator.getLogStatus().term()).isEqualTo(term);
+    assertThat(cell.countBatches(0)).isEqualTo(2);
+  }
+
+  @Test
   void keepsCoordinatorWhenAnyFollowerRestarts() {
     long term = cell.getCoordinator().getLogStatus().term();
     for (int offset = 1; offset < 7; offset++) {

@@ -1,0 +1,179 @@
+package io.gridcast.wormhole.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.WormholePorts;
+import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.core.MemoryStorage;
+import io.gridcast.wormhole.log.ControlMessage.Append;
+import io.gridcast.wormhole.log.ControlMessage.Ballot;
+import io.gridcast.wormhole.log.ControlMessage.PeerAck;
+import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Host 0 follows host 6, and the test writes every frame that it receives. */
+class PeerAckTest {
+  private static final int COORDINATOR_HOST = 6;
+  private static final long BOOT_ID = 1;
+
+  private final MemoryStorage storage = new MemoryStorage();
+  private final List<byte[]> sentFrames = new ArrayList<>();
+  private final CellLog log;
+  private long nowNanos;
+
+  PeerAckTest() {
+    WormholePorts ports =
+        createStub(
+            WormholePorts.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getNanos" -> nowNanos;
+                  case "getWallMicros" -> nowNanos / 1000;
+                  case "getRandomLong", "getMachineBootId" -> BOOT_ID;
+                  case "sendControl" -> sentFrames.add((byte[]) arguments[1]);
+                  default -> null;
+                });
+    log =
+        new CellLog(
+            CoreSettings.createDefault(0, List.of(0), Duration.ZERO),
+            new CellId(1),
+            ports,
+            storage,
+            createStub(LogApplication.class, (proxy, method, arguments) -> null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 0, 1", "3, 2, 0, 0", "1, 1, 0, 0", "1, 3, 0, 0", "1, 2, 9, 0"})
+  void countsOnlyAcksForThisBootTermAndBranch(
+      long receiverBootId, long term, long branchId, long expectedCommitIndex) {
+    receiveRecord(LogPosition.START, 2, 1, 1);
+    for (int host = 1; host <= 4; host++) {
+      log.onFrame(
+          host, new ControlFrame(BOOT_ID, receiverBootId, term, branchId, new PeerAck(1)).encode());
+    }
+    assertThat(log.getStatus().commitIndex()).isEqualTo(expectedCommitIndex);
+  }
+
+  @Test
+  void countsTwoBootsOfOneHostOnce() {
+    receiveRecord(LogPosition.START, 1, 1, 1);
+    for (int host = 1; host <= 3; host++) {
+      receiveMessage(host, 1, new PeerAck(1));
+      log.onFrame(host, new ControlFrame(BOOT_ID + 2, BOOT_ID, 1, 0, new PeerAck(1)).encode());
+    }
+    assertThat(log.getStatus().commitIndex()).isZero();
+  }
+
+  @Test
+  void commitsRecordOfEarlierTermOnlyThroughRecordOfCurrentTerm() {
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
+    receiveRecord(first, 2, 2, 1);
+
+    receiveQuorumAcks(2, 1);
+    assertThat(log.getStatus().commitIndex()).isZero();
+
+    receiveQuorumAcks(2, 2);
+    assertThat(log.getStatus().commitIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void doesNotCommitUnverifiedSuffix() {
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
+    receiveRecord(first, 1, 1, 1);
+    receiveMessage(COORDINATOR_HOST, 2, new Append(1, first.hash(), 0, 2, 1, false, List.of()));
+
+    receiveQuorumAcks(2, 2);
+
+    assertThat(log.getStatus().commitIndex()).isZero();
+  }
+
+  @Test
+  void acknowledgesOnlyAfterAdmission() {
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 0);
+    assertThat(collectAcksAfterSilence()).isEmpty();
+
+    receiveRecord(first, 1, 1, 1);
+    assertThat(collectAcksAfterSilence()).containsOnly(new PeerAck(2));
+  }
+
+  @Test
+  void acknowledgesOnlySyncedRecords() {
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
+    storage.setBackground(sync -> {});
+    receiveRecord(first, 1, 1, 1);
+
+    assertThat(collectAcksAfterSilence()).containsOnly(new PeerAck(1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VOTE", "COLD_VOTE"})
+  void doesNotAcknowledgeAfterPromisingLaterTerm(Ballot ballot) {
+    LogPosition first = receiveRecord(LogPosition.START, 1, 1, 1);
+    nowNanos += Duration.ofMillis(40).toNanos();
+    receiveMessage(1, 1, new VoteRequest(ballot, 2, first));
+
+    assertThat(log.getStatus().term()).isEqualTo(2);
+    assertThat(collectAcksAfterSilence()).isEmpty();
+  }
+
+  private LogPosition receiveRecord(
+      LogPosition previous, long term, long termStartIndex, long admitIndex) {
+    LogRecord record =
+        LogRecord.create(
+            previous.index() + 1,
+            previous.hash(),
+            term,
+            0,
+            0,
+            0,
+            LogRecord.Kind.ORDINARY,
+            List.of(),
+            new byte[0]);
+    receiveMessage(
+        COORDINATOR_HOST,
+        term,
+        new Append(
+            previous.index(),
+            previous.hash(),
+            0,
+            termStartIndex,
+            admitIndex,
+            false,
+            List.of(record)));
+    log.poll();
+    return previous.appendRecord(record);
+  }
+
+  private void receiveQuorumAcks(long term, long index) {
+    for (int host = 1; host <= 4; host++) {
+      receiveMessage(host, term, new PeerAck(index));
+    }
+  }
+
+  private void receiveMessage(int sender, long term, ControlMessage message) {
+    log.onFrame(sender, new ControlFrame(BOOT_ID, BOOT_ID, term, 0, message).encode());
+  }
+
+  private List<ControlMessage> collectAcksAfterSilence() {
+    nowNanos += Duration.ofMillis(30).toNanos();
+    log.poll();
+    return sentFrames.stream()
+        .map(frame -> Decoder.decode(frame, ControlFrame::readFrom).message())
+        .filter(PeerAck.class::isInstance)
+        .toList();
+  }
+
+  private static <T> T createStub(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+}
