@@ -5,7 +5,8 @@
 A replica needs 75 µs for a request with warm caches, and up to ten times that in a cell
 ([short-path.md](short-path.md)). We guessed that most of the difference arises because each of a host's 60 JVMs has its
 own copy of the compiled code. One executable, shared through the page cache, would then remove it.
-**The guess was wrong: sharing saves about a tenth of the ordering thread's time.** The JVM stays.
+**The guess was wrong: sharing saves 8 to 15% of the ordering thread's time.** With the compiler gone too, a replica
+needs 17 to 25% less CPU. The JVM stays.
 
 ## Method
 
@@ -29,9 +30,13 @@ CPU in ms for one message at one replica, over the last 30 s or so of a minute's
 | 56 replicas of one variant | ordering thread | 0.58 | 0.61 | 0.52 |
 | | its user time | 0.37 | 0.39 | 0.30 |
 | | process | 0.66 | 0.63 | 0.54 |
+| 35 replicas, paired, twice | ordering thread | 0.79, 0.74 | 0.74, 0.70 | 0.63, 0.60 |
+| | its user time | 0.52, 0.49 | 0.48, 0.47 | 0.38, 0.36 |
+| | process | 0.86, 0.80 | 0.76, 0.71 | 0.65, 0.61 |
+| the same with `-O3` and most classes initialized in the build | ordering thread | 0.82 | 0.79 | 0.69 |
 
-Private native code is no faster than C1's, so the ordering thread's gain is all from sharing. It is hardly larger with 56
-sharers than with 19. The rest of the process's gain is the JVM's compiler and collector threads; the executable collects
+Private native code is at most 6% faster than C1's, so the ordering thread's gain is mostly from sharing. It is no larger with 56
+sharers than with 12. The rest of the process's gain is the JVM's compiler and collector threads; the executable collects
 on the ordering thread. We suppose that private data and cold TLBs and branch predictors cause the remaining
 misses, but had no counters to confirm it.
 
@@ -45,8 +50,24 @@ misses, but had no counters to confirm it.
 The last row shows no gain. The wormholes took 2.7 ms beside native replicas and 2.4 beside JVMs, perhaps since
 higher latency makes larger batches.
 
+Collection pauses in ms, as median and maximum, with a young generation of 20 MiB. The executable's default policy, which we
+did not tune, made most collections full ones. The JVMs had none.
+
+| run | JVM, young | executable, young | executable, full |
+| --- | --- | --- | --- |
+| 35 replicas, paired | 13, 53 | 9, 23 | 21, 77 |
+| 56 replicas, paired | 21, 90 | 16, 104 | 40, 245 |
+| 56 replicas of one variant | 23, 279 | 13, 54 | 30, 139 |
+
 The start gains most. An executable had used under 0.2 s of CPU when the load began, and an idle JVM 1.2 s. After the
 paired run's first 20 s or so of load, the totals were 0.8 and 3.0 s.
+
+## Under attack
+
+There is no valid comparison. With `five-attacked-groups.toml`, JVMs passed twice at 11.4 and 11.3 ms of CPU a message. Executables
+failed twice: correct members crashed about 70 times without a message, first in the group with forged and garbage frames.
+We suspect `SIGPIPE`, since this builder has no signal handling, and `launch` now ignores it. The one run with that
+change was lost before its report, so the cause is unconfirmed.
 
 ## What adoption would take
 
