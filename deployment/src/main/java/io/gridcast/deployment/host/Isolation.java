@@ -4,6 +4,8 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.IsolationSpec;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.wormhole.process.Wormhole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -109,7 +111,26 @@ public final class Isolation implements AutoCloseable {
         List.of("chrt", "--all-tasks", "--rr", "--pid", REAL_TIME_PRIORITY, Long.toString(pid));
     // The second pass covers a thread that started or ended during the first.
     ChildProcesses.findFailure(command);
-    return ChildProcesses.findFailure(command);
+    Optional<String> failure = ChildProcesses.findFailure(command);
+    return failure.isPresent() ? failure : lowerDiskWorkerPriority(pid);
+  }
+
+  /**
+   * It encodes a snapshot for about 100 ms. At real-time priority that would stop the kernel's
+   * network and disk threads that are bound to its core.
+   */
+  private static Optional<String> lowerDiskWorkerPriority(long pid) throws IOException {
+    for (Path thread : FileTrees.listDirectory(Path.of("/proc/" + pid + "/task"))) {
+      try {
+        if (Files.readString(thread.resolve("comm")).strip().equals(Wormhole.DISK_THREAD_NAME)) {
+          return ChildProcesses.findFailure(
+              List.of("chrt", "--other", "--pid", "0", thread.getFileName().toString()));
+        }
+      } catch (IOException ignored) {
+        // That thread has ended, which the disk worker does not.
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the prefix that sheds what a child inherits from the wormhole. */

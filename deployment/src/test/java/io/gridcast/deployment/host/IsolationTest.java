@@ -120,6 +120,18 @@ class IsolationTest {
     }
     assertThat(userIds).hasSize(Thresholds.SLOT_COUNT).doesNotContain(0);
     assertThat(getSchedulingPolicy(getWormhole(cell).pid())).isEqualTo(2); // SCHED_RR
+    List<String> ordinaryThreadNames = new ArrayList<>();
+    for (Path thread : FileTrees.listDirectory(getProcFile(getWormhole(cell).pid(), "task"))) {
+      try {
+        String stat = Files.readString(thread.resolve("stat"));
+        if (stat.substring(stat.lastIndexOf(')')).split(" ", -1)[39].equals("0")) {
+          ordinaryThreadNames.add(Files.readString(thread.resolve("comm")).strip());
+        }
+      } catch (IOException ignored) {
+        // The thread has ended.
+      }
+    }
+    assertThat(ordinaryThreadNames).containsExactly("disk");
   }
 
   @Test

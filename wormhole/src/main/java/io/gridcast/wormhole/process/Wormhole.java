@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The wormhole process: the core, joined to its sockets, files and replicas. */
 public final class Wormhole {
+  /** Writes the snapshots and the audit log, for which no commit waits. */
+  public static final String DISK_THREAD_NAME = "disk";
 
   private final WormholeConfig config;
   private final EventLoop loop;
@@ -49,7 +51,8 @@ public final class Wormhole {
     channel = new ControlChannel(config, keys.getControlKey(), filter);
     PrivateFiles.createDirectory(config.runDirectory());
     Files.createDirectories(config.logDirectory());
-    Executor diskWorker = EventLoop.startWorker("disk");
+    Executor diskWorker = EventLoop.startWorker(DISK_THREAD_NAME);
+    diskWorker.execute(() -> {}); // Its thread must exist when the host sets the priorities.
     supervisor = new ReplicaSupervisor(config, loop);
     images = new HostImages(config, loop);
     ports =
