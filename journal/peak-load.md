@@ -91,3 +91,31 @@ least 100 substations, on machines with 4 cores for each replica.
 - Decoding a proposal from the requests that the pool already holds: 2% of a replica's CPU.
 - A cache of values across checkpoints: first reads from the tree are 5%.
 - Writing replies on another thread: they are 20%.
+
+## After the redesign of the ordering
+
+`peak.toml` had late messages again, and its console, which now follows the group stream, received a fifth of the 1.75 million events.
+Single runs of 10 or 12 s on a quiet 32-core machine; rows 2 and 3 are from one such machine, and rows 4 to 6 from another.
+
+| variant | p50 / p99, ms | late | events received |
+| --- | --- | --- | --- |
+| the release, without a follower | 51 / 107 | 0 | |
+| `37840ce`, with a profiler | 87 / 151 | 77 | 21% |
+| with several pages for a subscriber in each round | 116 / 197 | 4,680 | 36% |
+| `10c78f6` without round pacing, and one position frame for many gaps | 61 / 125 | 82 | 33% |
+| and a node cache of 64 MiB in place of 8; a sync took 216 ms | 60 / 333 | 25,984 | 45% |
+| and several pages in each round | 56 / 115 | 0 | all |
+
+- **A subscriber got one page of 16 KiB in each round**, while a round appended about four. It now gets twice the stream's growth.
+- Eviction leaves thousands of short gaps for a follower that is behind. The client stated its position after each, and a member reads only 400 frames
+  a second from a client. It now waits 100 ms. That change's own gain was not measured.
+- **[Round pacing](round-pacing.md) applied to a thread that used two thirds of a core**, with 20 cores idle. We infer that a round of 15 ms collects enough
+  preemptions to look like a shortage. A thread that runs more than half of the time is no longer paced.
+- Reading nodes was 6% of the ordering thread's CPU. The larger cache's own gain in latency is not established.
+
+The ordering thread's CPU is now 25% writing to sockets, 28% applying, 22% reading, and 7% checking signatures, which no longer has a spare thread.
+
+**The last row did not repeat.** With the committed code, in which pacing is conditional, [all three runs had late messages](../docs/performance.md#one-group),
+and the follower received 30, 100 and 85% of the events. In the two quiet pairs the longest sync was 81 and 94 ms, against the release's 9 and 16. Not yet tested:
+whether the retained stream's larger checkpoints cause those, and whether pacing still engages. At 90,000 messages/s the ordering threads used 74% of a
+core; that run's latency was not recorded.
