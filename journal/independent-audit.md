@@ -171,7 +171,17 @@ and then none for 6 to 8 s, while their group served the others. No check fails 
 no deadline; completions counted by client showed it. The hedge of a large request waited 1.5 times the last
 latency, which was the outage. That latency now counts only up to 300 ms, or twice the one before the outage. A
 fixed cap was not tried: in a lasting overload it would triple the bytes of every large request.
-That was not the only cause: on 8 cores, seed 1 had 390 timeouts before the change and 161 after. The rest is not traced.
+That was not the only cause: on 8 cores, seed 1 had 390 timeouts before the change and 161 after.
+A log of each slow request's transmissions showed hedges that still waited 1.5 outages. The cap had two gaps:
+
+- With pipelined requests, the "latency before the outage" could be that of another request in the same outage. It is
+  now that of a request that had completed before the newest one was sent.
+- A fetched reply can follow the replies of newer requests, and then made the outage the last latency again. The
+  last latency is now that of the request that was sent last.
+
+The first resend had no such cap, and now shares it. The simulator showed nothing in 24 seeds until a burst before the
+power failure made requests overlap. Then 3 of 10 seeds of `RestartLatencyScenarioTest` stalled a client for 5.0 to
+9.9 s. With the fix, the longest wait in 30 seeds is 1.05 s. Leases, reconnection and the overload mode were wrong guesses.
 
 **Two silent states.** With old or exchanged replica directories on all hosts, `status` said `unavailable`, had no
 alarm for a minute, and then only `overdue`. The first idea was the counter `missing_batch`, but it was 0 there. The

@@ -52,11 +52,16 @@ final class LinkEstimate {
 
   private long sampleCount;
   private long countedAtNanos = Long.MIN_VALUE;
+  private long countedLatencyNanos;
   private long nanosPerByte = MAX_NANOS_PER_BYTE;
   private long meanNanos;
+
+  /** The latency of the answered request that was sent last, at {@code lastSentAtNanos}. */
   private long lastLatencyNanos;
 
-  /** The last latency before the requests that overlap the newest counted sample. */
+  private long lastSentAtNanos = Long.MIN_VALUE;
+
+  /** The counted sample before the newest. They do not overlap, so no outage delays both. */
   private long priorLatencyNanos;
 
   LinkEstimate(long hedgeDelayNanos) {
@@ -84,13 +89,18 @@ final class LinkEstimate {
     long sampleNanos =
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
     minLatency.addSample(sampleNanos, nowNanos);
-    if (nowNanos - latencyNanos >= countedAtNanos) { // One outage delays all overlapping requests.
+    long sentAtNanos = nowNanos - latencyNanos;
+    if (sentAtNanos >= countedAtNanos) { // One outage delays all overlapping requests.
       sampleCount++;
       countedAtNanos = nowNanos;
-      priorLatencyNanos = lastLatencyNanos;
+      priorLatencyNanos = countedLatencyNanos;
+      countedLatencyNanos = latencyNanos;
     }
     meanNanos += (sampleNanos - meanNanos) / Math.min(sampleCount, 8);
-    lastLatencyNanos = latencyNanos;
+    if (sentAtNanos >= lastSentAtNanos) { // A fetched reply can follow those of newer requests.
+      lastSentAtNanos = sentAtNanos;
+      lastLatencyNanos = latencyNanos;
+    }
   }
 
   boolean hasSample() {
@@ -109,9 +119,11 @@ final class LinkEstimate {
     return minLatency.getOrDefault(0);
   }
 
-  /** Returns the mean latency, or the last one if that was higher. */
+  /** Returns the mean latency, or the last one if that was higher, without a single outage. */
   long getExpectedLatencyNanos() {
-    return Math.max(meanNanos, lastLatencyNanos);
+    // After an outage, a member that drops a request would stall the session for as long again.
+    long maxLatencyNanos = Math.max(MAX_SAMPLE_NANOS, 2 * priorLatencyNanos);
+    return Math.min(Math.max(meanNanos, lastLatencyNanos), maxLatencyNanos);
   }
 
   /** Returns how long {@code byteCount} may take: twice the estimate, at no less than 64 kbit/s. */
@@ -121,9 +133,7 @@ final class LinkEstimate {
 
   /** Returns how long the primary gets to commit a request, with {@code byteCount} in flight. */
   long getProposalTimeoutNanos(long byteCount) {
-    // After an outage, a primary that drops the request would stall the session for as long again.
-    long maxLatencyNanos = Math.max(MAX_SAMPLE_NANOS, 2 * priorLatencyNanos);
-    return Math.min(getExpectedLatencyNanos(), maxLatencyNanos) * 3 / 2
+    return getExpectedLatencyNanos() * 3 / 2
         + getTransferNanos(byteCount)
         + hedgeDelayNanos
         + 2 * MARGIN_NANOS;

@@ -103,7 +103,15 @@ final class RequestSender {
       }
       int slot = request.fetcher.pollSource(request.ballot, nowNanos);
       fetchReply(request, slot < 0 ? 0 : 1 << slot, true, nowNanos);
-      return request.fetcher.getDeadlineNanos();
+      if (nowNanos >= request.retryAtNanos) {
+        // After an eviction no member has the reply, and the holders alone may be too few to say
+        // so.
+        int slotMask = links.getDrainedMask() & ~request.ballot.getHolderMask();
+        fetchReply(request, slotMask, false, nowNanos);
+        scheduleResend(request, nowNanos);
+        doubleResendDelay(request);
+      }
+      return Math.min(request.retryAtNanos, request.fetcher.getDeadlineNanos());
     }
     if (nowNanos >= request.retryAtNanos) {
       int recipientCount = Thresholds.MATCHING_COPIES;
@@ -113,7 +121,7 @@ final class RequestSender {
         int slotMask = links.getDrainedMask() & ~request.finalReplyMask;
         submitRequest(request, slotMask & request.recipientMask, nowNanos);
         fetchReply(request, slotMask & ~request.recipientMask, false, nowNanos);
-        request.resendDelayNanos = Math.min(2 * request.resendDelayNanos, MAX_RESEND_DELAY_NANOS);
+        doubleResendDelay(request);
       }
       submitRequest(request, addRecipients(request, recipientCount), nowNanos);
       scheduleResend(request, nowNanos);
@@ -154,6 +162,10 @@ final class RequestSender {
       request.recipientMask |= 1 << ((request.primarySlot + rank) % Thresholds.SLOT_COUNT);
     }
     return request.recipientMask & ~oldMask & activeMask;
+  }
+
+  private static void doubleResendDelay(InFlightRequest request) {
+    request.resendDelayNanos = Math.min(2 * request.resendDelayNanos, MAX_RESEND_DELAY_NANOS);
   }
 
   private void scheduleResend(InFlightRequest request, long nowNanos) {

@@ -19,6 +19,28 @@ class LinkEstimateTest {
   }
 
   @Test
+  void outageSampleAfterThatOfNewerRequestDoesNotDelayTheHedge() {
+    addOverlappingSamples(5);
+    addOverlappingSamples(8000);
+    addOverlappingSamples(5);
+    nowNanos += 20 * NANOS_PER_MILLI;
+    estimate.addSample(100, 7, 20_000, 8025 * NANOS_PER_MILLI, nowNanos);
+
+    assertThat(estimate.getProposalTimeoutNanos(0)).isLessThan(500 * NANOS_PER_MILLI);
+  }
+
+  @Test
+  void outageOfPipelinedRequestsDoesNotDelayTheHedge() {
+    addOverlappingSamples(5);
+    nowNanos += 8000 * NANOS_PER_MILLI;
+    // One request was sent 1 ms before the last reply, and one 1 ms after it.
+    estimate.addSample(100, 7, 16, 8001 * NANOS_PER_MILLI, nowNanos);
+    estimate.addSample(100, 7, 16, 7999 * NANOS_PER_MILLI, nowNanos);
+
+    assertThat(estimate.getProposalTimeoutNanos(0)).isLessThan(500 * NANOS_PER_MILLI);
+  }
+
+  @Test
   void sustainedLatencyDelaysTheHedge() {
     addOverlappingSamples(5);
     addOverlappingSamples(2000);

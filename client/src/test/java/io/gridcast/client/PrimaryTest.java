@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
@@ -155,6 +156,54 @@ class PrimaryTest {
     fixture.getReplica((primarySlot + 2) % Thresholds.SLOT_COUNT).becomeSilent();
 
     assertThat(submitLargeUpdate().latencyNanos).isLessThan(SECOND);
+  }
+
+  @Test
+  void outageDoesNotDelayTheFourthRecipient() {
+    fixture.group.isCommitting = false;
+    CoreFixture.Call delayed = fixture.submit();
+    fixture.runFor(3 * SECOND);
+    fixture.group.isCommitting = true;
+    while (delayed.latencyNanos == Long.MAX_VALUE) {
+      fixture.runFor(MILLI);
+    }
+    hostileReplicas.forEach(ScriptedReplica::becomeSilent);
+    fixture.getReplica((primarySlot + 2) % Thresholds.SLOT_COUNT).becomeSilent();
+
+    CoreFixture.Call call = submitLargeUpdate();
+    fixture.runFor(5 * SECOND);
+
+    assertThat(call.result.value()).isEqualTo(PAYLOAD);
+    assertThat(call.latencyNanos).isLessThan(2 * SECOND);
+  }
+
+  /** Only {@code digestCount} members, 2 of them hostile, answer before the eviction. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 7})
+  void reportsEvictionBetweenDigestsAndFetch(int digestCount) {
+    for (int rank = 0; rank < Thresholds.SLOT_COUNT; rank++) {
+      boolean sendsDigest = rank < digestCount;
+      boolean isHostile = rank < Thresholds.MAX_HOSTILE;
+      fixture.getReplica((primarySlot + rank) % Thresholds.SLOT_COUNT).outputFilter =
+          frame -> {
+            if (isHostile && frame instanceof ReplicaFrame.Reply reply) {
+              return reply.status() == ReplicaFrame.Status.APPLIED
+                  ? new ReplicaFrame.ReplyDigest(
+                      reply.requestId(), Fingerprint.compute(reply.encode()))
+                  : null;
+            }
+            return frame instanceof ReplicaFrame.ReplyDigest && !sendsDigest ? null : frame;
+          };
+    }
+    CoreFixture.Call call =
+        fixture.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
+    fixture.runFor(5 * MILLI);
+    Arrays.stream(fixture.group.replicas).forEach(replica -> replica.isFetchEvicted = true);
+    fixture.runFor(SECOND);
+
+    assertThat(call.failure)
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("evicted");
   }
 
   @Test

@@ -30,6 +30,10 @@ final class ScriptedReplica implements LinkListener {
 
   boolean isReachable = true;
   boolean isDenying;
+
+  /** Answers each fetch as if its session had been evicted. */
+  boolean isFetchEvicted;
+
   int connectionCount;
   Link link;
 
@@ -129,6 +133,10 @@ final class ScriptedReplica implements LinkListener {
       openSession = open;
     } else if (frame instanceof ClientFrame.DigestThreshold threshold) {
       digestThreshold = threshold.minBytes();
+    } else if (frame instanceof ClientFrame.FetchReply fetch && isFetchEvicted) {
+      send(
+          new ReplicaFrame.Reply(
+              fetch.requestId(), 0, 0, ReplicaFrame.Status.SESSION_EVICTED, List.of()));
     } else if (frame instanceof ClientFrame.FetchReply fetch) {
       group.replies.values().stream()
           .filter(reply -> reply.requestId() == fetch.requestId())
