@@ -90,9 +90,10 @@ class BatchingTest {
 
     fixture.group.commitNanos = () -> 50 * MILLI;
 
+    // At this latency the pacer's interval is 50 ms, which is 600 requests in these 30 s.
     int usualCount = fixture.group.replies.size();
-    assertThat(submitPoisson(900, 30, random)).allMatch(call -> call.latencyNanos < 140 * MILLI);
-    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(450);
+    assertThat(submitPoisson(900, 30, random)).allMatch(call -> call.latencyNanos < 102 * MILLI);
+    assertThat(fixture.group.replies.size() - usualCount).as("requests, seed=1").isLessThan(600);
 
     assertThat(fixture.submitSpaced(20, SECOND / 3))
         .allMatch(call -> call.latencyNanos < 51 * MILLI);
