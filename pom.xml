@@ -10,6 +10,7 @@
   <description>Intrusion-tolerant group messaging for power-grid control.</description>
 
   <modules>
+    <module>test-support</module>
     <module>api</module>
     <module>wormhole-api</module>
     <module>wormhole</module>
@@ -33,6 +34,7 @@
   <properties>
     <quick>false</quick>
     <integration.forks>1</integration.forks>
+    <junit.version>6.1.3</junit.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Reproducible jars give a replica image the same digest on every build. -->
@@ -114,6 +116,12 @@
         <version>${project.version}</version>
       </dependency>
       <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-test-support</artifactId>
+        <version>${project.version}</version>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
         <groupId>org.ow2.asm</groupId>
         <artifactId>asm-tree</artifactId>
         <version>9.10.1</version>
@@ -158,7 +166,7 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
-      <version>6.1.3</version>
+      <version>${junit.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>
