@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.gridcast</groupId>
   <artifactId>gridcast-parent</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Gridcast</name>
   <description>Intrusion-tolerant group messaging for power-grid control.</description>

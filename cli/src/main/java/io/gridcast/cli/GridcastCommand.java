@@ -38,7 +38,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "gridcast",
     description = "Intrusion-tolerant group messaging for power-grid control.",
-    version = "gridcast 0.1.0",
+    version = "gridcast 0.3.0",
     mixinStandardHelpOptions = true,
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT)

@@ -3,13 +3,13 @@ package io.gridcast.protocol;
 /** The size and count limits of the protocol between clients and replicas. */
 public final class Limits {
   /** The version in the first frame of every ordinary link. */
-  public static final int PROTOCOL_VERSION = 2;
+  public static final int PROTOCOL_VERSION = 3;
 
   /**
    * The version of the replicated state. Raise it whenever a replica computes another state or
    * reply from the same log and application: images that differ in it cannot share a group.
    */
-  public static final int STATE_VERSION = 3;
+  public static final int STATE_VERSION = 4;
 
   /** The largest frame on a link that has not yet said who it is. */
   public static final int MAX_HELLO_BYTES = 512;

@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Expiry;
 import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
@@ -23,7 +24,7 @@ import java.util.List;
 
 /** Applies committed entries to the replicated state. Its results depend on the log alone. */
 public final class Executor {
-  private static final int STATE_VERSION = 3;
+  private static final int STATE_VERSION = Limits.STATE_VERSION;
 
   /** Bounds the writes that wait in memory for a checkpoint. */
   private static final int MAX_UNSAVED_BYTES = 12 << 20;

@@ -12,7 +12,7 @@ record ControlFrame(
     long senderBranchId,
     ControlMessage message)
     implements Encodable {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   static ControlFrame readFrom(Decoder decoder) {
     decoder.expectVersion("control frame", VERSION);

@@ -24,7 +24,7 @@ final class Segment {
   Segment(byte[] content) {
     this.content = content;
     if (Arrays.equals(Arrays.copyOf(content, RELEASED_HEADER.length), RELEASED_HEADER)) {
-      throw StoredFormat.createUpgradeRefusal();
+      throw StoredFormat.createUpgradeRefusal(StoredFormat.RELEASED_VERSION);
     }
     for (int index = 0; index < content.length / SegmentBlock.BYTES; index++) {
       int offset = index * SegmentBlock.BYTES;

@@ -9,9 +9,10 @@ import java.util.zip.CRC32C;
 
 /** The checksum and the version with which a snapshot and each block of a segment begin. */
 final class StoredFormat {
+  /** The version of the first release. */
   static final byte RELEASED_VERSION = 2;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   private StoredFormat() {}
 
@@ -29,16 +30,16 @@ final class StoredFormat {
     if (bytes.length <= Integer.BYTES || decoder.getInt() != computeChecksum(bytes)) {
       return Optional.empty();
     }
-    if (bytes[Integer.BYTES] == RELEASED_VERSION) {
-      throw createUpgradeRefusal();
+    if (bytes[Integer.BYTES] >= RELEASED_VERSION && bytes[Integer.BYTES] < VERSION) {
+      throw createUpgradeRefusal(bytes[Integer.BYTES]);
     }
     decoder.expectVersion("cell log", VERSION);
     return Optional.of(decoder);
   }
 
-  static RefusedException createUpgradeRefusal() {
+  static RefusedException createUpgradeRefusal(int version) {
     return new RefusedException(
-        "the cell log has version=" + RELEASED_VERSION + "; convert it with `gridcast upgrade`");
+        "the cell log has version=" + version + "; convert it with `gridcast upgrade`");
   }
 
   private static int computeChecksum(byte[] bytes) {
