@@ -7,6 +7,7 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +96,39 @@ class ForeignDiskIT {
       dev.waitUntilReady();
       assertThat(gridcast.getOutput("read", "--dir", cell, "--substation", 1, "point"))
           .startsWith("2");
+    }
+  }
+
+  @Test
+  void coldStartFailsIfTwoHistoriesHaveEquallyManyDisks() throws Exception {
+    Installation gridcast = Installation.unpack(scratch);
+    Path cell = scratch.resolve("cell");
+    for (int history = 0; history < 2; history++) {
+      try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
+        dev.waitUntilReady();
+      }
+      for (HostBundle host : Deployment.openHostBundles(cell)) {
+        Files.move(host.getStateDirectory(), getLogCopy(host, history));
+      }
+    }
+    for (HostBundle host : Deployment.openHostBundles(cell).subList(0, 6)) {
+      Files.move(getLogCopy(host, host.getSlot() / 3), host.getStateDirectory());
+    }
+
+    Run waitingDev = gridcast.startCommand("dev", "--dir", cell);
+    try (waitingDev) {
+      List<HostBundle> hosts = Deployment.openHostBundles(cell);
+      Installation.waitUntil(
+          "all hosts to hear each other",
+          () ->
+              StatusCollector.collectStatus(hosts).hosts().stream()
+                  .allMatch(
+                      host ->
+                          host.status() != null
+                              && host.status().cell().log().reachableHosts().size() == 7));
+      Outcome outcome = gridcast.runCommand("cold-start", "--dir", cell, "--accept-data-loss");
+      assertThat(outcome.exitCode()).isEqualTo(2);
+      assertThat(outcome.errors()).contains("divergedHosts=[3, 4, 5]", "stop one side first");
     }
   }
 

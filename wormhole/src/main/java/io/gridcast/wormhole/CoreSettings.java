@@ -87,6 +87,11 @@ public record CoreSettings(
         : third;
   }
 
+  /** Returns for how long an order to force a cold start stays in effect. */
+  public Duration getForcedStartWindow() {
+    return electionTimeout.multipliedBy(100);
+  }
+
   /** Returns the least time between the view that names a successor and its swap. */
   public Duration getSwapDelay() {
     return Duration.ofNanos(

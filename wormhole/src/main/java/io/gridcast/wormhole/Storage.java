@@ -1,9 +1,16 @@
 package io.gridcast.wormhole;
 
+import io.gridcast.wormhole.log.StoredPosition;
 import java.util.function.Supplier;
 
 /** A wormhole's durable files. A failure is an unchecked exception, which ends the wormhole. */
 public interface Storage {
+  /** The unit in which a device fails a read. A write of a whole block repairs it. */
+  int BLOCK_BYTES = 4096;
+
+  /** {@link #read} fills each block that the device cannot read with this byte. */
+  byte UNREADABLE_BYTE = '?';
+
   /** Syncs the file and returns its content, which is empty if the file does not exist. */
   byte[] read(String name);
 
@@ -13,6 +20,21 @@ public interface Storage {
    * and a crash may lose any part of it.
    */
   void write(String name, int offset, byte[] bytes, Runnable onDurable);
+
+  /**
+   * Like {@link #write}, but also makes {@code stored} durable beside the replicas' data, after
+   * {@code bytes} and before {@code onDurable}.
+   */
+  default void writeSegment(
+      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
+    write(name, offset, bytes, onDurable);
+  }
+
+  /** Like {@link #replace}, with {@code stored} as in {@link #writeSegment}. */
+  default void replaceSegment(
+      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
+    replace(name, content, onDurable);
+  }
 
   /**
    * Replaces the file atomically in the background, then runs {@code onDurable} as a separate event

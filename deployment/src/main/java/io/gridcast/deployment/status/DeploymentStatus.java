@@ -40,7 +40,7 @@ public record DeploymentStatus(
 
   /**
    * Returns whether each replica on this machine is a running member, apart from one timely rebuild
-   * in a group, and from halted hosts beside one that runs.
+   * in a group with several local slots, and from halted hosts beside one that runs.
    */
   public boolean isReady() {
     boolean isCellRunning = hosts.stream().anyMatch(HostReport::hasCoordinator);
@@ -74,7 +74,10 @@ public record DeploymentStatus(
     return List.copyOf(alarms.values());
   }
 
-  /** With many groups on a schedule, there is no instant at which none is being rebuilt. */
+  /**
+   * With all slots of many groups on a schedule, there is no instant at which none is being
+   * rebuilt. A machine with one slot of a group waits for that slot.
+   */
   private boolean isGroupReady(GroupReport group) {
     List<Integer> haltedSlots =
         hosts.stream()
@@ -87,7 +90,12 @@ public record DeploymentStatus(
             .filter(replica -> !haltedSlots.contains(replica.committed().slot()))
             .filter(replica -> !replica.isMember() || !replica.isRunning())
             .toList();
+    long localCount =
+        group.replicas().stream().filter(replica -> replica.dataDirectory() != null).count();
     return absent.isEmpty()
-        || (groups.size() > 1 && absent.size() == 1 && absent.get(0).isRebuilding());
+        || (groups.size() > 1
+            && localCount > 1
+            && absent.size() == 1
+            && absent.get(0).isRebuilding());
   }
 }

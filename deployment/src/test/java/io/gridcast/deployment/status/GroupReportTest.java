@@ -76,6 +76,23 @@ class GroupReportTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, false", "7, true"})
+  void readinessToleratesARebuildOnlyAmongSeveralLocalSlots(int localCount, boolean expected) {
+    GroupReport remote = createReport(0, "RMMMMMM", true);
+    GroupStatus.Local running = new GroupStatus.Local(1, 0, Digest.ZERO, List.of(), 0, 0);
+
+    List<ReplicaReport> replicas = new ArrayList<>(remote.replicas());
+    for (int slot = 0; slot < localCount; slot++) {
+      replicas.set(
+          slot, new ReplicaReport(replicas.get(slot).committed(), 1L, Path.of("d"), running, null));
+    }
+    GroupReport group = new GroupReport(0, remote.committed(), true, replicas, List.of());
+
+    assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, group)).isReady())
+        .isEqualTo(expected);
+  }
+
   private static boolean isReady(GroupReport group) {
     return new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group)).isReady();
   }

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.api;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Files;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class DataFile implements Closeable {
   /** New content is synced in pieces of this size, so that other syncs do not wait behind it. */
   private static final int SYNC_STEP_BYTES = 1 << 20;
+
+  private static final int COPY_STEP_BYTES = 64 << 10;
 
   private final Path path;
 
@@ -93,9 +96,7 @@ public final class DataFile implements Closeable {
     lock.writeLock().lock();
     try {
       other.truncate(0);
-      while (other.transferFrom(source, other.size(), SYNC_STEP_BYTES) > 0) {
-        other.force(false);
-      }
+      copyDurably(source, other);
       Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
       syncDirectory(directory);
       fileKey = readAttributes().fileKey();
@@ -155,6 +156,23 @@ public final class DataFile implements Closeable {
     if (isOverwritten) {
       throw new IOException("another program has changed file=" + path);
     }
+  }
+
+  /** {@link FileChannel#transferFrom} would drop the bytes of a failed or short write silently. */
+  private static void copyDurably(ReadableByteChannel source, FileChannel target)
+      throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(COPY_STEP_BYTES);
+    long syncedBytes = 0;
+    while (source.read(buffer.clear()) >= 0) {
+      for (buffer.flip(); buffer.hasRemaining(); ) {
+        target.write(buffer);
+      }
+      if (target.position() - syncedBytes >= SYNC_STEP_BYTES) {
+        target.force(false);
+        syncedBytes = target.position();
+      }
+    }
+    target.force(false);
   }
 
   private BasicFileAttributes readAttributes() throws IOException {

@@ -15,6 +15,7 @@ import io.gridcast.wormhole.core.Command.StopCause;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.LogApplication;
 import io.gridcast.wormhole.log.LogRecord;
+import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -85,9 +86,9 @@ public final class WormholeCore {
     return log.getWatermark();
   }
 
-  /** Takes the watermark of an earlier boot. Call it before the first poll. */
-  public void restoreWatermark(Watermark watermark) {
-    log.restoreWatermark(watermark);
+  /** See {@link CellLog#restoreWatermark}. */
+  public void restoreWatermark(Watermark watermark, StoredPosition stored) {
+    log.restoreWatermark(watermark, stored);
   }
 
   /** Takes an authenticated frame from another wormhole of the cell. */

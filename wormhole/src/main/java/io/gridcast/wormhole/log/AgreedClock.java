@@ -80,7 +80,8 @@ final class AgreedClock {
         || Math.abs(offsetMicros - savedOffsetMicros) > MAX_UNSAVED_MICROS) {
       savedEpochMicros = epochMicros;
       savedOffsetMicros = offsetMicros;
-      storage.write(FILE_NAME, 0, encodeFile(), () -> {});
+      // A partial write would have to read the block, which may be unreadable.
+      storage.write(FILE_NAME, 0, Arrays.copyOf(encodeFile(), Storage.BLOCK_BYTES), () -> {});
     }
   }
 

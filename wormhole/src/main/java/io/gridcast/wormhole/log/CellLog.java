@@ -85,7 +85,7 @@ public final class CellLog {
     LogStore store = new LogStore(storage, new DiskOwner(cellId, host), 0, snapshot.position());
     store.writePromise(store.getTerm(), false);
     store.files.runWhenSynced(() -> {});
-    store.files.startSync();
+    store.files.startSync(StoredPosition.NONE);
   }
 
   /** Returns the history of the last applied record. */
@@ -116,9 +116,10 @@ public final class CellLog {
     return node.watermark;
   }
 
-  /** Takes the watermark of an earlier boot. Call it before the first poll. */
-  public void restoreWatermark(Watermark watermark) {
+  /** Takes the positions that an earlier boot recorded. Call it before the first poll. */
+  public void restoreWatermark(Watermark watermark, StoredPosition stored) {
     node.watermark = watermark;
+    node.earlierStored = stored;
   }
 
   /** Returns why this wormhole halted, or an empty string. */

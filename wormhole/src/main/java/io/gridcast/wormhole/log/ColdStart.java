@@ -4,10 +4,11 @@ import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Probe;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** Decides whether one host may form a term from its own log, without a quorum of voters. */
 final class ColdStart {
@@ -19,21 +20,31 @@ final class ColdStart {
   /** Whether another host can form a term, and precedes this one by its log or else its index. */
   boolean hasPreferredCandidate;
 
-  private final Collection<Probe> probes;
+  private final int localHost;
+  private final LogPosition last;
+  private final Map<Integer, Probe> probes;
   private final List<Integer> lostDiskHosts = new ArrayList<>();
   private final List<Integer> newerLogHosts = new ArrayList<>();
   private final List<Integer> divergedHosts = new ArrayList<>();
   private final List<Integer> haltedHosts = new ArrayList<>();
 
   /** Their replicas hold commits that no participant's log does, and a start would erase them. */
-  private final List<Integer> newerReplicaHosts = new ArrayList<>();
+  private final Set<Integer> newerReplicaHosts = new TreeSet<>();
+
+  /** They had synced records that no participant's log holds, and that may have committed. */
+  private final List<Integer> rolledBackHosts = new ArrayList<>();
+
+  /** Unlike {@code lostDiskHosts}, it includes the hosts that do not participate. */
+  private final Set<Integer> emptyDiskHosts = new TreeSet<>();
 
   private int replacedCount;
   private int logCount;
 
   /** {@code probes} includes that of {@code localHost}, whose log ends at {@code last}. */
   ColdStart(int localHost, LogPosition last, Map<Integer, Probe> probes) {
-    this.probes = probes.values();
+    this.localHost = localHost;
+    this.last = last;
+    this.probes = probes;
     probes.forEach(
         (host, probe) -> {
           boolean covered = last.covers(probe.last());
@@ -42,6 +53,9 @@ final class ColdStart {
               probe.coldCandidate()
                   && !probe.halted()
                   && (covered == covering ? host < localHost : covering);
+          if (probe.diskEmpty()) {
+            emptyDiskHosts.add(host);
+          }
           if (!covered && last.replaces(probe.last().getHistoryId())) {
             replacedCount++; // An operator gave up what this host has in excess.
           } else if (probe.halted()) {
@@ -54,12 +68,24 @@ final class ColdStart {
             if (probe.watermark().isBeyond(last)) {
               newerReplicaHosts.add(host);
             }
+            if (probe.earlierStored().isBeyond(last)) {
+              rolledBackHosts.add(host);
+            }
             logCount += probe.last().index() > 0 ? 1 : 0;
             if (probe.diskEmpty() || (probe.last().index() == 0 && last.wasSyncedBy(host))) {
               lostDiskHosts.add(host);
+              emptyDiskHosts.add(host);
             }
           }
         });
+    // A committed record was synced by a quorum, which overlaps any quorum of complete logs.
+    long completeCount =
+        participants.stream()
+            .filter(host -> !lostDiskHosts.contains(host) && !rolledBackHosts.contains(host))
+            .count();
+    if (completeCount < Thresholds.QUORUM) {
+      newerReplicaHosts.addAll(rolledBackHosts);
+    }
   }
 
   /**
@@ -71,8 +97,8 @@ final class ColdStart {
     int intactCount = participants.size() - lostDiskHosts.size();
     int lostCount = lostDiskHosts.size() + divergedHosts.size() + haltedHosts.size();
     if (participants.size() < Thresholds.QUORUM
-        || probes.stream().filter(Probe::voter).count() >= Thresholds.QUORUM
-        || probes.stream().anyMatch(Probe::hasCoordinator)) {
+        || probes.values().stream().filter(Probe::voter).count() >= Thresholds.QUORUM
+        || probes.values().stream().anyMatch(Probe::hasCoordinator)) {
       return Optional.empty();
     } else if (newerReplicaHosts.isEmpty()
         && intactCount + lostCount + replacedCount == Thresholds.SLOT_COUNT
@@ -83,7 +109,7 @@ final class ColdStart {
         && timeoutElapsed
         && intactCount >= Thresholds.SLOT_COUNT - 1) {
       return Optional.of(Event.COLD_START_SIX_HOSTS);
-    } else if (probes.stream().anyMatch(Probe::forced)
+    } else if (probes.values().stream().anyMatch(Probe::forced)
         && newerLogHosts.isEmpty()
         && (divergedHosts.isEmpty() || divergedHosts.size() < logCount)) {
       return Optional.of(Event.COLD_START_FORCED);
@@ -91,9 +117,18 @@ final class ColdStart {
     return Optional.empty();
   }
 
+  /**
+   * The host with the best log decides, so every host names the disks that keep that one waiting.
+   */
   @Override
   public String toString() {
+    LogPosition bestLast =
+        probes.values().stream()
+            .filter(probe -> !probe.halted())
+            .map(Probe::last)
+            .reduce(last, (best, other) -> other.covers(best) ? other : best);
+    ColdStart best = new ColdStart(localHost, bestLast, probes);
     return "lostDiskHosts=%s newerLogHosts=%s divergedHosts=%s newerReplicaHosts=%s"
-        .formatted(lostDiskHosts, newerLogHosts, divergedHosts, newerReplicaHosts);
+        .formatted(best.emptyDiskHosts, newerLogHosts, divergedHosts, best.newerReplicaHosts);
   }
 }

@@ -19,6 +19,7 @@ sealed interface ControlMessage extends Encodable {
    *
    * @param coldCandidate whether a rule lets the sender form a term
    * @param heardHostMask bit i is set if the sender has a recent probe from host i
+   * @param earlierStored what the sender had synced before its log was rolled back, if it was
    */
   record Probe(
       long wallMicros,
@@ -33,6 +34,7 @@ sealed interface ControlMessage extends Encodable {
       boolean halted,
       int heardHostMask,
       Watermark watermark,
+      StoredPosition earlierStored,
       LogPosition last)
       implements ControlMessage {
     @Override
@@ -41,7 +43,7 @@ sealed interface ControlMessage extends Encodable {
       encoder.putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
-      encoder.putByte(heardHostMask).put(watermark).put(last);
+      encoder.putByte(heardHostMask).put(watermark).put(earlierStored).put(last);
     }
   }
 
@@ -187,6 +189,7 @@ sealed interface ControlMessage extends Encodable {
               decoder.getBoolean(),
               decoder.getByte(),
               Watermark.readFrom(decoder),
+              StoredPosition.readFrom(decoder),
               LogPosition.readFrom(decoder));
       case 1 ->
           new VoteRequest(

@@ -75,7 +75,7 @@ final class Election {
   }
 
   void forceColdStart(long nowNanos) {
-    forcedUntilNanos = nowNanos + 10 * node.probeNanos;
+    forcedUntilNanos = nowNanos + node.settings.getForcedStartWindow().toNanos();
   }
 
   Probe createProbe(long nowNanos) {
@@ -92,6 +92,7 @@ final class Election {
         !node.forkEvidence.isEmpty(),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
         node.watermark,
+        node.earlierStored,
         node.store.getLast());
   }
 

@@ -56,6 +56,9 @@ final class LogNode {
 
   volatile Watermark watermark = Watermark.NONE;
 
+  /** What an earlier boot had synced, until this boot's log reaches it or this boot votes. */
+  StoredPosition earlierStored = StoredPosition.NONE;
+
   /** Why this wormhole halted, in this boot or an earlier one, or empty. */
   String forkEvidence;
 
@@ -156,7 +159,14 @@ final class LogNode {
   }
 
   void startSync(long nowNanos) {
-    if (store.files.startSync()) {
+    LogPosition last = store.getLast();
+    if (voter || !earlierStored.isBeyond(last)) {
+      earlierStored = StoredPosition.NONE;
+    }
+    if (store.files.startSync(
+        earlierStored.index() > 0
+            ? earlierStored
+            : new StoredPosition(last.getHistoryId(), last.term(), last.index()))) {
       syncStartNanos = nowNanos;
       syncEndNanos = Long.MAX_VALUE;
       store.files.runWhenSynced(

@@ -1,8 +1,10 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.Storage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What one segment file holds at the start of a boot. */
 final class Segment {
@@ -31,10 +33,17 @@ final class Segment {
       SegmentBlock.readAt(content, offset).ifPresent(block -> addBlock(block, offset));
     }
     damaged |= !blocks.isEmpty() && blocks.get(blocks.size() - 1).fileSize() > content.length;
+    damaged |= isUnreadable(getSize()); // It may hold a last write that was confirmed.
   }
 
   int getSize() {
     return blocks.size() * SegmentBlock.BYTES;
+  }
+
+  private boolean isUnreadable(int offset) {
+    return offset + SegmentBlock.BYTES <= content.length
+        && IntStream.range(offset, offset + SegmentBlock.BYTES)
+            .allMatch(index -> content[index] == Storage.UNREADABLE_BYTE);
   }
 
   private void addBlock(SegmentBlock block, int offset) {

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.wormhole.Storage;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -14,7 +15,7 @@ import java.util.Optional;
  */
 record SegmentBlock(DiskOwner owner, long generation, int syncedSize, int fileSize, byte[] items) {
   /** The unit in which a power failure destroys what is being written. */
-  static final int BYTES = 4096;
+  static final int BYTES = Storage.BLOCK_BYTES;
 
   private static final int COPY_BYTES = BYTES / 2;
 

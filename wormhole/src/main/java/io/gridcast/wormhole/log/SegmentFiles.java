@@ -62,6 +62,7 @@ final class SegmentFiles {
                 .map(Decoder::getCounter)
                 .orElse(0L)
             > newer.generation;
+    newer.damaged |= older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
     recovered = newer;
     return List.of(older, newer);
   }
@@ -104,13 +105,14 @@ final class SegmentFiles {
    * Starts a write unless one is in progress, so that one sync serves all items that waited.
    * Nothing is written until a callback needs it, so a refused host leaves its files unchanged.
    *
+   * @param stored the position that is durable after this write
    * @return whether a write began
    */
-  boolean startSync() {
+  boolean startSync(StoredPosition stored) {
     if (writing || unwrittenCallbacks.isEmpty()) {
       return false;
     }
-    submitWrite();
+    submitWrite(stored);
     return true;
   }
 
@@ -122,7 +124,7 @@ final class SegmentFiles {
    * The first write copies the segment to a new file. After a failed sync the page cache shows
    * blocks that no later sync stores, and writing them again in place could tear them.
    */
-  private void submitWrite() {
+  private void submitWrite(StoredPosition stored) {
     int startOffset = recovered == null ? size : 0;
     byte[] bytes = encodeBlocks(startOffset);
     List<Runnable> callbacks = unwrittenCallbacks;
@@ -138,11 +140,11 @@ final class SegmentFiles {
           callbacks.forEach(Runnable::run);
         };
     if (recovered == null) {
-      storage.write(NAMES.get(fileIndex), startOffset, bytes, onDurable);
+      storage.writeSegment(NAMES.get(fileIndex), startOffset, bytes, stored, onDurable);
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
-      storage.replace(NAMES.get(fileIndex), bytes, onDurable);
+      storage.replaceSegment(NAMES.get(fileIndex), bytes, stored, onDurable);
     }
   }
 

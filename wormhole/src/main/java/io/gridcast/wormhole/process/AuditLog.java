@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,15 @@ final class AuditLog {
 
   /** Cuts off a line that a power failure left incomplete. */
   private static @Nullable AuditEvent recoverLastEvent(Path path) throws IOException {
-    String text = Files.readString(path, StandardCharsets.ISO_8859_1);
+    String text;
+    try {
+      text = Files.readString(path, StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      Path keptPath = Path.of(path + ".unreadable");
+      System.err.println("wormhole: moving file=" + path + " to " + keptPath + ": " + e);
+      Files.move(path, keptPath, StandardCopyOption.ATOMIC_MOVE);
+      return null;
+    }
     int endIndex = text.lastIndexOf('\n');
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
       channel.truncate(endIndex + 1L);

@@ -30,6 +30,7 @@ final class ControlChannel {
   private final DatagramChannel channel;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(2 * WormholePorts.MAX_FRAME_BYTES);
   private final TokenBucket[] challengeBudgets = new TokenBucket[Thresholds.SLOT_COUNT];
+  private final SilentPeerLimiter limiter = new SilentPeerLimiter(BootClock.getNanos());
   private long sentBytes;
   private long receivedBytes;
   private long sentFrameCount;
@@ -64,7 +65,8 @@ final class ControlChannel {
   }
 
   void sendFrame(int host, byte[] frame) {
-    if (!filter.allows(host)) {
+    long nowNanos = BootClock.getNanos();
+    if (!filter.allows(host) || !limiter.tryAdmitFrame(host, nowNanos)) {
       return;
     }
     int byteCount;
@@ -76,7 +78,6 @@ final class ControlChannel {
     } catch (IOException e) {
       return; // An unreachable network is a lost frame, which the protocol repairs.
     }
-    long nowNanos = BootClock.getNanos();
     if (nowNanos - secondStartNanos >= SECOND_NANOS) {
       secondStartNanos = nowNanos;
       secondStartBytes = sentBytes;
@@ -104,6 +105,9 @@ final class ControlChannel {
       buffer.get(datagram);
       receivedBytes += datagram.length;
       FrameAuthenticator.Opened opened = authenticator.openDatagram(datagram);
+      if (opened != null) {
+        limiter.recordDatagram(opened.sender(), BootClock.getNanos());
+      }
       if (opened == null || !opened.fresh()) {
         rejectedFrameCount++;
         if (opened != null && challengeBudgets[opened.sender()].tryTake(1, BootClock.getNanos())) {

@@ -3,24 +3,32 @@ package io.gridcast.wormhole.process;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.api.DataFileWatcher;
+import io.gridcast.wormhole.log.StoredPosition;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The data directory, which one process at a time may open. */
 final class FileStorage implements Storage, AutoCloseable {
   final DataFileWatcher watcher =
       new DataFileWatcher(line -> System.err.println("wormhole: " + line));
+
+  /** Makes a position durable, on the thread that has just synced the segment. */
+  volatile Consumer<StoredPosition> storedPositionWriter = stored -> {};
 
   private final Path directory;
   private final BiConsumer<Runnable, Runnable> logWriter;
@@ -55,25 +63,26 @@ final class FileStorage implements Storage, AutoCloseable {
       return new byte[0];
     }
     try {
-      getFile(name)
-          .getChannel()
-          .force(false); // An earlier boot may have left the content in the page cache only.
-      return Files.readAllBytes(path);
+      FileChannel channel = getFile(name).getChannel();
+      channel.force(false); // An earlier boot may have left the content in the page cache only.
+      return readBlocks(channel, path);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read file=" + path, e);
+      throw new UncheckedIOException("cannot read file=" + path + ": " + e, e);
     }
   }
 
   @Override
   public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
+    logWriter.accept(() -> writeFile(name, offset, bytes), onDurable);
+  }
+
+  @Override
+  public void writeSegment(
+      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
     logWriter.accept(
         () -> {
-          try {
-            getFile(name)
-                .applyChange(channel -> writeDurably(channel, ByteBuffer.wrap(bytes), offset));
-          } catch (IOException e) {
-            throw new UncheckedIOException("cannot write file=" + directory.resolve(name), e);
-          }
+          writeFile(name, offset, bytes);
+          storedPositionWriter.accept(stored);
         },
         onDurable);
   }
@@ -85,14 +94,16 @@ final class FileStorage implements Storage, AutoCloseable {
 
   @Override
   public void replace(String name, Supplier<byte[]> content, Runnable onDurable) {
+    snapshotWriter.accept(() -> replaceFile(name, content.get()), onDurable);
+  }
+
+  @Override
+  public void replaceSegment(
+      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
     snapshotWriter.accept(
         () -> {
-          try {
-            getFile(name)
-                .replaceContent(Channels.newChannel(new ByteArrayInputStream(content.get())));
-          } catch (IOException e) {
-            throw new UncheckedIOException("cannot replace file=" + directory.resolve(name), e);
-          }
+          replaceFile(name, content);
+          storedPositionWriter.accept(stored);
         },
         onDurable);
   }
@@ -105,6 +116,44 @@ final class FileStorage implements Storage, AutoCloseable {
     lockChannel.close();
   }
 
+  /** Reads each block separately, so that a bad sector costs only its own block. */
+  static byte[] readBlocks(SeekableByteChannel channel, Path path) throws IOException {
+    byte[] content = new byte[Math.toIntExact(channel.size())];
+    for (int offset = 0; offset < content.length; offset += BLOCK_BYTES) {
+      ByteBuffer block =
+          ByteBuffer.wrap(content, offset, Math.min(BLOCK_BYTES, content.length - offset));
+      try {
+        while (block.hasRemaining()) {
+          if (channel.position(block.position()).read(block) < 0) {
+            throw new EOFException("the file was truncated");
+          }
+        }
+      } catch (IOException e) {
+        System.err.println(
+            "wormhole: unreadable block in file=" + path + " at offset=" + offset + ": " + e);
+        Arrays.fill(content, offset, block.limit(), UNREADABLE_BYTE);
+      }
+    }
+    return content;
+  }
+
+  private void writeFile(String name, int offset, byte[] bytes) {
+    try {
+      getFile(name).applyChange(channel -> writeDurably(channel, ByteBuffer.wrap(bytes), offset));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write file=" + directory.resolve(name) + ": " + e, e);
+    }
+  }
+
+  private void replaceFile(String name, byte[] content) {
+    try {
+      getFile(name).replaceContent(Channels.newChannel(new ByteArrayInputStream(content)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot replace file=" + directory.resolve(name) + ": " + e, e);
+    }
+  }
+
   private synchronized DataFile getFile(String name) throws IOException {
     DataFile file = files.get(name);
     if (file == null) {
@@ -115,8 +164,7 @@ final class FileStorage implements Storage, AutoCloseable {
     return file;
   }
 
-  private static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset)
-      throws IOException {
+  static void writeDurably(FileChannel channel, ByteBuffer buffer, long offset) throws IOException {
     while (buffer.hasRemaining()) {
       channel.write(buffer, offset + buffer.position());
     }

@@ -4,13 +4,11 @@ import io.gridcast.wormhole.api.DataFile;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +19,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ReplicaDirectories {
   private static final long MIN_FREE_BYTES = 16 << 20;
 
+  final FlushFile flushFile;
+
   private final WormholeConfig config;
   private final Executor eraser;
 
   private final Path trashDirectory;
-  private final FileChannel flushFile;
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
@@ -36,20 +35,7 @@ final class ReplicaDirectories {
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
       startErasure(path);
     }
-    flushFile =
-        FileChannel.open(
-            config.replicasDirectory().resolve("flush"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
-  }
-
-  /** Replicas rely on this only where their host has checked that it flushes the whole device. */
-  void flushDevice() {
-    try {
-      flushFile.force(false);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot flush directory=" + config.replicasDirectory(), e);
-    }
+    flushFile = new FlushFile(config.replicasDirectory().resolve("flush"), Duration.ofHours(1));
   }
 
   /** Marks the directory, which may be a disk of its own. Returns why it is not this cell's. */

@@ -146,7 +146,7 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void flushReplicaDevice(Runnable onFlushed) {
-    loop.submitSync(supervisor.directories::flushDevice, onFlushed);
+    loop.submitSync(supervisor.directories.flushFile::flushDevice, onFlushed);
   }
 
   @Override

@@ -1,27 +1,34 @@
 package io.gridcast.wormhole.process;
 
 import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.log.StoredPosition;
 import io.gridcast.wormhole.log.Watermark;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Keeps the watermark with the replicas' data, where a restore of the cell log leaves it. */
+/**
+ * Keeps the watermark and the stored position with the replicas' data, where a restore of the cell
+ * log leaves them.
+ */
 final class WatermarkFile {
   private static final int VERSION = 1;
+  private static final int STORED_POSITION_OFFSET = 512;
   private static final long WRITE_INTERVAL_MILLIS = 200;
 
   private final Path file;
@@ -31,17 +38,17 @@ final class WatermarkFile {
     file = config.replicasDirectory().resolve("watermark");
   }
 
-  /** A missing or damaged file proves nothing about the cell log. */
   Watermark readWatermark() throws IOException {
-    try {
-      byte[] bytes = Files.readAllBytes(file);
-      Decoder decoder = new Decoder(bytes);
-      decoder.expectVersion("watermark", VERSION);
-      Watermark watermark = Watermark.readFrom(decoder);
-      return Arrays.equals(bytes, encodeFile(watermark)) ? watermark : Watermark.NONE;
-    } catch (NoSuchFileException | MalformedDataException e) {
-      return Watermark.NONE;
-    }
+    return readRecord(0, Watermark::readFrom, Watermark.NONE);
+  }
+
+  StoredPosition readStoredPosition() throws IOException {
+    return readRecord(STORED_POSITION_OFFSET, StoredPosition::readFrom, StoredPosition.NONE);
+  }
+
+  /** Returns when {@code stored} is durable, or its write has failed. */
+  void writeStoredPosition(StoredPosition stored) {
+    tryWriteRecord(STORED_POSITION_OFFSET, stored);
   }
 
   void deleteFile() throws IOException {
@@ -58,18 +65,44 @@ final class WatermarkFile {
 
   private synchronized void writeWatermark(Supplier<Watermark> source) {
     Watermark watermark = source.get();
-    try {
-      if (!watermark.equals(written)) {
-        Files.write(file, encodeFile(watermark), CREATE, WRITE, DSYNC);
-        written = watermark;
-      }
-    } catch (IOException e) {
-      written = Watermark.NONE; // It is retried. A full or lost disk has an alarm of its own.
+    if (!watermark.equals(written)) {
+      written = tryWriteRecord(0, watermark) ? watermark : Watermark.NONE;
     }
   }
 
-  private static byte[] encodeFile(Watermark watermark) {
-    Digest checksum = Digest.compute(watermark.encode());
-    return new Encoder(64).putByte(VERSION).put(watermark).put(checksum).toBytes();
+  /** A missing, unreadable or damaged file proves nothing about the cell log. */
+  private <T extends Encodable> T readRecord(int offset, Function<Decoder, T> reader, T absent)
+      throws IOException {
+    byte[] content;
+    try {
+      content = Files.readAllBytes(file);
+    } catch (NoSuchFileException e) {
+      return absent;
+    } catch (IOException e) {
+      System.err.println("wormhole: deleting the unreadable file=" + file + ": " + e);
+      deleteFile(); // A write to a part of its block would fail as well.
+      return absent;
+    }
+    try {
+      Decoder decoder = new Decoder(content);
+      decoder.getFixedBytes(offset);
+      decoder.expectVersion("watermark", VERSION);
+      T value = reader.apply(decoder);
+      return Digest.readFrom(decoder).equals(Digest.compute(value.encode())) ? value : absent;
+    } catch (MalformedDataException e) {
+      return absent;
+    }
+  }
+
+  /** A later write repeats a failed one. A full or lost disk has an alarm of its own. */
+  private boolean tryWriteRecord(int offset, Encodable value) {
+    Digest checksum = Digest.compute(value.encode());
+    byte[] bytes = new Encoder(64).putByte(VERSION).put(value).put(checksum).toBytes();
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      FileStorage.writeDurably(channel, ByteBuffer.wrap(bytes), offset);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 }

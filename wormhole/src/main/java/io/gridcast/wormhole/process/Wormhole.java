@@ -80,7 +80,8 @@ public final class Wormhole {
     }
     if (!core.getStatus().log().halted()) {
       WatermarkFile watermarkFile = new WatermarkFile(config);
-      core.restoreWatermark(watermarkFile.readWatermark());
+      core.restoreWatermark(watermarkFile.readWatermark(), watermarkFile.readStoredPosition());
+      storage.storedPositionWriter = watermarkFile::writeStoredPosition;
       watermarkFile.startWriting(core::getWatermark);
     }
   }
@@ -113,6 +114,7 @@ public final class Wormhole {
     EventLoop.createThread("admin", new AdminServer(config.getAdminSocket(), this::handleRequest))
         .start();
     EventLoop.createThread("data-files", storage.watcher).start();
+    EventLoop.createThread("flush-file", supervisor.directories.flushFile).start();
     channel.startReceiving(loop, core);
     loop.run(
         () -> {

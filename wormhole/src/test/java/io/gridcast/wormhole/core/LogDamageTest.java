@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.log.CellLog;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Torn writes lose nothing that was synced, and other damage makes a disk count as lost. */
@@ -114,6 +116,93 @@ class LogDamageTest {
     SimulatedHost host = startCellWithLargeSegments().hosts.get(0);
     host.storage.setContent("segment-0", HexFormat.of().parseHex("00000009020000000000000000"));
     assertThatThrownBy(host::start).hasMessageContaining("gridcast upgrade");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "6, true", "4, true", "3, true"})
+  void waitsOnlyIfEveryLogLacksACommitAfterARestore(int restoredCount, boolean expectedToStart) {
+    SimulatedCell cell = startCellWithLargeSegments();
+    List<MemoryStorage> copies =
+        cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
+    cell.runTraffic(0, 5);
+    long committedIndex = cell.getGroup(0).lastIndex();
+    for (SimulatedHost host : cell.hosts.subList(0, restoredCount)) {
+      copies.get(host.index).storedPosition = host.storage.storedPosition;
+      host.storage = copies.get(host.index);
+    }
+    cell.restartOnly(0, 7);
+    cell.runFor(35_000);
+
+    assertThat(cell.findCoordinator().isPresent()).isEqualTo(expectedToStart);
+    if (expectedToStart) {
+      assertThat(cell.getGroup(0).lastIndex() - 3 * 7).isGreaterThanOrEqualTo(committedIndex);
+    } else {
+      assertThat(describeColdStart(cell, 0)).contains("newerReplicaHosts=[0, 1, 2, 3, 4, 5, 6]");
+      cell.entries.clear();
+      cell.hosts.get(0).core.forceColdStart();
+      cell.waitUntil(3000, cell::isComplete);
+      cell.restartOnly(0, 7);
+      cell.startAllHosts();
+    }
+  }
+
+  @Test
+  void waitsIfTheLastWriteOfACommitIsDestroyedOnEveryHostThatHadIt() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.linkFilter = (sender, receiver) -> sender < 4 && receiver < 4;
+    cell.runTraffic(0, 5);
+    assertThat(cell.countBatches(0)).isOne();
+    cell.hosts.subList(0, 4).forEach(host -> fillLastWrite(host, (byte) 0));
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.restartOnly(0, 7);
+    cell.runFor(35_000);
+
+    assertThat(describeColdStart(cell, 6)).contains("newerReplicaHosts=[0, 1, 2, 3]");
+    assertThat(cell.findCoordinator()).isEmpty();
+  }
+
+  @Test
+  void unreadableLastWriteCountsAsLostDiskUntilTheHostHasCaughtUp() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.runTraffic(0, 100);
+    cell.hosts.subList(5, 7).forEach(host -> fillLastWrite(host, Storage.UNREADABLE_BYTE));
+    cell.restartOnly(0, 7);
+    assertThat(cell.hosts.subList(5, 7)).allMatch(host -> host.getLogStatus().diskEmpty());
+    cell.startAllHosts();
+    assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().diskEmpty());
+  }
+
+  @Test
+  void everyHostListsAllDamagedDisks() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    cell.runTraffic(0, 200);
+    for (SimulatedHost host : cell.hosts.subList(0, 3)) {
+      int offset = (5 + 5 * host.index) * BLOCK_BYTES;
+      host.storage.setContent("segment-0", zeroBlock(host.storage.read("segment-0"), offset));
+    }
+    cell.restartOnly(0, 7);
+    cell.runFor(1000);
+
+    assertThat(cell.hosts)
+        .allSatisfy(
+            host ->
+                assertThat(describeColdStart(cell, host.index))
+                    .contains("lostDiskHosts=[0, 1, 2]"));
+  }
+
+  private static String describeColdStart(SimulatedCell cell, int host) {
+    return cell.hosts.get(host).core.getStatus().diagnostics().coldStart();
+  }
+
+  private static void fillLastWrite(SimulatedHost host, byte value) {
+    byte[] content = host.storage.read("segment-0");
+    int lastOffset = content.length - 1;
+    while (content[lastOffset] == 0) {
+      lastOffset--;
+    }
+    int blockOffset = lastOffset / BLOCK_BYTES * BLOCK_BYTES;
+    Arrays.fill(content, blockOffset, blockOffset + BLOCK_BYTES, value);
+    host.storage.setContent("segment-0", content);
   }
 
   private static SimulatedCell startCellWithLargeSegments() {

@@ -16,6 +16,7 @@ import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.Genesis;
+import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +71,7 @@ final class SimulatedHost implements WormholePorts {
   void start() {
     storage.setBackground(task -> scheduleEvent(syncNanos, task));
     core = new WormholeCore(settings, cell.cellId, this, storage);
+    core.restoreWatermark(Watermark.NONE, storage.storedPosition);
     pollAtNanos = Long.MAX_VALUE;
     scheduleEvent(0, () -> {});
   }

@@ -1,0 +1,110 @@
+package io.gridcast.wormhole.process;
+
+import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.log.CellLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The wormhole's files and control socket under faults of a disk or of other hosts. */
+class HostFaultTest {
+  private ProcessCell cell;
+
+  @BeforeEach
+  void createCell(@TempDir Path root) throws IOException {
+    cell = new ProcessCell(root, List.of(0), List.of("/bin/sh", "-c", "exec sleep 600"));
+  }
+
+  @AfterEach
+  void stopCell() {
+    cell.close();
+  }
+
+  /** A read at offset 0 of {@code /proc/self/mem} fails with EIO. */
+  @Test
+  void startsDespiteAnUnreadableWatermarkAndAuditLog() throws Exception {
+    WormholeConfig config = cell.configs.get(0);
+    for (Path file : List.of(getWatermarkFile(config), config.getAuditFile())) {
+      Files.createDirectories(file.getParent());
+      Files.createSymbolicLink(file, Path.of("/proc/self/mem"));
+    }
+    cell.startHost(0, ProcessCell.getJavaCommand(WormholeMain.class));
+
+    waitUntil(() -> !cell.processes[0].isAlive() || cell.getClient(0).getStatus().host() == 0);
+    assertThat(cell.processes[0].isAlive()).isTrue();
+  }
+
+  @Test
+  void sendsFewFramesToSilentHosts() throws Exception {
+    long startNanos = BootClock.getNanos();
+    ControlChannel channel = new ControlChannel(cell.configs.get(0), new byte[32], host -> true);
+    for (int count = 0; count < 10_000; count++) {
+      channel.sendFrame(1, new byte[1000]);
+    }
+    long elapsedMillis = (BootClock.getNanos() - startNanos) / 1_000_000;
+
+    assertThat(channel.getStatus().sentFrameCount()).isBetween(1L, 5 + elapsedMillis / 100);
+  }
+
+  @Test
+  void recognizesRestoredLogsWithoutThePeriodicWatermark() throws Exception {
+    startAllHosts();
+    waitUntil(() -> cell.getClient(0).getStatus().cell().log().commitIndex() > 0);
+    cell.close();
+    copySegments("", ".copy");
+    startAllHosts();
+    waitUntil(() -> cell.getClient(0).getStatus().cell().log().commitIndex() > 0);
+    cell.close();
+    copySegments(".copy", "");
+    for (WormholeConfig config : cell.configs) {
+      byte[] content = Files.readAllBytes(getWatermarkFile(config));
+      content[0] = 0; // The version of the record that is written every 200 ms.
+      Files.write(getWatermarkFile(config), content);
+    }
+    startAllHosts();
+
+    waitUntil(
+        () ->
+            cell.getClient(0).getStatus().cell().log().coordinatorHost() >= 0
+                || (cell.getClient(0).getStatus().cell().log().reachableHosts().size() == 7
+                    && describeColdStart().matches(".*newerReplicaHosts=\\[\\d.*")));
+    assertThat(cell.getClient(0).getStatus().cell().log().coordinatorHost()).isNegative();
+  }
+
+  private String describeColdStart() throws IOException {
+    return cell.getClient(0).getStatus().cell().diagnostics().coldStart();
+  }
+
+  private void startAllHosts() throws IOException {
+    for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
+      cell.startHost(host, ProcessCell.getJavaCommand(WormholeMain.class));
+    }
+  }
+
+  private void copySegments(String sourceSuffix, String targetSuffix) throws IOException {
+    for (WormholeConfig config : cell.configs) {
+      for (String name : CellLog.FILE_NAMES) {
+        Path source = config.dataDirectory().resolve(name + sourceSuffix);
+        Path target = config.dataDirectory().resolve(name + targetSuffix);
+        Files.deleteIfExists(target);
+        if (Files.exists(source)) {
+          Files.copy(source, target);
+        }
+      }
+    }
+  }
+
+  private static Path getWatermarkFile(WormholeConfig config) {
+    return config.replicasDirectory().resolve("watermark");
+  }
+}

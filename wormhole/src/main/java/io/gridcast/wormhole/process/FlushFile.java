@@ -1,0 +1,70 @@
+package io.gridcast.wormhole.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * The empty file whose sync flushes the replicas' device. ext4 compares the 32-bit id of the file's
+ * last transaction with the journal's, and sends no flush once it is 2^31 commits old. So the file
+ * is created again at each start, and periodically by {@link #run}.
+ */
+final class FlushFile implements Runnable {
+  private final Path path;
+  private final Duration renewalInterval;
+  private FileChannel channel;
+
+  FlushFile(Path path, Duration renewalInterval) throws IOException {
+    this.path = path;
+    this.renewalInterval = renewalInterval;
+    channel = createFile(path);
+  }
+
+  /** Replicas rely on this only where their host has checked that it flushes the whole device. */
+  synchronized void flushDevice() {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot flush the device of file=" + path, e);
+    }
+  }
+
+  /** Renews the file until the thread is interrupted. */
+  @Override
+  public void run() {
+    LockSupport.parkNanos(renewalInterval.toNanos());
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        replaceChannel(createFile(path)).close();
+      } catch (IOException e) { // The open file stays valid for far more than one interval.
+        System.err.println("wormhole: cannot renew file=" + path + ": " + e);
+      }
+      LockSupport.parkNanos(renewalInterval.toNanos());
+    }
+  }
+
+  private synchronized FileChannel replaceChannel(FileChannel renewed) {
+    FileChannel previous = channel;
+    channel = renewed;
+    return previous;
+  }
+
+  /** Commits the creation, so that no flush waits for the file system's journal. */
+  private static FileChannel createFile(Path path) throws IOException {
+    Files.deleteIfExists(path);
+    FileChannel created =
+        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    try {
+      created.force(true);
+      return created;
+    } catch (IOException e) {
+      created.close();
+      throw e;
+    }
+  }
+}

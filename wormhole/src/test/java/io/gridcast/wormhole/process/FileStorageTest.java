@@ -1,0 +1,109 @@
+package io.gridcast.wormhole.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.log.StoredPosition;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.channels.SeekableByteChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileStorageTest {
+  private static final int CONTENT_BYTES = 3 * Storage.BLOCK_BYTES;
+
+  @TempDir Path directory;
+
+  /** Replaces the file "snapshot" in the directory {@code args[0]}. */
+  public static void main(String[] args) throws IOException {
+    try (FileStorage storage = openStorage(Path.of(args[0]))) {
+      storage.replace("snapshot", new byte[CONTENT_BYTES], () -> {});
+    }
+  }
+
+  /** At its file size limit a process gets a short or failed write, as on a full disk. */
+  @ParameterizedTest
+  @ValueSource(ints = {8192, 10_000})
+  void failedWriteKeepsTheReplacedFile(int limitBytes) throws Exception {
+    Path file = Files.writeString(directory.resolve("snapshot"), "previous");
+    Process process =
+        new ProcessBuilder(
+                "prlimit",
+                "--fsize=" + limitBytes,
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:-UsePerfData",
+                "-cp",
+                System.getProperty("java.class.path"),
+                FileStorageTest.class.getName(),
+                directory.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+        .contains("cannot replace file=");
+    assertThat(process.waitFor()).isOne();
+    assertThat(file).hasContent("previous");
+  }
+
+  @Test
+  void readMarksOnlyTheUnreadableBlock() throws IOException {
+    byte[] expected = new byte[CONTENT_BYTES + 1];
+    Arrays.fill(expected, (byte) 1);
+    Path file = Files.write(directory.resolve("segment-0"), expected);
+    Arrays.fill(expected, Storage.BLOCK_BYTES, 2 * Storage.BLOCK_BYTES, Storage.UNREADABLE_BYTE);
+
+    try (SeekableByteChannel channel = Files.newByteChannel(file)) {
+      assertThat(FileStorage.readBlocks(failSecondBlock(channel), file)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void recordsStoredPositionAfterTheSegmentAndBeforeTheCallback() throws IOException {
+    List<String> events = new ArrayList<>();
+    try (FileStorage storage = openStorage(directory)) {
+      storage.storedPositionWriter =
+          stored -> events.add(stored.index() + " after bytes=" + storage.read("segment-0").length);
+      HistoryId history = new HistoryId(1);
+      Runnable onDurable = () -> events.add("durable");
+      storage.replaceSegment(
+          "segment-0", new byte[3], new StoredPosition(history, 1, 1), onDurable);
+      storage.writeSegment(
+          "segment-0", 3, new byte[4], new StoredPosition(history, 1, 2), onDurable);
+    }
+    assertThat(events).containsExactly("1 after bytes=3", "durable", "2 after bytes=7", "durable");
+  }
+
+  private static SeekableByteChannel failSecondBlock(SeekableByteChannel channel) {
+    return (SeekableByteChannel)
+        Proxy.newProxyInstance(
+            FileStorageTest.class.getClassLoader(),
+            new Class<?>[] {SeekableByteChannel.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("read") && channel.position() == Storage.BLOCK_BYTES) {
+                throw new IOException("Input/output error");
+              }
+              Object result = method.invoke(channel, arguments);
+              return result instanceof SeekableByteChannel ? proxy : result;
+            });
+  }
+
+  private static FileStorage openStorage(Path directory) throws IOException {
+    BiConsumer<Runnable, Runnable> writer =
+        (task, onDone) -> {
+          task.run();
+          onDone.run();
+        };
+    return new FileStorage(directory, writer, writer);
+  }
+}
