@@ -4,6 +4,7 @@ import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
+import io.gridcast.cli.grid.StandardOutput;
 import io.gridcast.cli.grid.WatchCommand;
 import io.gridcast.cli.operations.AuditCommand;
 import io.gridcast.cli.operations.ClientCommand;
@@ -49,7 +50,12 @@ public final class GridcastCommand {
   private GridcastCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    CommandLine commandLine = createCommandLine(arguments);
+    CommandLine watch = commandLine.getSubcommands().get("watch");
+    if (watch != null) {
+      watch.setOut(new StandardOutput());
+    }
+    System.exit(commandLine.execute(arguments));
   }
 
   /** Registers only the subcommand that {@code arguments} names, which shortens the start. */

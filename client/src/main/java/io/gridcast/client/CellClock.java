@@ -13,7 +13,13 @@ final class CellClock {
   private static final long NANOS_PER_DRIFT_MICRO =
       1_000_000_000 / (Budgets.MAX_CLOCK_SLEW_PPM + 200);
 
-  private boolean hasSample;
+  /** Bounds that are still wide after this many samples are put down to the link. */
+  private static final int SETTLED_SAMPLE_COUNT = 3;
+
+  /** A further lease is unlikely to narrow such bounds by more than it takes. */
+  private static final long NARROW_MICROS = 100_000;
+
+  private long sampleCount;
   private long sampledAtNanos;
   private long earliestMicros;
   private long latestMicros;
@@ -26,7 +32,7 @@ final class CellClock {
   /** Discards the bounds, which say nothing about the time in another epoch. */
   void beginEpoch(long newEpochMicros) {
     epochMicros = newEpochMicros;
-    hasSample = false;
+    sampleCount = 0;
   }
 
   boolean mayHaveExpired(long issuedMicros, long expiryMicros, long nowNanos) {
@@ -40,16 +46,26 @@ final class CellClock {
     long earliest = timestampMicros;
     long latest = timestampMicros + (nowNanos - askedAtNanos) / 1000 + 1;
     // Disjoint bounds mean that a machine was frozen, so the old ones are dropped.
-    if (hasSample
+    if (sampleCount > 0
         && earliest <= getLatestMicros(nowNanos)
         && latest >= getEarliestMicros(nowNanos)) {
       earliest = Math.max(earliest, getEarliestMicros(nowNanos));
       latest = Math.min(latest, getLatestMicros(nowNanos));
+      sampleCount++;
+    } else {
+      sampleCount = 1;
     }
-    hasSample = true;
     sampledAtNanos = nowNanos;
     earliestMicros = earliest;
     latestMicros = latest;
+  }
+
+  /** Returns the width of the bounds if a further sample is likely to reduce it, or else 0. */
+  long getReducibleErrorNanos() {
+    long widthMicros = latestMicros - earliestMicros;
+    return sampleCount < SETTLED_SAMPLE_COUNT && widthMicros > NARROW_MICROS
+        ? widthMicros * 1000
+        : 0;
   }
 
   /** Returns a time that the cell has certainly reached at the local instant {@code atNanos}. */

@@ -128,7 +128,7 @@ public final class ClientCore {
       return completions.isEmpty() ? Long.MAX_VALUE : nowNanos;
     }
     deadlineNanos = Math.min(deadlineNanos, pipeline.poll(statusSupplier, nowNanos));
-    deadlineNanos = Math.min(deadlineNanos, renewer.poll(nowNanos));
+    deadlineNanos = Math.min(deadlineNanos, renewer.poll(pipeline.needsClockSample(), nowNanos));
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
   }
@@ -190,9 +190,9 @@ public final class ClientCore {
     }
 
     @Override
-    public void onSlotsActivated(int slotMask, long nowNanos) {
+    public void onSlotsActivated(int slotMask, int intactMask, long nowNanos) {
       pipeline.resendRequests(slotMask, nowNanos);
-      subscriptions.restartAll(slotMask, nowNanos);
+      subscriptions.restartAll(slotMask, intactMask, nowNanos);
     }
 
     @Override

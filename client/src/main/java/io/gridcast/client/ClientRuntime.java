@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The threads that serve any number of {@link GroupClient}s. It is thread-safe, and its threads are
@@ -26,9 +29,11 @@ import java.util.concurrent.ForkJoinPool;
 @SuppressWarnings("FutureReturnValueIgnored") // Those stages only clean up.
 public final class ClientRuntime implements AutoCloseable {
   private static final int MIN_CALLBACK_THREADS = 4;
+  private static final long IDLE_THREAD_SECONDS = 60;
 
   private final List<EventLoop> loops = new ArrayList<>();
   private final Executor callbackExecutor;
+  private final Executor listenerExecutor;
   private final Runnable executorShutdown;
   private final SecureRandom random;
 
@@ -38,12 +43,17 @@ public final class ClientRuntime implements AutoCloseable {
   private long closedSentBytes;
   private boolean isClosed;
 
-  private ClientRuntime(int threadCount, Executor callbackExecutor, Runnable executorShutdown) {
+  private ClientRuntime(
+      int threadCount,
+      Executor callbackExecutor,
+      Executor listenerExecutor,
+      Runnable executorShutdown) {
     if (threadCount < 1) {
       throw new IllegalArgumentException("threadCount=" + threadCount + " must be at least 1");
     }
     CryptoProvider.install();
     this.callbackExecutor = callbackExecutor;
+    this.listenerExecutor = listenerExecutor;
     this.executorShutdown = executorShutdown;
     this.random = new SecureRandom();
     for (int index = 0; index < threadCount; index++) {
@@ -58,16 +68,40 @@ public final class ClientRuntime implements AutoCloseable {
     return start(1);
   }
 
-  /** Starts a runtime with {@code threadCount} I/O threads, and a small pool for callbacks. */
+  /**
+   * Starts a runtime with {@code threadCount} I/O threads, a small pool that completes futures, and
+   * a thread for each listener that is in a call.
+   */
   public static ClientRuntime start(int threadCount) {
-    // A ForkJoinPool adds a thread while a callback waits for another future.
+    int parallelism = Math.max(MIN_CALLBACK_THREADS, threadCount);
+    // With minimumRunnable=parallelism, each callback that waits for another future adds a thread.
     ForkJoinPool pool =
         new ForkJoinPool(
-            Math.max(MIN_CALLBACK_THREADS, threadCount),
+            parallelism,
             ForkJoinPool.defaultForkJoinWorkerThreadFactory,
             null,
-            true);
-    return new ClientRuntime(threadCount, pool, pool::shutdown);
+            true,
+            parallelism,
+            Integer.MAX_VALUE,
+            parallelism,
+            null,
+            IDLE_THREAD_SECONDS,
+            TimeUnit.SECONDS);
+    ExecutorService listenerPool =
+        Executors.newCachedThreadPool(
+            task -> {
+              Thread thread = new Thread(task, "gridcast-listener");
+              thread.setDaemon(true);
+              return thread;
+            });
+    return new ClientRuntime(
+        threadCount,
+        pool,
+        listenerPool,
+        () -> {
+          pool.shutdown();
+          listenerPool.shutdown();
+        });
   }
 
   /**
@@ -76,7 +110,7 @@ public final class ClientRuntime implements AutoCloseable {
    * callback that blocks then stalls other clients, and one that waits for a result deadlocks.
    */
   public static ClientRuntime start(int threadCount, Executor callbackExecutor) {
-    return new ClientRuntime(threadCount, callbackExecutor, () -> {});
+    return new ClientRuntime(threadCount, callbackExecutor, callbackExecutor, () -> {});
   }
 
   /** Connects with {@link ClientSettings#createDefault}. */
@@ -100,7 +134,13 @@ public final class ClientRuntime implements AutoCloseable {
       }
       driver =
           new CoreDriver(
-              loops.get(nextLoopIndex), identity, access, settings, random, callbackExecutor);
+              loops.get(nextLoopIndex),
+              identity,
+              access,
+              settings,
+              random,
+              callbackExecutor,
+              listenerExecutor);
       nextLoopIndex = (nextLoopIndex + 1) % loops.size();
       drivers.add(driver);
       driver.getTermination().thenRun(() -> removeDriver(driver));

@@ -1,6 +1,7 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Expiry;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -28,6 +29,7 @@ final class CoreDriver {
   private final TlsNetwork network;
   private final ClientCore core;
   private final Executor callbackExecutor;
+  private final Executor listenerExecutor;
   private final CompletableFuture<Void> readiness = new CompletableFuture<>();
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
 
@@ -51,9 +53,11 @@ final class CoreDriver {
       GroupAccess access,
       ClientSettings settings,
       SecureRandom random,
-      Executor callbackExecutor) {
+      Executor callbackExecutor,
+      Executor listenerExecutor) {
     long nowNanos = BootClock.getNanos();
     this.callbackExecutor = callbackExecutor;
+    this.listenerExecutor = listenerExecutor;
     handle = loop.createHandle();
     network =
         new TlsNetwork(
@@ -96,6 +100,11 @@ final class CoreDriver {
     return Expiry.hasPassed(issuedMicros, expiryMicros, latestMicros, epochMicros);
   }
 
+  /** Returns whether an epoch that began after {@code event} has expired it. Thread-safe. */
+  boolean hasEpochExpired(Event event) {
+    return Expiry.hasPassed(event.timestampMicros(), event.expiryMicros(), 0, epochMicros);
+  }
+
   long getSentBytes() {
     return network.getSentBytes();
   }
@@ -125,8 +134,17 @@ final class CoreDriver {
 
   /** Runs {@code callback}, which must not throw, on the user's executor. */
   void runCallback(Runnable callback) {
+    runOnExecutor(callbackExecutor, callback);
+  }
+
+  /** Runs a subscription's {@code calls}, which must not throw, on the listeners' executor. */
+  void runListener(Runnable calls) {
+    runOnExecutor(listenerExecutor, calls);
+  }
+
+  private static void runOnExecutor(Executor executor, Runnable callback) {
     try {
-      callbackExecutor.execute(callback);
+      executor.execute(callback);
     } catch (RejectedExecutionException e) {
       callback.run(); // Dropping it would leave a future incomplete for ever.
     }

@@ -3,7 +3,6 @@ package io.gridcast.client;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +30,8 @@ final class EventDispatcher implements Subscription, EventListener {
   /** Loop thread only. Null unless events are acknowledged. */
   private @Nullable OutboxAcknowledger acknowledger;
 
-  private volatile @Nullable HistoryId listenerHistoryId;
+  /** Null unless the stream is the outbox. */
+  private final @Nullable OutboxBinding binding;
 
   // Guarded by this.
   private final ArrayDeque<Runnable> calls = new ArrayDeque<>();
@@ -44,17 +44,14 @@ final class EventDispatcher implements Subscription, EventListener {
       StreamId stream,
       EventListener listener,
       StreamStart start,
-      boolean isAcknowledging) {
+      boolean isAcknowledging,
+      @Nullable OutboxBinding binding) {
+    this.binding = binding;
     this.driver = driver;
     this.stream = stream;
     this.listener = listener;
     this.start = start;
     this.isAcknowledging = isAcknowledging;
-  }
-
-  /** Returns the last history that the listener has accepted, or null before its start. */
-  @Nullable HistoryId findListenerHistoryId() {
-    return listenerHistoryId;
   }
 
   /** Once this is true, the core unsubscribes before it runs any task that is posted later. */
@@ -87,21 +84,21 @@ final class EventDispatcher implements Subscription, EventListener {
 
   @Override
   public void onStart(StreamCursor cursor) {
-    replaceAcknowledger(cursor);
+    int historyNumber = beginHistory(cursor);
     addCall(
         () -> {
-          listenerHistoryId = cursor.historyId();
+          updateBinding(cursor, historyNumber);
           listener.onStart(cursor);
         });
   }
 
   @Override
   public void onHistoryChange(StreamCursor cursor) {
-    replaceAcknowledger(cursor);
+    int historyNumber = beginHistory(cursor);
     addCall(
         () -> {
           reportDiscontinuity(() -> listener.onHistoryChange(cursor));
-          listenerHistoryId = cursor.historyId();
+          updateBinding(cursor, historyNumber);
         });
   }
 
@@ -112,9 +109,9 @@ final class EventDispatcher implements Subscription, EventListener {
     addEventCall(
         event,
         () -> {
-          // The event may have waited behind a slow call.
-          if (queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000
-              >= event.expiryMicros()) {
+          // The event may have waited behind a slow call, and through the start of an epoch.
+          if (queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000 >= event.expiryMicros()
+              || driver.hasEpochExpired(event)) {
             listener.onExpired(event);
           } else {
             listener.onEvent(event);
@@ -137,9 +134,19 @@ final class EventDispatcher implements Subscription, EventListener {
     addEventCall(event, () -> listener.onView(event, view));
   }
 
-  private void replaceAcknowledger(StreamCursor cursor) {
-    acknowledger =
-        isAcknowledging ? new OutboxAcknowledger(driver.getCore(), cursor.historyId()) : null;
+  /** Returns the history's number. */
+  private int beginHistory(StreamCursor cursor) {
+    if (isAcknowledging) {
+      acknowledger = new OutboxAcknowledger(driver.getCore());
+      acknowledger.acknowledgeEarlier(cursor);
+    }
+    return driver.getCore().getHistoryCount();
+  }
+
+  private void updateBinding(StreamCursor cursor, int historyNumber) {
+    if (binding != null) {
+      binding.startAt(cursor, historyNumber);
+    }
   }
 
   private void reportDiscontinuity(Runnable call) {
@@ -171,9 +178,13 @@ final class EventDispatcher implements Subscription, EventListener {
     OutboxAcknowledger target = acknowledger;
     addCall(
         () -> {
-          call.run();
+          if (binding == null) {
+            call.run();
+          } else {
+            binding.runCall(event, call);
+          }
           if (target != null) {
-            driver.postTask(core -> target.acknowledge(event.sequence()));
+            driver.postTask(core -> target.acknowledge(event));
           }
         });
   }
@@ -199,7 +210,7 @@ final class EventDispatcher implements Subscription, EventListener {
       }
       isScheduled = true;
     }
-    driver.runCallback(this::runCalls);
+    driver.runListener(this::runCalls);
   }
 
   private void runCalls() {

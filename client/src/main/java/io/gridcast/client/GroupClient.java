@@ -1,19 +1,21 @@
 package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One identity's connection to one group. All methods are thread-safe, and none blocks.
@@ -28,6 +30,7 @@ public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
   private final Credential credential;
   private final Signer signer;
+  private final OutboxBinding outbox = new OutboxBinding();
   private final Map<StreamId, EventDispatcher> dispatchers = new EnumMap<>(StreamId.class);
 
   GroupClient(CoreDriver driver, Credential credential, Signer signer) {
@@ -121,24 +124,64 @@ public final class GroupClient implements AutoCloseable {
         .orElseThrow(() -> new IllegalArgumentException("entries is empty"));
   }
 
-  /** Removes this client's outbox events through {@code sequence}; see {@link #bindToOutbox}. */
+  /**
+   * Removes this client's outbox events through {@code sequence}, whether or not they were read.
+   * The number counts in the history of the outbox listener, or without one in this client's first.
+   * After a change of history, it must be that of an event that the listener was given since.
+   */
   public CompletableFuture<Result> acknowledge(long sequence) {
-    return submit(Operations.createAcknowledge(sequence), bindToOutbox(SendOptions.DEFAULT));
+    OutboxBinding.Position position = outbox.findPosition();
+    if (position == null) {
+      return submit(
+          Operations.createAcknowledge(sequence), SendOptions.DEFAULT.withHistoryNumber(1));
+    }
+    StreamCursor cursor = position.cursor();
+    boolean isUnread = sequence >= cursor.nextSequence();
+    if (isUnread && position.followsChange()) {
+      return CompletableFuture.failedFuture(new HistoryChangedException(cursor.historyId()));
+    }
+    long maxMicros = isUnread ? StreamCursor.NO_TIMESTAMP : cursor.maxPreviousMicros();
+    return submit(
+        Operations.createAcknowledge(
+            cursor.withPosition(sequence + 1, maxMicros).withFirstSequence(1)),
+        position.bindOptions(SendOptions.DEFAULT));
   }
 
   /**
-   * Returns {@code options} for a message that refers to an outbox event. Unless they name a
-   * history, they get that of the events which this client's last outbox listener receives, if
-   * there was one.
+   * Removes exactly {@code events} from this client's outbox, and never others with their numbers.
+   *
+   * @throws IllegalArgumentException unless there are 1 to 256
+   */
+  public CompletableFuture<Result> acknowledge(List<Event> events) {
+    return submit(
+        Operations.createAcknowledge(Acknowledgement.createExact(events)), SendOptions.DEFAULT);
+  }
+
+  /**
+   * Removes the events that {@code cursor} counts as handled. Call it for the cursor of the outbox
+   * listener's {@code onStart}, since the process that saved it may have ended before it could.
+   */
+  public CompletableFuture<Result> acknowledge(StreamCursor cursor) {
+    return submit(
+        Operations.createAcknowledge(cursor),
+        bindToOutbox(SendOptions.DEFAULT).withHistoryId(cursor.historyId()));
+  }
+
+  /**
+   * Returns {@code options} for a message of this client that refers to an outbox event. Unless
+   * they name a history, they get that of the events which this client's last outbox listener
+   * receives, if there was one.
    */
   public SendOptions bindToOutbox(SendOptions options) {
-    synchronized (dispatchers) {
-      EventDispatcher dispatcher = dispatchers.get(StreamId.OUTBOX);
-      HistoryId historyId = dispatcher == null ? null : dispatcher.findListenerHistoryId();
-      return historyId == null || options.historyId() != null
-          ? options
-          : options.withHistoryId(historyId);
-    }
+    OutboxBinding.Position position = outbox.findPosition();
+    return position == null || options.historyId() != null || options.historyNumber() != 0
+        ? options
+        : position.bindOptions(options);
+  }
+
+  /** Returns this client's one observer of {@code type}, which the first call creates. */
+  public <T extends OutboxObserver> T getOutboxObserver(Class<T> type, Supplier<T> factory) {
+    return outbox.getObserver(type, factory);
   }
 
   /**
@@ -154,9 +197,10 @@ public final class GroupClient implements AutoCloseable {
 
   /**
    * Follows this client's outbox like {@link #subscribe}, and acknowledges each event after the
-   * listener has returned from it. If the process ends before that commits, the next one gets the
-   * event again, unless it starts from a saved cursor. From {@link StreamStart#OLDEST} it misses no
-   * pending event, so it logs a gap or a change of history that the listener does not handle, and
+   * listener has returned from it. Events before {@code start} stay, unless a saved cursor counts
+   * them as handled. If the process ends before that commits, the next one gets the event again,
+   * unless it starts from a saved cursor. From {@link StreamStart#OLDEST} it misses no pending
+   * event, so it logs a gap or a change of history that the listener does not handle, and
    * continues.
    */
   public Subscription consumeOutbox(StreamStart start, EventListener listener) {
@@ -176,7 +220,13 @@ public final class GroupClient implements AutoCloseable {
       StreamId stream, StreamStart start, EventListener listener, boolean isAcknowledging) {
     Objects.requireNonNull(start, "start");
     EventDispatcher dispatcher =
-        new EventDispatcher(driver, stream, listener, start, isAcknowledging);
+        new EventDispatcher(
+            driver,
+            stream,
+            listener,
+            start,
+            isAcknowledging,
+            stream == StreamId.OUTBOX ? outbox : null);
     boolean isPosted;
     synchronized (dispatchers) {
       EventDispatcher previous = dispatchers.get(stream);

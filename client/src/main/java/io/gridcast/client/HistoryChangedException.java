@@ -7,9 +7,14 @@ import io.gridcast.wormhole.api.HistoryId;
  * was bound to an earlier history, and was not applied.
  */
 public final class HistoryChangedException extends GridcastException {
+  /** For a library that finds that a message's reference has become ambiguous. */
+  public HistoryChangedException(String message) {
+    super(message);
+  }
+
   HistoryChangedException(HistoryId historyId) {
     super(
-        "a restore, a format or a forced cold start began history="
+        "a restore, a replay, a format or a forced cold start began history="
             + historyId
             + ", in which earlier stream positions are invalid");
   }

@@ -82,7 +82,7 @@ final class InFlightRequest {
   }
 
   /** Completes the messages from a reply that is APPLIED or EXPIRED. */
-  void completeMessages(ReplicaFrame.Reply reply, Completions completions) {
+  void completeMessages(ReplicaFrame.Reply reply, int historyNumber, Completions completions) {
     for (int index = 0; index < messages.size(); index++) {
       PendingMessage message = messages.get(index);
       MessagePosition position =
@@ -91,7 +91,8 @@ final class InFlightRequest {
               reply.timestampMicros(),
               request.session(),
               request.sequence(),
-              index);
+              index,
+              historyNumber);
       if (reply.status() == ReplicaFrame.Status.EXPIRED) {
         completions.failMessage(message, new ExpiredException(position));
       } else if (reply.outcomes().size() != messages.size()) {

@@ -5,6 +5,7 @@ import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -12,6 +13,7 @@ import io.gridcast.wormhole.api.Verifier;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
   private static final int MAX_OUTSTANDING_NONCES = 16;
 
-  /** {@code view} is the one that the client held at {@code createdAtNanos}. */
-  private record Nonce(Digest value, long createdAtNanos, View view) {}
+  /** {@code view} and {@code committedIndex} are what the client held at {@code createdAtNanos}. */
+  private record Nonce(Digest value, long createdAtNanos, View view, long committedIndex) {}
 
   private final GroupDescriptor descriptor;
   private final Verifier verifier;
@@ -33,7 +35,13 @@ final class Lease {
   private View view = View.INITIAL;
   private long expiryNanos = Long.MIN_VALUE;
   private long committedIndex;
+
+  /** The agreed time at which {@code committedIndex} was seen. */
+  private long committedMicros;
+
+  private long certifiedIndex;
   private long certifiedMicros;
+  private List<Fork> forks = List.of();
 
   /** When a restore was detected, or 0. Earlier certificates may be of the views that it undid. */
   private long restoredMicros;
@@ -61,6 +69,11 @@ final class Lease {
   /** Returns whether the current history has the id of the one that it replaced. */
   boolean isRestored() {
     return restoredMicros != 0;
+  }
+
+  /** Returns the most recent forks of the view's branch. */
+  List<Fork> getForks() {
+    return forks;
   }
 
   View getView() {
@@ -95,7 +108,7 @@ final class Lease {
     }
     Digest value =
         new Digest(random.nextLong(), random.nextLong(), random.nextLong(), random.nextLong());
-    nonces.addLast(new Nonce(value, nowNanos, view));
+    nonces.addLast(new Nonce(value, nowNanos, view, committedIndex));
     return value;
   }
 
@@ -128,7 +141,10 @@ final class Lease {
     verifyCertificate(certificate);
     if (!continuesHistory(certificate, nonce)) {
       beginHistory(certificate);
+    } else if (!certificate.forks().equals(forks)) {
+      nonces.clear(); // A branch that was discarded since may have certified any of them.
     }
+    forks = certificate.forks();
     adoptCertificate(certificate);
     nonces.removeIf(other -> other.createdAtNanos <= nonce.createdAtNanos);
     expiryNanos = nonce.createdAtNanos + Budgets.LEASE_NANOS;
@@ -136,13 +152,14 @@ final class Lease {
   }
 
   /**
-   * Adopts the view of {@code certificate} if it is a newer one of the current history. Any other
-   * costs no signature check. Only a fresh nonce shows that another history is the later one.
+   * Adopts the view of {@code certificate} if it is a newer one of the current branch. Any other
+   * costs no signature check. Only a fresh nonce shows that another branch is the later one.
    *
    * @throws MalformedDataException if it is forged
    */
   void acceptView(ViewCertificate certificate) {
     if (certificate.historyId().equals(historyId)
+        && certificate.forks().equals(forks)
         && certificate.timestampMicros() >= restoredMicros
         && certificate.view().number() > view.number()) {
       verifyCertificate(certificate);
@@ -155,8 +172,16 @@ final class Lease {
    * sentAtNanos}.
    */
   void observeReply(ReplicaFrame.Reply reply, long sentAtNanos, long nowNanos) {
-    committedIndex = Math.max(committedIndex, reply.logIndex());
+    observeEntry(reply.logIndex(), reply.timestampMicros());
     clock.addSample(reply.timestampMicros(), sentAtNanos, nowNanos);
+  }
+
+  /** Learns that the entry at {@code logIndex} was committed by {@code timestampMicros}. */
+  void observeEntry(long logIndex, long timestampMicros) {
+    if (logIndex > committedIndex) {
+      committedIndex = logIndex;
+      committedMicros = timestampMicros;
+    }
   }
 
   private @Nullable Nonce findNonce(Digest value) {
@@ -169,13 +194,22 @@ final class Lease {
   }
 
   /**
-   * A certificate follows a quorum round after its nonce. If its view precedes or contradicts the
-   * nonce's, the cell was restored from backups, which keeps the history id.
+   * A restore and a replay keep the history id, and fork the log. A snapshot of running machines
+   * resumes without a fork, but its certificate precedes or contradicts what the nonce followed.
    */
   private boolean continuesHistory(ViewCertificate certificate, Nonce nonce) {
     return certificate.historyId().equals(historyId)
+        && !withdrawsEntries(certificate.forks())
+        && certificate.logIndex() >= nonce.committedIndex
         && (certificate.view().number() > nonce.view.number()
             || certificate.view().equals(nonce.view));
+  }
+
+  private boolean withdrawsEntries(List<Fork> newForks) {
+    // A reply or an event may be of a later branch than the lease, but a certificate is not.
+    long branchMicros = BranchPosition.getBranchMicros(forks);
+    return new BranchPosition(branchMicros, certifiedIndex, 0).isWithdrawn(newForks)
+        || new BranchPosition(branchMicros, committedIndex, committedMicros).isWithdrawn(newForks);
   }
 
   private boolean isObsolete(ViewCertificate certificate, Nonce nonce, long nowNanos) {
@@ -191,6 +225,7 @@ final class Lease {
     nonces.clear(); // The replaced history may have certified any of them.
     view = View.INITIAL;
     committedIndex = 0;
+    certifiedIndex = 0;
     certifiedMicros = 0;
     clock.beginEpoch(certificate.epochMicros());
   }
@@ -209,7 +244,8 @@ final class Lease {
       clock.beginEpoch(certificate.epochMicros());
       expiryNanos = Long.MIN_VALUE;
     }
-    committedIndex = Math.max(committedIndex, certificate.logIndex());
+    observeEntry(certificate.logIndex(), certificate.timestampMicros());
+    certifiedIndex = Math.max(certifiedIndex, certificate.logIndex());
     certifiedMicros = Math.max(certifiedMicros, certificate.timestampMicros());
     if (certificate.view().number() > view.number()) {
       view = certificate.view();

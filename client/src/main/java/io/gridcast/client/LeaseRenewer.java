@@ -66,8 +66,13 @@ final class LeaseRenewer {
     }
   }
 
-  /** Sends the request that is due, and returns the next deadline. */
-  long poll(long nowNanos) {
+  /**
+   * Sends the request that is due, and returns the next deadline.
+   *
+   * @param needsClockSample whether messages wait for a fresh lease, which narrows the clock's
+   *     bounds
+   */
+  long poll(boolean needsClockSample, long nowNanos) {
     if (lease.getExpiryNanos() != observedExpiryNanos) {
       observedExpiryNanos = lease.getExpiryNanos();
       attemptCount = 0;
@@ -81,11 +86,13 @@ final class LeaseRenewer {
     if (links.getOpenMask() == 0) {
       return Long.MAX_VALUE;
     }
-    if (nowNanos >= getDueNanos()) {
+    if (needsClockSample && attemptCount == 0 && !lacksQuorum()) {
+      requestFromNext(Thresholds.MATCHING_COPIES, true, nowNanos);
+    } else if (nowNanos >= getDueNanos()) {
       if (lacksQuorum() || attemptCount >= 2) {
         requestFromAll(nowNanos);
       } else {
-        requestFromNext(attemptCount == 0 ? 1 : Thresholds.MAX_HOSTILE, nowNanos);
+        requestFromNext(attemptCount == 0 ? 1 : Thresholds.MAX_HOSTILE, false, nowNanos);
       }
     }
     if (nowNanos >= fetchViewAtNanos) {
@@ -141,13 +148,13 @@ final class LeaseRenewer {
   }
 
   /** A grant is signed, so one member's suffices. The first two attempts reach a correct one. */
-  private void requestFromNext(int memberCount, long nowNanos) {
+  private void requestFromNext(int memberCount, boolean urgent, long nowNanos) {
     int slotMask = 0;
     while (Integer.bitCount(slotMask) < memberCount) {
       slotMask |= links.getActiveMask() & (1 << nextSlot);
       nextSlot = (nextSlot + 1) % Thresholds.SLOT_COUNT;
     }
-    sendRequest(slotMask, false, nowNanos);
+    sendRequest(slotMask, urgent, nowNanos);
     renewAtNanos = nowNanos + RENEWAL_TIMEOUT_NANOS;
     retryDelayNanos = MIN_RETRY_NANOS;
   }

@@ -8,6 +8,13 @@ package io.gridcast.client;
  * @param session the session of its request
  * @param sequence its request's number in the session
  * @param operationIndex its index among the messages of that request
+ * @param historyNumber counts the histories that its client has seen, from 1. A restore or a replay
+ *     that withdraws anything that the client has seen counts as one.
  */
 public record MessagePosition(
-    long logIndex, long timestampMicros, long session, long sequence, int operationIndex) {}
+    long logIndex,
+    long timestampMicros,
+    long session,
+    long sequence,
+    int operationIndex,
+    int historyNumber) {}

@@ -55,6 +55,14 @@ final class MessageQueue {
         : messages.getFirst().submittedAtNanos + MAX_DEFERRAL_NANOS;
   }
 
+  /** Returns whether a message does not accept an expiry that is {@code errorNanos} early. */
+  boolean exceedsExpiryTolerance(long errorNanos) {
+    return errorNanos > 0
+        && messages.stream()
+            .anyMatch(
+                message -> message.expiryNanos - errorNanos < message.getEarliestExpiryNanos());
+  }
+
   boolean isNextUrgent() {
     return messages.getFirst().options.urgent();
   }
@@ -64,7 +72,7 @@ final class MessageQueue {
     countMessage(message, 1);
   }
 
-  /** Puts messages that were never applied back in front, in their order. */
+  /** Puts messages that were never applied in front, in their order. */
   void addAllFirst(List<PendingMessage> returned) {
     for (int index = returned.size() - 1; index >= 0; index--) {
       messages.addFirst(returned.get(index));

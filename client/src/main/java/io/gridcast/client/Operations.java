@@ -1,8 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.List;
 
 /** Builds the operations that the replicas themselves interpret. */
 public final class Operations {
@@ -10,8 +12,23 @@ public final class Operations {
 
   /** Removes the sender's outbox events through {@code sequence}. */
   public static Operation createAcknowledge(long sequence) {
-    return new Operation(
-        Operation.Kind.ACKNOWLEDGE, new Encoder(Long.BYTES).putLong(sequence).toBytes());
+    return createAcknowledge(Acknowledgement.createCumulative(sequence));
+  }
+
+  public static Operation createAcknowledge(Acknowledgement acknowledgement) {
+    return new Operation(Operation.Kind.ACKNOWLEDGE, acknowledgement.encode());
+  }
+
+  /** Removes the events that {@code cursor} counts as handled, of which there must be one. */
+  static Operation createAcknowledge(StreamCursor cursor) {
+    return createAcknowledge(
+        new Acknowledgement(
+            cursor.firstSequence(),
+            cursor.nextSequence() - 1,
+            cursor.maxPreviousMicros() == StreamCursor.NO_TIMESTAMP
+                ? Acknowledgement.ANY_TIMESTAMP
+                : cursor.maxPreviousMicros(),
+            List.of()));
   }
 
   /** Asks for the first retained and the next sequence number of {@code stream}. */

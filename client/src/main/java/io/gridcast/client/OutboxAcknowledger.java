@@ -1,58 +1,78 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.Acknowledgement;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
 import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.HistoryId;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Acknowledges handled outbox events of one history, in the client's next request if one follows
- * soon. Loop thread only.
+ * Acknowledges exactly the handled outbox events of one history, in the client's next request if
+ * one follows soon. Loop thread only.
  */
-final class OutboxAcknowledger implements ResultListener {
+final class OutboxAcknowledger {
   /** A busier consumer acknowledges at once, or its outbox could fill. */
   private static final int MAX_DEFERRED_EVENTS = 16;
 
   private final ClientCore core;
   private final SendOptions options;
-  private final int historyCount;
-  private long handledSequence;
-  private long sentSequence;
+  private final List<Event> unsentEvents = new ArrayList<>();
   private int inFlightCount;
   private boolean isDeferred;
 
-  OutboxAcknowledger(ClientCore core, HistoryId historyId) {
+  OutboxAcknowledger(ClientCore core) {
     this.core = core;
-    this.options = SendOptions.DEFAULT.withHistoryId(historyId);
-    this.historyCount = core.getHistoryCount();
+    this.options = SendOptions.DEFAULT.withHistoryNumber(core.getHistoryCount());
   }
 
-  void acknowledge(long sequence) {
-    handledSequence = Math.max(handledSequence, sequence);
-    boolean isBusy = handledSequence - sentSequence > MAX_DEFERRED_EVENTS;
-    boolean maySend = inFlightCount == 0 || (isDeferred && isBusy);
-    if (maySend && handledSequence > sentSequence && historyCount == core.getHistoryCount()) {
-      inFlightCount++;
-      isDeferred = !isBusy;
-      PendingMessage message =
-          new PendingMessage(
-              Operations.createAcknowledge(handledSequence), options, BootClock.getNanos(), this);
-      message.isDeferrable = isDeferred;
-      sentSequence = handledSequence;
-      core.addInternalMessage(message);
+  /** Acknowledges what the process that saved {@code cursor} may have handled last. */
+  void acknowledgeEarlier(StreamCursor cursor) {
+    if (cursor.firstSequence() < cursor.nextSequence()) {
+      submitOperation(Operations.createAcknowledge(cursor), true);
     }
   }
 
-  @Override
-  public void onResult(Result result) {
-    inFlightCount--;
-    acknowledge(handledSequence);
+  void acknowledge(Event event) {
+    unsentEvents.add(event);
+    sendIfDue();
   }
 
-  @Override
-  public void onFailure(GridcastException failure) {
-    inFlightCount--;
-    if (failure instanceof ExpiredException || failure instanceof OutcomeUnknownException) {
-      sentSequence = 0; // An acknowledgement is idempotent.
-      acknowledge(handledSequence);
+  private void sendIfDue() {
+    boolean isBusy = unsentEvents.size() > MAX_DEFERRED_EVENTS;
+    if (!unsentEvents.isEmpty() && (inFlightCount == 0 || (isDeferred && isBusy))) {
+      List<Event> events =
+          unsentEvents.subList(0, Math.min(unsentEvents.size(), Acknowledgement.MAX_EVENTS));
+      Operation operation = Operations.createAcknowledge(Acknowledgement.createExact(events));
+      events.clear();
+      submitOperation(operation, !isBusy);
     }
+  }
+
+  private void submitOperation(Operation operation, boolean isDeferrable) {
+    ResultListener listener =
+        new ResultListener() {
+          @Override
+          public void onResult(Result result) {
+            inFlightCount--;
+            sendIfDue();
+          }
+
+          @Override
+          public void onFailure(GridcastException failure) {
+            inFlightCount--;
+            if (failure instanceof ExpiredException || failure instanceof OutcomeUnknownException) {
+              submitOperation(operation, false); // An acknowledgement is idempotent.
+            } else {
+              sendIfDue();
+            }
+          }
+        };
+    PendingMessage message = new PendingMessage(operation, options, BootClock.getNanos(), listener);
+    message.isDeferrable = isDeferrable;
+    message.isUnordered = true; // Behind a backlog of updates it would let the outbox fill.
+    inFlightCount++;
+    isDeferred = isDeferrable;
+    core.addInternalMessage(message);
   }
 }

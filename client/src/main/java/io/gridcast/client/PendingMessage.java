@@ -17,6 +17,9 @@ final class PendingMessage {
   /** Whether it waits to share the request of a later message. Set before it is queued. */
   boolean isDeferrable;
 
+  /** Whether it is one of the library's own, which need no order. Set before it is queued. */
+  boolean isUnordered;
+
   PendingMessage(
       Operation operation, SendOptions options, long submittedAtNanos, ResultListener listener) {
     this.operation = operation;
@@ -32,11 +35,18 @@ final class PendingMessage {
     return expiryNanos - options.expiry().toNanos() / 16;
   }
 
-  /** Returns the failure of a message that must not be applied in {@code historyId}, or null. */
-  @Nullable HistoryChangedException checkHistory(@Nullable HistoryId historyId) {
-    HistoryId expected = options.historyId();
-    return expected == null || historyId == null || expected.equals(historyId)
-        ? null
-        : new HistoryChangedException(historyId);
+  /** Returns the failure of a message that is bound to another history or epoch, or null. */
+  @Nullable GridcastException checkBinding(Lease lease) {
+    HistoryId historyId = lease.findHistoryId();
+    if (historyId == null) {
+      return null;
+    }
+    if ((options.historyId() != null && !historyId.equals(options.historyId()))
+        || (options.historyNumber() != 0 && options.historyNumber() != lease.getHistoryCount())) {
+      return new HistoryChangedException(historyId);
+    }
+    return options.basisMicros() != 0 && options.basisMicros() < lease.getClock().getEpochMicros()
+        ? new ExpiredException(null)
+        : null;
   }
 }

@@ -87,13 +87,15 @@ final class ReplicaLink {
     }
   }
 
-  /** Keeps {@code frame} if there is room. Otherwise it is requested again. */
-  void holdFrame(byte[] frame) {
+  /** Returns whether there is room to keep {@code frame}. Otherwise it is requested again. */
+  boolean holdFrame(byte[] frame) {
     if (heldBytes + frame.length <= Limits.MAX_FRAME_BYTES
         && heldFrames.size() < Limits.SUBSCRIPTION_WINDOW) {
       heldBytes += frame.length;
       heldFrames.add(frame);
+      return true;
     }
+    return false;
   }
 
   byte @Nullable [] takeHeldFrame() {

@@ -40,8 +40,11 @@ final class ReplicaLinks implements LinkListener {
   interface Listener {
     void onLinkOpen(int slot, boolean isKeyInView, long nowNanos);
 
-    /** These slots may have missed frames, or sent frames that did not count. */
-    void onSlotsActivated(int slotMask, long nowNanos);
+    /**
+     * These slots may have missed frames, or sent frames that did not count. Those in {@code
+     * intactMask} have only waited for a lease, and all their frames have counted.
+     */
+    void onSlotsActivated(int slotMask, int intactMask, long nowNanos);
 
     /** The incarnation that was the member in {@code slot} is no longer in the view. */
     void onMemberLeft(int slot);
@@ -67,6 +70,10 @@ final class ReplicaLinks implements LinkListener {
   private int memberMask;
   private int knownKeyMask;
   private int activeMask;
+
+  /** The slots that were active, and have since lost neither their link nor a frame. */
+  private int intactMask;
+
   private int primarySlot;
 
   /** When the largest recent transmission has left the link that all slots share. */
@@ -260,8 +267,8 @@ final class ReplicaLinks implements LinkListener {
     }
     if (Slots.contains(activeMask, slot)) {
       listener.onMemberFrame(slot, frame, frameBytes, nowNanos);
-    } else if (Slots.contains(memberMask, slot)) {
-      links[slot].holdFrame(frameBytes);
+    } else if (Slots.contains(memberMask, slot) && !links[slot].holdFrame(frameBytes)) {
+      intactMask &= ~(1 << slot);
     }
   }
 
@@ -295,6 +302,7 @@ final class ReplicaLinks implements LinkListener {
     links[slot] = standby.exchangeLink(slot, links[slot]);
     links[slot].resetBackoff(nowNanos);
     activeMask &= ~(1 << slot);
+    intactMask &= ~(1 << slot);
     updateLinkMasks();
     if (Slots.contains(openMask, slot)) {
       listener.onLinkOpen(slot, Slots.contains(knownKeyMask, slot), nowNanos);
@@ -371,6 +379,7 @@ final class ReplicaLinks implements LinkListener {
       }
     }
     activeMask &= memberMask;
+    intactMask &= memberMask;
   }
 
   private void updateActiveMask(long nowNanos) {
@@ -384,7 +393,8 @@ final class ReplicaLinks implements LinkListener {
       for (int slot = 0; slot < links.length; slot++) {
         releaseHeldFrames(slot, nowNanos);
       }
-      listener.onSlotsActivated(activeMask & ~oldMask, nowNanos);
+      listener.onSlotsActivated(activeMask & ~oldMask, intactMask & ~oldMask, nowNanos);
+      intactMask |= activeMask;
     }
   }
 

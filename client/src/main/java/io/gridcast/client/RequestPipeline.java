@@ -39,6 +39,8 @@ final class RequestPipeline {
   private final TokenBucket requestRate;
   private long scanAtNanos = Long.MAX_VALUE;
   private boolean isPacing;
+  private boolean needsClockSample;
+  private long checkedEpochMicros;
 
   RequestPipeline(
       Credential credential,
@@ -66,13 +68,17 @@ final class RequestPipeline {
   }
 
   void addMessage(PendingMessage message) {
-    HistoryChangedException refusal = message.checkHistory(lease.findHistoryId());
+    GridcastException refusal = message.checkBinding(lease);
     if (refusal != null) {
       completions.failMessage(message, refusal);
       return;
     }
 
-    queue.addLast(message);
+    if (message.isUnordered) {
+      queue.addAllFirst(List.of(message));
+    } else {
+      queue.addLast(message);
+    }
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
   }
 
@@ -113,7 +119,7 @@ final class RequestPipeline {
         message ->
             lease.isRestored() && message.options.historyId() != null
                 ? new HistoryChangedException(historyId)
-                : message.checkHistory(historyId));
+                : message.checkBinding(lease));
   }
 
   void discardVotes(int slot) {
@@ -125,6 +131,7 @@ final class RequestPipeline {
 
   /** Sends what is due, and returns the next deadline. */
   long poll(Supplier<ClientStatus> status, long nowNanos) {
+    needsClockSample = false;
     if (queue.isEmpty() && session.getRequests().isEmpty()) {
       isPacing = false;
       scanAtNanos = Long.MAX_VALUE;
@@ -132,6 +139,10 @@ final class RequestPipeline {
     }
     if (session.isRevoked()) {
       queue.failAll(new RevokedException(credential));
+    }
+    if (checkedEpochMicros != lease.getClock().getEpochMicros()) {
+      checkedEpochMicros = lease.getClock().getEpochMicros();
+      queue.failMatching(message -> message.checkBinding(lease));
     }
     if (nowNanos >= scanAtNanos) {
       failOverdue(status, nowNanos);
@@ -151,6 +162,11 @@ final class RequestPipeline {
     return isPacing;
   }
 
+  /** Returns whether the last poll left messages waiting for a fresh lease. */
+  boolean needsClockSample() {
+    return needsClockSample;
+  }
+
   void close() {
     session.closeSession(
         new OutcomeUnknownException("outcome unknown: the client was closed before the reply"));
@@ -167,7 +183,7 @@ final class RequestPipeline {
       scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
     } else {
       lease.observeReply(reply, request.sentAtNanos, nowNanos);
-      request.completeMessages(reply, completions);
+      request.completeMessages(reply, lease.getHistoryCount(), completions);
       sender.recordReply(request, nowNanos);
       pacer.recordReply();
     }
@@ -199,6 +215,10 @@ final class RequestPipeline {
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
         && session.getRequests().size() < Limits.SESSION_WINDOW
         && (queue.isNextUrgent() || session.hasRoom(estimate.getWindowBytes()))) {
+      if (queue.exceedsExpiryTolerance(lease.getClock().getReducibleErrorNanos())) {
+        needsClockSample = true;
+        return Long.MAX_VALUE;
+      }
       if (queue.getFlushNanos() > nowNanos) {
         return queue.getFlushNanos();
       }

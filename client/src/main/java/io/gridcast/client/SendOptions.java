@@ -17,9 +17,18 @@ import org.jspecify.annotations.Nullable;
  * @param historyId the only history of the cell in which the message may be applied, or null for
  *     any. A message that refers to an event needs it, since another history reuses the event's
  *     numbers.
+ * @param historyNumber the same as a {@link MessagePosition#historyNumber}, which a restore and a
+ *     replay change too, or 0 for any
+ * @param basisMicros an agreed time from which the payload was computed, or 0. The message expires
+ *     when the cell begins a later epoch.
  */
 public record SendOptions(
-    Duration expiry, Duration timeout, boolean urgent, @Nullable HistoryId historyId) {
+    Duration expiry,
+    Duration timeout,
+    boolean urgent,
+    @Nullable HistoryId historyId,
+    int historyNumber,
+    long basisMicros) {
   private static final Duration MAX_DURATION = Duration.ofDays(365);
 
   /** An expiry of 10 s and a timeout of 15 s. */
@@ -35,20 +44,35 @@ public record SendOptions(
     this(expiry, timeout, urgent, null);
   }
 
+  public SendOptions(
+      Duration expiry, Duration timeout, boolean urgent, @Nullable HistoryId historyId) {
+    this(expiry, timeout, urgent, historyId, 0, 0);
+  }
+
   public SendOptions withExpiry(Duration value) {
-    return new SendOptions(value, timeout, urgent, historyId);
+    return new SendOptions(value, timeout, urgent, historyId, historyNumber, basisMicros);
   }
 
   public SendOptions withTimeout(Duration value) {
-    return new SendOptions(expiry, value, urgent, historyId);
+    return new SendOptions(expiry, value, urgent, historyId, historyNumber, basisMicros);
   }
 
   public SendOptions withUrgent(boolean value) {
-    return new SendOptions(expiry, timeout, value, historyId);
+    return new SendOptions(expiry, timeout, value, historyId, historyNumber, basisMicros);
   }
 
   public SendOptions withHistoryId(HistoryId value) {
-    return new SendOptions(expiry, timeout, urgent, value);
+    return new SendOptions(expiry, timeout, urgent, value, historyNumber, basisMicros);
+  }
+
+  public SendOptions withHistoryNumber(int value) {
+    return new SendOptions(expiry, timeout, urgent, historyId, value, basisMicros);
+  }
+
+  /** Returns options for a message that is valid only in the history and epoch of a result. */
+  public SendOptions withBasis(MessagePosition position) {
+    return new SendOptions(
+        expiry, timeout, urgent, historyId, position.historyNumber(), position.timestampMicros());
   }
 
   private static void checkDuration(String name, Duration value) {

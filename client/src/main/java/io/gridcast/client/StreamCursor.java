@@ -4,7 +4,9 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
+import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param deployment the {@link GroupAccess#getDeploymentId} of the subscriber
  * @param nextSequence the sequence number after that of the last handled event
  * @param maxPreviousMicros an upper bound on the timestamp of the event before {@code
- *     nextSequence}, or {@link #NO_TIMESTAMP}. A cell that is restored from backups keeps its
- *     history id, so only a later timestamp shows that it has reused that sequence number.
+ *     nextSequence}, or {@link #NO_TIMESTAMP}. A later event has reused that sequence number.
+ * @param firstSequence the events from this one to {@code nextSequence - 1} were all handled
+ * @param lastEntry the log entry that this position depends on, which a restore or a replay may
+ *     withdraw
  */
 public record StreamCursor(
     String deployment,
@@ -27,12 +31,15 @@ public record StreamCursor(
     ClientId client,
     StreamId stream,
     long nextSequence,
-    long maxPreviousMicros) {
+    long maxPreviousMicros,
+    long firstSequence,
+    BranchPosition lastEntry) {
   public static final long NO_TIMESTAMP = 0;
 
   private static final Pattern FORMAT =
       Pattern.compile(
-          "v1/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)");
+          "v[12]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
+              + "(?:/(\\d+)/(\\d+)/(\\d+)/(\\d+))?");
 
   public static StreamCursor create(
       GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
@@ -43,17 +50,20 @@ public record StreamCursor(
         access.credential().client(),
         stream,
         nextSequence,
-        NO_TIMESTAMP);
+        NO_TIMESTAMP,
+        nextSequence,
+        BranchPosition.START);
   }
 
   /**
-   * Reads the result of {@link #toString}.
+   * Reads the result of {@link #toString}, also that of an earlier release.
    *
    * @throws IllegalArgumentException if {@code text} has another format
    */
   public static StreamCursor parse(String text) {
     Matcher fields = FORMAT.matcher(text.strip());
-    if (!fields.matches()) {
+    boolean isVersion1 = text.strip().startsWith("v1");
+    if (!fields.matches() || isVersion1 != (fields.group(9) == null)) {
       throw new IllegalArgumentException("text=" + text + " is not a stream cursor");
     }
     return new StreamCursor(
@@ -65,28 +75,75 @@ public record StreamCursor(
             Integer.parseInt(fields.group(5))),
         StreamId.valueOf(fields.group(6)),
         Long.parseLong(fields.group(7)),
-        Long.parseLong(fields.group(8)));
+        Long.parseLong(fields.group(8)),
+        Long.parseLong(fields.group(isVersion1 ? 7 : 9)),
+        isVersion1
+            ? BranchPosition.START
+            : new BranchPosition(
+                Long.parseLong(fields.group(10)),
+                Long.parseLong(fields.group(11)),
+                Long.parseLong(fields.group(12))));
   }
 
   /** Returns the position after {@code event}. */
   public StreamCursor advancePast(Event event) {
-    return withPosition(event.sequence() + 1, event.timestampMicros());
+    return withPosition(event.sequence() + 1, event.timestampMicros())
+        .withLastEntry(
+            new BranchPosition(
+                lastEntry.branchMicros(), event.logIndex(), event.timestampMicros()));
   }
 
-  /** Returns a position that cannot detect a restore. Prefer {@link #advancePast}. */
+  /**
+   * Returns a position that detects only a restore to before this one. Prefer {@link #advancePast}.
+   */
   public StreamCursor withNextSequence(long value) {
     return withPosition(value, NO_TIMESTAMP);
   }
 
   public StreamCursor withPosition(long sequence, long timestampMicros) {
     return new StreamCursor(
-        deployment, historyId, group, client, stream, sequence, timestampMicros);
+        deployment,
+        historyId,
+        group,
+        client,
+        stream,
+        sequence,
+        timestampMicros,
+        Math.min(firstSequence, sequence),
+        lastEntry);
+  }
+
+  /** Returns this position for a subscriber that has skipped the event before {@code value}. */
+  public StreamCursor withFirstSequence(long value) {
+    return new StreamCursor(
+        deployment,
+        historyId,
+        group,
+        client,
+        stream,
+        nextSequence,
+        maxPreviousMicros,
+        value,
+        lastEntry);
+  }
+
+  public StreamCursor withLastEntry(BranchPosition value) {
+    return new StreamCursor(
+        deployment,
+        historyId,
+        group,
+        client,
+        stream,
+        nextSequence,
+        maxPreviousMicros,
+        firstSequence,
+        value);
   }
 
   /**
    * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
    */
-  @Nullable String findMismatch(StreamCursor end) {
+  @Nullable String findMismatch(StreamCursor end, List<Fork> forks) {
     if (!deployment.equals(end.deployment)) {
       return describeMismatch("deployment", deployment, end.deployment);
     }
@@ -109,6 +166,11 @@ public record StreamCursor(
       return describeMismatch("history", historyId, end.historyId)
           + ": a format or a forced cold start has replaced its stream";
     }
+    if (lastEntry.isWithdrawn(forks)) {
+      return "the cursor follows logIndex="
+          + lastEntry.logIndex()
+          + ", which a restore from backups or a replay has withdrawn";
+    }
     return nextSequence <= end.nextSequence
         ? null
         : "sequence="
@@ -121,8 +183,19 @@ public record StreamCursor(
 
   @Override
   public String toString() {
-    return "v1/%s/%s/%s/%s/%s/%s/%s"
-        .formatted(deployment, historyId, group, client, stream, nextSequence, maxPreviousMicros);
+    return "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+        .formatted(
+            deployment,
+            historyId,
+            group,
+            client,
+            stream,
+            nextSequence,
+            maxPreviousMicros,
+            firstSequence,
+            lastEntry.branchMicros(),
+            lastEntry.logIndex(),
+            lastEntry.timestampMicros());
   }
 
   private static String describeMismatch(String name, Object actual, Object expected) {

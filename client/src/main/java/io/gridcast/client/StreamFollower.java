@@ -22,7 +22,7 @@ final class StreamFollower {
   private final StreamId stream;
   private final EventListener listener;
   private final ReplicaLinks links;
-  private final CellClock clock;
+  private final Lease lease;
   private final LinkEstimate estimate;
   private final CopyFetcher fetcher;
   private final SourceLagDetector lagDetector;
@@ -41,6 +41,9 @@ final class StreamFollower {
   private boolean hasNews = true;
   private long statedSequence;
 
+  /** The slots that were asked to send from a position of this follower. */
+  private int startedMask;
+
   /**
    * When to state the position after a gap, whose events may fill a member's byte window. A frame
    * for each gap of a sparse stream would exhaust the client's frame budget at the members.
@@ -56,12 +59,12 @@ final class StreamFollower {
       EventListener listener,
       ReplicaLinks links,
       LinkEstimate estimate,
-      CellClock clock,
+      Lease lease,
       long nowNanos) {
     this.stream = cursor.stream();
     this.listener = listener;
     this.links = links;
-    this.clock = clock;
+    this.lease = lease;
     this.estimate = estimate;
     this.window = new StreamWindow(estimate);
     this.fetcher = new CopyFetcher(links, estimate, links.getPrimarySlot());
@@ -108,11 +111,26 @@ final class StreamFollower {
     hasNews = true;
   }
 
+  /**
+   * Restarts the slots in {@code slotMask}. Those in {@code intactMask} only get the position,
+   * since repeated copies would make the next lease lapse too on a thin link.
+   */
+  void resumeSlots(int slotMask, int intactMask, long nowNanos) {
+    int continuedMask = slotMask & intactMask & startedMask;
+    restart(slotMask & ~continuedMask, nowNanos);
+    sendPosition(continuedMask, false, nowNanos);
+  }
+
   /** Asks the slots in {@code slotMask} to send everything from the next event again. */
-  void restart(int slotMask, long nowNanos) {
+  private void restart(int slotMask, long nowNanos) {
+    startedMask |= slotMask;
+    sendPosition(slotMask, true, nowNanos);
+  }
+
+  private void sendPosition(int slotMask, boolean restarts, long nowNanos) {
     links.send(
         slotMask,
-        new ClientFrame.Subscribe(stream, tally.getNextSequence(), true, window.getBytes())
+        new ClientFrame.Subscribe(stream, tally.getNextSequence(), restarts, window.getBytes())
             .encode(),
         false,
         nowNanos);
@@ -167,9 +185,7 @@ final class StreamFollower {
     gapStatementNanos = Long.MAX_VALUE;
     window.recordStatement(nowNanos);
     restart(restartMask, nowNanos);
-    byte[] frame =
-        new ClientFrame.Subscribe(stream, statedSequence, false, window.getBytes()).encode();
-    links.send(links.getActiveMask() & ~restartMask, frame, false, nowNanos);
+    sendPosition(links.getActiveMask() & ~restartMask, false, nowNanos);
   }
 
   private void deliverEvents(long nowNanos) {
@@ -220,10 +236,13 @@ final class StreamFollower {
   }
 
   private void deliverEvent(Event event, long nowNanos) {
+    lease.observeEntry(event.logIndex(), event.timestampMicros());
     View view = decodeView(event);
     if (view != null) {
       listener.onView(event, view);
-    } else if (clock.mayHaveExpired(event.timestampMicros(), event.expiryMicros(), nowNanos)) {
+    } else if (lease
+        .getClock()
+        .mayHaveExpired(event.timestampMicros(), event.expiryMicros(), nowNanos)) {
       listener.onExpired(event);
     } else {
       listener.onEvent(event);

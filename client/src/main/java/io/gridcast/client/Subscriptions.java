@@ -42,18 +42,20 @@ final class Subscriptions {
     /**
      * Starts to follow a stream that has reached {@code endSequence}, unless the start is invalid.
      */
-    void startFollower(long firstSequence, long endSequence, long endMicros) {
+    void startFollower(long firstSequence, long endSequence, long endIndex, long endMicros) {
+      long branchMicros = BranchPosition.getBranchMicros(lease.getForks());
       StreamCursor end =
           StreamCursor.create(access, lease.getHistoryId(), stream, endSequence)
-              .withPosition(endSequence, endMicros);
+              .withPosition(endSequence, endMicros)
+              .withLastEntry(new BranchPosition(branchMicros, endIndex, endMicros));
       StreamCursor cursor = start.resolveCursor(firstSequence, end);
-      String mismatch = cursor.findMismatch(end);
+      String mismatch = cursor.findMismatch(end, lease.getForks());
       if (mismatch != null) {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      follower =
-          new StreamFollower(cursor, listener, links, estimate, lease.getClock(), polledAtNanos);
+      cursor = cursor.withLastEntry(cursor.lastEntry().withBranch(branchMicros));
+      follower = new StreamFollower(cursor, listener, links, estimate, lease, polledAtNanos);
       isResuming = start.isCursor();
       if (isResuming) {
         follower.verifyPosition();
@@ -78,7 +80,8 @@ final class Subscriptions {
       }
       Decoder decoder = new Decoder(result.value());
       if (isCurrent()) {
-        startFollower(decoder.getLong(), decoder.getLong(), result.timestampMicros());
+        startFollower(
+            decoder.getLong(), decoder.getLong(), result.logIndex(), result.timestampMicros());
       }
     }
 
@@ -195,13 +198,15 @@ final class Subscriptions {
     }
   }
 
-  void restartAll(int slotMask, long nowNanos) {
+  /** See {@link ReplicaLinks.Listener#onSlotsActivated}. */
+  void restartAll(int slotMask, int intactMask, long nowNanos) {
     for (Entry entry : entries) {
       if (entry != null && entry.follower != null) {
-        if (slotMask == links.getActiveMask()) { // No link has stayed up, as after a restore.
+        if (slotMask == links.getActiveMask()
+            && intactMask == 0) { // No link has stayed up, as after a restore.
           entry.follower.verifyPosition();
         }
-        entry.follower.restart(slotMask, nowNanos);
+        entry.follower.resumeSlots(slotMask, intactMask, nowNanos);
       }
     }
   }
@@ -236,7 +241,7 @@ final class Subscriptions {
     if (entry.needsLocate && lease.findHistoryId() != null) {
       entry.needsLocate = false;
       if (entry.start.isFirstSequence()) {
-        entry.startFollower(1, 1, StreamCursor.NO_TIMESTAMP);
+        entry.startFollower(1, 1, 0, StreamCursor.NO_TIMESTAMP);
       } else {
         // Ordered, so neither a hostile nor a lagging member can understate the stream's end.
         submitter.accept(
@@ -262,7 +267,7 @@ final class Subscriptions {
           new InvalidCursorException(
               "stream="
                   + entry.stream
-                  + " has reused the cursor's sequence number: the cell was restored from backups"));
+                  + " has reused the cursor's sequence number: the cell was restored from backups, or the group was replayed"));
     } else {
       replaceEntry(entry);
     }

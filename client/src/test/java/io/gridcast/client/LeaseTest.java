@@ -223,7 +223,8 @@ class LeaseTest {
     ScriptedReplica forger = fixture.getReplica(1);
     View forgedView = fixture.group.view.replaceSlot(0, fixture.group.view.slots().get(1));
     ViewCertificate forged =
-        new ViewCertificate(HistoryId.UPGRADED, 0, forgedView, 1, 1, 0, Digest.ZERO, 0, new byte[0])
+        new ViewCertificate(
+                HistoryId.UPGRADED, 0, forgedView, 1, 1, 0, List.of(), Digest.ZERO, 0, new byte[0])
             .signWith(forger.identity);
     for (int count = 0; count < 10_000; count++) {
       forger.injectFrame(new ReplicaFrame.ViewUpdate(forged));
@@ -243,7 +244,16 @@ class LeaseTest {
         .injectFrame(
             new ReplicaFrame.ViewUpdate(
                 new ViewCertificate(
-                        HistoryId.UPGRADED, 1, otherView, 1, 1, 0, Digest.ZERO, 0, new byte[0])
+                        HistoryId.UPGRADED,
+                        1,
+                        otherView,
+                        1,
+                        1,
+                        0,
+                        List.of(),
+                        Digest.ZERO,
+                        0,
+                        new byte[0])
                     .signWith(fixture.group.wormhole)));
     fixture.runFor(MILLI);
 

@@ -13,6 +13,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -47,6 +48,8 @@ final class ScriptedGroup {
 
   /** The content of every stream. */
   final List<Event> events = new ArrayList<>();
+
+  final List<Fork> forks = new ArrayList<>();
 
   HistoryId historyId = new HistoryId(1);
   View view = View.INITIAL;
@@ -93,7 +96,16 @@ final class ScriptedGroup {
 
   ViewCertificate certifyView(Digest nonceRoot) {
     return new ViewCertificate(
-            historyId, 0, view, logIndex, getCellMicros(), epochMicros, nonceRoot, 0, new byte[0])
+            historyId,
+            0,
+            view,
+            logIndex,
+            getCellMicros(),
+            epochMicros,
+            List.copyOf(forks),
+            nonceRoot,
+            0,
+            new byte[0])
         .signWith(wormhole);
   }
 
@@ -119,6 +131,24 @@ final class ScriptedGroup {
     nextSequences.clear();
     events.clear();
     logIndex = 0;
+  }
+
+  /**
+   * Restarts every replica on a branch that lacks the entries and sessions above {@code lastIndex}.
+   */
+  void forkLog(long lastIndex) {
+    Arrays.stream(replicas).forEach(ScriptedReplica::disconnect);
+    forks.add(new Fork(lastIndex, getCellMicros()));
+    if (forks.size() > Fork.MAX_COUNT) {
+      forks.remove(0);
+    }
+    if (lastIndex < logIndex) {
+      replies.clear();
+      nextSequences.clear();
+    }
+    events.removeIf(event -> event.logIndex() > lastIndex);
+    replaceIncarnations(replicas.length);
+    logIndex += 100; // The restarts' views overtake what any client has seen.
   }
 
   void replaceIncarnations(int count) {

@@ -35,12 +35,12 @@ class StreamCursorTest {
 
   @ParameterizedTest
   @CsvSource({
-    "v1/\\w+, v1/0123456789abcdef",
+    "v2/\\w+, v2/0123456789abcdef",
     "/0{15}1/, /0000000000000002/",
     "/0/, /1/",
     "console, substation",
     "ROLE, GROUP",
-    "3/0$, 7/0"
+    "ROLE/3/, ROLE/7/"
   })
   void refusesCursorThatDiffersInOneField(String pattern, String replacement) {
     subscribe(

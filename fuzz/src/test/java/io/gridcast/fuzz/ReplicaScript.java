@@ -340,6 +340,7 @@ final class ReplicaScript implements Network {
                 logIndex,
                 getMicros(),
                 0,
+                List.of(),
                 nonceRoot,
                 OWN_SLOT,
                 signature)),

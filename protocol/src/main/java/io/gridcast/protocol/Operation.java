@@ -20,7 +20,7 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
     QUERY,
     /** Adds it to the group stream, without a call of the state machine. */
     MULTICAST,
-    /** Removes the sender's outbox events through a sequence number (a long). */
+    /** Removes the sender's outbox events that an {@link Acknowledgement} names. */
     ACKNOWLEDGE,
     /**
      * Returns the first retained and the next sequence number (two longs) of a {@link StreamId}.

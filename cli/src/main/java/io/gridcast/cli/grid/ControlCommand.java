@@ -149,6 +149,12 @@ public final class ControlCommand extends GridSubcommand {
     while (true) {
       Committed<Optional<CommandState>> read =
           connection.awaitResult(connection.getGridClient().submitQuery(query));
+      if (read.value().filter(receipt::matchesCommand).isEmpty()) {
+        throw new IOException(
+            "outcome unknown: the group no longer has command "
+                + receipt.commandNumber()
+                + "; a restore, a replay, a format or a forced cold start withdrew it, or newer commands displaced it");
+      }
       Optional<CommandResult> result = read.value().map(CommandState::result);
       if (result.isPresent()) {
         return result.get();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.client.BranchPosition;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.deployment.files.FileTrees;
@@ -20,13 +21,18 @@ import java.util.Optional;
  * another.
  */
 final class CursorFile {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int VERSION_WITHOUT_ENTRY = 2;
   private static final int RELEASE_0_1_VERSION = 1;
   private static final int MAX_FILE_BYTES = 4096;
   private static final String VERSION_KEY = "version";
   private static final String HISTORY_KEY = "history";
   private static final String SEQUENCE_KEY = "next_sequence";
   private static final String TIMESTAMP_KEY = "max_previous_us";
+  private static final String FIRST_SEQUENCE_KEY = "first_sequence";
+  private static final String BRANCH_KEY = "branch_us";
+  private static final String ENTRY_INDEX_KEY = "log_index";
+  private static final String ENTRY_TIMESTAMP_KEY = "log_time_us";
 
   private final Path file;
   private final GroupAccess access;
@@ -71,13 +77,24 @@ final class CursorFile {
     long sequence = json.get(SEQUENCE_KEY).longValue();
     return Optional.of(
         StreamCursor.create(access, parseHistoryId(json), stream, sequence)
-            .withPosition(sequence, json.path(TIMESTAMP_KEY).longValue()));
+            .withPosition(sequence, json.path(TIMESTAMP_KEY).longValue())
+            .withFirstSequence(json.path(FIRST_SEQUENCE_KEY).asLong(sequence))
+            .withLastEntry(
+                new BranchPosition(
+                    json.path(BRANCH_KEY).longValue(),
+                    json.path(ENTRY_INDEX_KEY).longValue(),
+                    json.path(ENTRY_TIMESTAMP_KEY).longValue())));
   }
 
   void writeCursor(StreamCursor cursor) throws IOException {
     ObjectNode json = JsonOutput.createObject().put(VERSION_KEY, VERSION).setAll(identity);
     json.put(HISTORY_KEY, cursor.historyId().toString()).put(SEQUENCE_KEY, cursor.nextSequence());
-    json.put(TIMESTAMP_KEY, cursor.maxPreviousMicros());
+    json.put(TIMESTAMP_KEY, cursor.maxPreviousMicros())
+        .put(FIRST_SEQUENCE_KEY, cursor.firstSequence());
+    BranchPosition entry = cursor.lastEntry();
+    json.put(BRANCH_KEY, entry.branchMicros())
+        .put(ENTRY_INDEX_KEY, entry.logIndex())
+        .put(ENTRY_TIMESTAMP_KEY, entry.timestampMicros());
     FileTrees.writePrivateFile(file.toAbsolutePath(), json + "\n");
   }
 
@@ -87,7 +104,8 @@ final class CursorFile {
       return HistoryId.UPGRADED;
     }
     String history = json.path(HISTORY_KEY).asText();
-    if (version.intValue() != VERSION || !history.matches("\\p{XDigit}{16}")) {
+    if ((version.intValue() != VERSION && version.intValue() != VERSION_WITHOUT_ENTRY)
+        || !history.matches("\\p{XDigit}{16}")) {
       throw new IOException(
           "cursor file %s has version=%s and history=%s, expected %s and 16 hexadecimal digits"
               .formatted(file, version, history, VERSION));

@@ -12,21 +12,31 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
 final class EventPrinter implements EventListener {
+  /** A position, and the events that were printed since the previous one, if they are kept. */
+  record Progress(StreamCursor position, List<Event> printedEvents) {}
+
   private final JsonOutput output;
   private final @Nullable String topic;
+  private final boolean keepsEvents;
 
   // Guarded by this.
   private long remainingCount;
   private @Nullable StreamCursor position;
   private boolean stopped;
+  private boolean isWriting;
+  private @Nullable StreamCursor start;
+  private final List<Event> printedEvents = new ArrayList<>();
 
   /** Prints only the events of {@code topic}, or all if it is null. */
-  EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount) {
+  EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount, boolean keepsEvents) {
+    this.keepsEvents = keepsEvents;
     this.output = output;
     this.topic = topic;
     this.remainingCount = maxLineCount;
@@ -34,6 +44,7 @@ final class EventPrinter implements EventListener {
 
   @Override
   public synchronized void onStart(StreamCursor cursor) {
+    start = cursor;
     position = cursor;
     notifyAll();
   }
@@ -50,15 +61,16 @@ final class EventPrinter implements EventListener {
   }
 
   @Override
-  public synchronized void onGap(long firstMissing, long resumeSequence) {
+  public void onGap(long firstMissing, long resumeSequence) {
     ObjectNode json = JsonOutput.createObject().put("sequence", firstMissing).put("type", "gap");
     printLine(
         json.put("missing_count", resumeSequence - firstMissing),
-        getPosition().withNextSequence(resumeSequence));
+        getPosition().withNextSequence(resumeSequence),
+        null);
   }
 
   @Override
-  public synchronized void onView(Event event, View view) {
+  public void onView(Event event, View view) {
     ObjectNode json = describeHeader(event).put("type", "view").put("view", view.number());
     ArrayNode slots = json.putArray("slots");
     for (Member member : view.slots()) {
@@ -67,7 +79,7 @@ final class EventPrinter implements EventListener {
           .put("state", Values.formatEnum(member.state()))
           .put("incarnation", member.incarnation());
     }
-    printLine(json, getPosition().advancePast(event));
+    printLine(json, getPosition().advancePast(event), event);
   }
 
   private synchronized StreamCursor getPosition() {
@@ -81,39 +93,71 @@ final class EventPrinter implements EventListener {
   }
 
   /**
-   * Waits until the position differs from {@code knownPosition} or printing has stopped, flushes
-   * the lines before the position, and returns it. It is null until the subscription has started.
+   * Waits until the position differs from {@code knownPosition}, or printing has stopped and no
+   * line is being written. Returns null if the subscription has not started.
    */
-  synchronized @Nullable StreamCursor awaitProgress(@Nullable StreamCursor knownPosition)
-      throws IOException, InterruptedException {
-    while (Objects.equals(position, knownPosition) && !stopped) {
+  synchronized @Nullable Progress awaitProgress(@Nullable StreamCursor knownPosition)
+      throws InterruptedException {
+    while (Objects.equals(position, knownPosition) && (!stopped || isWriting)) {
       wait();
     }
-    output.flushLines();
-    return position;
+    List<Event> events = List.copyOf(printedEvents);
+    printedEvents.clear();
+    return position == null ? null : new Progress(position, events);
   }
 
-  private synchronized void printEvent(ObjectNode json, Event event) {
+  /** Returns the position at which the subscription started. */
+  synchronized StreamCursor getStart() {
+    return Objects.requireNonNull(start);
+  }
+
+  private void printEvent(ObjectNode json, Event event) {
+    StreamCursor next = getPosition().advancePast(event);
     if (topic == null || topic.equals(event.topic())) {
-      printLine(json, getPosition().advancePast(event));
-    } else if (!stopped) {
-      position = getPosition().advancePast(event);
+      printLine(json, next, event);
+    } else {
+      skipEvent(next);
+    }
+  }
+
+  private synchronized void skipEvent(StreamCursor next) {
+    if (!stopped) {
+      position = next.withFirstSequence(next.nextSequence());
       notifyAll();
     }
   }
 
-  private synchronized void printLine(ObjectNode json, StreamCursor positionAfterLine) {
-    if (stopped) {
-      return;
+  /**
+   * Flushes each line at once, since its event may expire, and so that a pipe takes it whole. The
+   * write can block, so it does not hold the monitor.
+   */
+  private void printLine(ObjectNode json, StreamCursor positionAfterLine, @Nullable Event event) {
+    synchronized (this) {
+      if (stopped) {
+        return;
+      }
+      isWriting = true;
     }
     try {
       output.writeLine(json);
+      output.flushLines();
+      recordLine(positionAfterLine, event);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      synchronized (this) {
+        isWriting = false;
+        notifyAll();
+      }
     }
+  }
+
+  private synchronized void recordLine(StreamCursor positionAfterLine, @Nullable Event event) {
     position = positionAfterLine;
-    stopped = --remainingCount == 0;
-    notifyAll();
+    stopped |= --remainingCount == 0;
+    if (event != null && keepsEvents) {
+      printedEvents.add(event);
+    }
   }
 
   private static ObjectNode describeHeader(Event event) {

@@ -41,19 +41,25 @@ final class PublicationParser {
       return new Publication.Multicast(getBase64(json, "message_base64"));
     }
     if (json.has("claim")) {
-      checkKeys(json, "claim");
-      return new Publication.Update(new CommandClaim(getInteger(json, "claim")));
+      checkKeys(json, "claim", "expiry");
+      return new Publication.Update(
+          new CommandClaim(getInteger(json, "claim"), 0, parseExpiry(json)));
     }
     if (json.has("command")) {
-      checkKeys(json, "command", "status", "detail");
+      checkKeys(json, "command", "status", "detail", "expiry");
       return new Publication.Update(
           new CommandResult(
               getInteger(json, "command"),
               Values.parseEnum("status", getText(json, "status"), CommandResult.Status.values()),
-              json.hasNonNull("detail") ? getText(json, "detail") : ""));
+              json.hasNonNull("detail") ? getText(json, "detail") : "",
+              parseExpiry(json)));
     }
     throw new IllegalArgumentException(
         "expected a JSON object with the key point, message, message_base64, claim or command");
+  }
+
+  private static long parseExpiry(JsonNode json) {
+    return json.hasNonNull("expiry") ? Values.parseTimeMicros(getText(json, "expiry")) : 0;
   }
 
   private JsonNode parseJson(String line) {

@@ -1,6 +1,7 @@
 package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.RejectedException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -86,8 +87,12 @@ final class PublishStream {
       boolean invalid = cause instanceof IllegalArgumentException;
       String message =
           invalid ? String.valueOf(cause.getMessage()) : connection.describeFailure(cause);
+      boolean isAmbiguous = cause instanceof HistoryChangedException;
+      if (isAmbiguous) {
+        message += "; a claim or a result needs the key 'expiry' of its command";
+      }
       output.writeLine(json.put("error", message));
-      if (invalid || cause instanceof RejectedException) {
+      if (invalid || isAmbiguous || cause instanceof RejectedException) {
         errors.println("line " + line.lineNumber() + ": " + message);
       } else {
         stopReading("line " + line.lineNumber() + ": " + message);

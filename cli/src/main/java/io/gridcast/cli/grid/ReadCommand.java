@@ -74,6 +74,7 @@ public final class ReadCommand extends GridSubcommand {
         }
       }
     }
+    new JsonOutput(getOutput()).flushLines();
   }
 
   private <T> void printJson(List<T> rows, Function<T, ObjectNode> formatter) throws IOException {

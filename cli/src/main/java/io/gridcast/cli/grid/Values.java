@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 
 /** Parses and formats the values that users type and read. */
 final class Values {
-  private static final Pattern INTEGER = Pattern.compile("[+-]?[0-9]+");
+
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]+\\.?[0-9]*|\\.[0-9]+)([eE][+-]?[0-9]{1,9})?");
 
@@ -57,7 +57,7 @@ final class Values {
       throw new IllegalArgumentException(
           "value=" + quoteText(text) + " is outside the range of a 64-bit float");
     }
-    if (INTEGER.matcher(stripped).matches()
+    if (exact.stripTrailingZeros().scale() <= 0
         && new BigDecimal(formatNumber(value)).compareTo(exact) != 0) {
       throw new IllegalArgumentException(
           "value="

@@ -94,13 +94,15 @@ public final class WatchCommand extends GridSubcommand {
           new EventPrinter(
               new JsonOutput(getOutput()),
               topic,
-              maxLineCount == null ? Long.MAX_VALUE : maxLineCount);
+              maxLineCount == null ? Long.MAX_VALUE : maxLineCount,
+              acknowledge);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());
-      followStream(connection, printer, cursor);
+      CompletableFuture<Void> acknowledgements = followStream(connection, printer, cursor);
       subscription.close();
       awaitTermination(connection, termination);
+      connection.awaitResult(acknowledgements);
       return 0;
     }
   }
@@ -120,46 +122,65 @@ public final class WatchCommand extends GridSubcommand {
     connection.awaitResult(termination);
   }
 
-  /** Saves and acknowledges a position only after its lines are flushed, so no event is lost. */
-  private void followStream(
+  /**
+   * Saves and acknowledges a position only after its lines are flushed, so no event is lost.
+   *
+   * @return the outcome of the acknowledgements, which is done
+   */
+  private CompletableFuture<Void> followStream(
       Connection connection, EventPrinter printer, @Nullable CursorFile cursor)
       throws IOException, InterruptedException {
     CountDownLatch finished = new CountDownLatch(1);
     Thread shutdownHook = new Thread(() -> stopOnShutdown(printer, finished), "watch-shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+    WatchAcknowledger acknowledger =
+        new WatchAcknowledger(connection.getGroupClient(), printer::stopPrinting);
     try {
       StreamCursor saved = null;
-      for (StreamCursor next = printer.awaitProgress(null);
-          next != null && !next.equals(saved);
+      for (EventPrinter.Progress next = printer.awaitProgress(null);
+          next != null && !next.position().equals(saved);
           next = printer.awaitProgress(saved)) {
-        if (cursor != null) {
-          cursor.writeCursor(next);
+        if ((cursor != null || acknowledge) && getOutput() instanceof StandardOutput output) {
+          output.syncFile();
         }
-        if (acknowledge && next.nextSequence() > 1) {
-          connection.awaitResult(connection.getGroupClient().acknowledge(next.nextSequence() - 1));
+        if (cursor != null) {
+          cursor.writeCursor(next.position());
         }
         if (saved == null) {
+          if (acknowledge) {
+            acknowledger.acknowledgeEarlier(printer.getStart());
+          }
           printNotice(
               "following group "
                   + connection.getAccess().getGroup()
                   + " as "
                   + connection.getGroupClient().getClientId());
         }
-        saved = next;
+        acknowledger.acknowledgeEvents(next.printedEvents());
+        saved = next.position();
       }
+      CompletableFuture<Void> acknowledgements = acknowledger.finishCalls();
+      acknowledgements.exceptionally(failure -> null).join();
+      return acknowledgements;
     } finally {
       finished.countDown();
     }
   }
 
   /** Lets the last position be saved, so that a signal does not cause duplicates. */
-  private static void stopOnShutdown(EventPrinter printer, CountDownLatch finished) {
-    // On another thread, since the printer may be blocked on a full pipe.
-    new Thread(printer::stopPrinting, "watch-stop").start();
+  private void stopOnShutdown(EventPrinter printer, CountDownLatch finished) {
+    printer.stopPrinting();
     try {
-      finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      if (!finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          && getOutput() instanceof StandardOutput output) {
+        // The line must not enter a full pipe after the last position was saved.
+        output.abortWrites();
+        finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      printNotice("cannot close standard output: " + e.getMessage());
     }
   }
 

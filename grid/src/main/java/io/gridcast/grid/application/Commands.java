@@ -6,6 +6,7 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
@@ -67,7 +68,7 @@ final class Commands {
 
   static CommandClaim.Receipt applyClaim(
       int substation, Message message, CommandClaim claim, Transaction transaction) {
-    CommandState state = readCommand(substation, claim.commandNumber(), transaction);
+    CommandState state = readCommand(substation, claim, transaction);
     CommandClaim.Status status = decideClaim(state, message);
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
@@ -102,8 +103,9 @@ final class Commands {
   }
 
   static CommandResult.Receipt applyResult(
-      int substation, Message message, CommandResult result, Transaction transaction) {
-    CommandState state = readCommand(substation, result.commandNumber(), transaction);
+      int substation, Message message, CommandResult report, Transaction transaction) {
+    CommandState state = readCommand(substation, report, transaction);
+    CommandResult result = report.withExpiry(0); // It is stored beside its command.
     if (state.result() != null) {
       throw new RejectedMessageException(CommandResult.DUPLICATE_REASON);
     }
@@ -150,7 +152,8 @@ final class Commands {
   }
 
   private static CommandState readCommand(
-      int substation, long commandNumber, Transaction transaction) {
+      int substation, CommandReference reference, Transaction transaction) {
+    long commandNumber = reference.commandNumber();
     byte[] stored = transaction.get(Table.COMMANDS.createKey(substation, commandNumber));
     if (stored == null) {
       throw new RejectedMessageException(
@@ -159,6 +162,18 @@ final class Commands {
               + " is not a retained command of substation-"
               + substation);
     }
-    return GridFormat.decode(stored, CommandState::readFrom);
+    CommandState state = GridFormat.decode(stored, CommandState::readFrom);
+    long expiryMicros = state.issued().expiryMicros();
+    if (reference.expiryMicros() != 0 && reference.expiryMicros() != expiryMicros) {
+      throw new RejectedMessageException(
+          "commandNumber="
+              + commandNumber
+              + " names another command, with expiryMicros="
+              + expiryMicros
+              + " instead of "
+              + reference.expiryMicros()
+              + ": a restore, a replay or a format has reused the number");
+    }
+    return state;
   }
 }

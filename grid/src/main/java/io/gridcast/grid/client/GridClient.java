@@ -1,6 +1,7 @@
 package io.gridcast.grid.client;
 
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
@@ -8,7 +9,7 @@ import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
-import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
@@ -34,6 +35,7 @@ import java.util.function.Function;
 public final class GridClient {
   private final GroupClient group;
   private final SendOptions options;
+  private final DeliveredCommands deliveredCommands;
 
   public GridClient(GroupClient group) {
     this(group, SendOptions.DEFAULT);
@@ -43,6 +45,7 @@ public final class GridClient {
   public GridClient(GroupClient group, SendOptions options) {
     this.group = group;
     this.options = options;
+    deliveredCommands = group.getOutboxObserver(DeliveredCommands.class, DeliveredCommands::new);
   }
 
   public GroupClient getGroupClient() {
@@ -52,7 +55,9 @@ public final class GridClient {
   /**
    * Submits any update in one round trip. A command must commit within its lifetime and is then
    * valid for that long again, unless it has a deadline; {@link #sendCommand} sets one. A claim
-   * whose grant arrives after the command's expiry is reported as {@code EXPIRED}.
+   * whose grant arrives after the command's expiry is reported as {@code EXPIRED}. A claim or a
+   * result that has only a command's number fails with {@link HistoryChangedException} if a change
+   * of history has made that ambiguous.
    */
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     SendOptions updateOptions = options;
@@ -60,14 +65,10 @@ public final class GridClient {
       Duration lifetime = Duration.ofMillis(command.lifetimeMillis());
       updateOptions =
           options.withUrgent(true).withExpiry(Collections.min(List.of(lifetime, options.expiry())));
-    } else if (update instanceof CommandClaim || update instanceof CommandResult) {
-      updateOptions = group.bindToOutbox(options.withUrgent(true));
+    } else if (update instanceof CommandReference reference) {
+      return sendReference(update, reference);
     }
-    return group
-        .update(update.encode(), updateOptions)
-        .handle(
-            (result, failure) ->
-                failure == null ? decodeReceipt(update, result) : decodeFailure(update, failure));
+    return sendUpdate(update, update.encode(), updateOptions);
   }
 
   /**
@@ -98,7 +99,10 @@ public final class GridClient {
     return submitQuery(new GridQuery.ReadPoint(substation, point)).thenApply(Committed::value);
   }
 
-  /** Lists all points of a substation. Each page is read at its own position in the order. */
+  /**
+   * Lists all points of a substation. Each page is read at its own position in the order of one
+   * history.
+   */
   public CompletableFuture<List<PointState>> listPoints(int substation) {
     return readPages(
         new GridQuery.ListPoints(substation, null),
@@ -110,10 +114,11 @@ public final class GridClient {
   /** Lists the retained history of a substation, oldest first. */
   public CompletableFuture<List<HistoryEntry>> readHistory(int substation) {
     return readPages(
-        new GridQuery.ReadHistory(substation, 0),
-        GridQuery.ReadHistory.PAGE_SIZE,
-        last -> new GridQuery.ReadHistory(substation, last.sequence() + 1),
-        new ArrayList<>());
+            new GridQuery.ReadHistory(substation, 0),
+            GridQuery.ReadHistory.PAGE_SIZE,
+            last -> new GridQuery.ReadHistory(substation, last.sequence() + 1),
+            new ArrayList<>())
+        .thenApply(GridClient::trimToContiguous);
   }
 
   /**
@@ -130,11 +135,23 @@ public final class GridClient {
               // The read was timestamped before now, so this is no later than the time of the call.
               long callMicros =
                   read.position().timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
-              return submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
+              return new GridClient(group, options.withBasis(read.position()))
+                  .submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
             })
         .thenApply(Committed::value);
   }
 
+  /**
+   * Reads the command of {@code receipt}. It is absent if it is no longer retained, or was
+   * withdrawn.
+   */
+  public CompletableFuture<Optional<CommandState>> readCommand(
+      int substation, Command.Receipt receipt) {
+    return readCommand(substation, receipt.commandNumber())
+        .thenApply(state -> state.filter(receipt::matchesCommand));
+  }
+
+  /** Reads the command that has {@code commandNumber} in the current history. */
   public CompletableFuture<Optional<CommandState>> readCommand(int substation, long commandNumber) {
     return submitQuery(new GridQuery.ReadCommand(substation, commandNumber))
         .thenApply(Committed::value);
@@ -153,6 +170,47 @@ public final class GridClient {
     return group.consumeOutbox(StreamStart.OLDEST, listener);
   }
 
+  private <R> CompletableFuture<Committed<R>> sendUpdate(
+      GridUpdate<R> update, byte[] payload, SendOptions updateOptions) {
+    return group
+        .update(payload, updateOptions)
+        .handle(
+            (result, failure) ->
+                failure == null ? decodeReceipt(update, result) : decodeFailure(update, failure));
+  }
+
+  /** Sends a claim or a result so that it cannot apply to another command with its number. */
+  private <R> CompletableFuture<Committed<R>> sendReference(
+      GridUpdate<R> update, CommandReference reference) {
+    long number = reference.commandNumber();
+    long expiryMicros;
+    try {
+      expiryMicros =
+          reference.expiryMicros() != 0
+              ? reference.expiryMicros()
+              : deliveredCommands.resolveExpiry(number);
+    } catch (HistoryChangedException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    SendOptions urgent = options.withUrgent(true);
+    // A number from another source is only known to mean one command until the history changes.
+    boolean isUnbound =
+        expiryMicros == 0 && urgent.historyId() == null && urgent.historyNumber() == 0;
+    return sendUpdate(
+            update,
+            reference.withExpiry(expiryMicros).encode(),
+            isUnbound ? urgent.withHistoryNumber(1) : group.bindToOutbox(urgent))
+        .thenApply(
+            committed -> {
+              if (!(committed.value() instanceof CommandClaim.Receipt claim)
+                  || claim.status() == CommandClaim.Status.COMPLETED) {
+                deliveredCommands.markFinished(number, expiryMicros);
+              }
+              return committed;
+            });
+  }
+
+  /** Reads the remaining pages in the history of the first. */
   private <T> CompletableFuture<List<T>> readPages(
       GridQuery<List<T>> query,
       int pageSize,
@@ -164,9 +222,21 @@ public final class GridClient {
               rows.addAll(page.value());
               return page.value().size() < pageSize
                   ? CompletableFuture.completedFuture(rows)
-                  : readPages(
-                      nextQuery.apply(rows.get(rows.size() - 1)), pageSize, nextQuery, rows);
+                  : new GridClient(
+                          group, options.withHistoryNumber(page.position().historyNumber()))
+                      .readPages(
+                          nextQuery.apply(rows.get(rows.size() - 1)), pageSize, nextQuery, rows);
             });
+  }
+
+  /** Omits the entries before the last hole. The group dropped them while later pages were read. */
+  private static List<HistoryEntry> trimToContiguous(List<HistoryEntry> entries) {
+    int firstIndex = Math.max(0, entries.size() - 1);
+    while (firstIndex > 0
+        && entries.get(firstIndex - 1).sequence() + 1 == entries.get(firstIndex).sequence()) {
+      firstIndex--;
+    }
+    return entries.subList(firstIndex, entries.size());
   }
 
   @SuppressWarnings("unchecked") // R is CommandClaim.Receipt where the cast is made.

@@ -140,8 +140,7 @@ final class CommandExchange {
     // A detail may quote a system message, of any length and in any character set.
     String printable = detail.replaceAll("[^ -~]", "?");
     int length = Math.min(printable.length(), CommandResult.MAX_DETAIL_BYTES);
-    result.complete(
-        new CommandResult(issued.commandNumber(), status, printable.substring(0, length)));
+    result.complete(new CommandResult(issued, status, printable.substring(0, length)));
   }
 
   private void acceptRepeatedConfirmation() {

@@ -79,7 +79,8 @@ final class CommandExecutor {
       long takeoverNanos = claimNanos - TAKEOVER_TIMEOUT_NANOS;
       if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
         CommandClaim.Receipt claim =
-            group.callFencedUpdate(new CommandClaim(number, role.getLeaseId()));
+            group.callFencedUpdate(
+                new CommandClaim(number, role.getLeaseId(), issued.expiryMicros()));
         if (claim != null) {
           return handleClaim(issued, claim, claimNanos);
         }
@@ -107,13 +108,13 @@ final class CommandExecutor {
     long number = issued.commandNumber();
     return switch (claim.status()) {
       case COMPLETED -> null;
-      case EXPIRED -> new CommandResult(number, Status.EXPIRED, "");
+      case EXPIRED -> new CommandResult(issued, Status.EXPIRED, "");
       case ALREADY_CLAIMED -> {
         TimeUnit.NANOSECONDS.sleep(TAKEOVER_TIMEOUT_NANOS); // The claimant may know the result.
         yield hasResult(number)
             ? null
             : new CommandResult(
-                number,
+                issued,
                 Status.UNKNOWN,
                 "an earlier attempt was interrupted, and the command is not repeated");
       }

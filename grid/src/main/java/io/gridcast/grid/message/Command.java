@@ -58,6 +58,15 @@ public record Command(
    * @param commandNumber counts the accepted commands to the substation, from 1
    */
   public record Receipt(long commandNumber, long expiryMicros) implements Encodable {
+    /**
+     * Returns whether {@code state} is of this command, and not of another history's with its
+     * number.
+     */
+    public boolean matchesCommand(CommandState state) {
+      return state.issued().commandNumber() == commandNumber
+          && state.issued().expiryMicros() == expiryMicros;
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       GridFormat.putVersion(encoder).putLong(commandNumber).putLong(expiryMicros);

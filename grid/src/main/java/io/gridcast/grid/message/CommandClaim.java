@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * command, so a substation that acts only on a grant never acts twice, even if it loses its disk.
  *
  * @param leaseId refuses the claim while a gateway with another lease is active; 0 for no condition
+ * @param expiryMicros the command's, which tells it from another with its number after a restore or
+ *     a format; 0 if only the number is known
  */
-public record CommandClaim(long commandNumber, long leaseId)
-    implements GridUpdate<CommandClaim.Receipt> {
+public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
+    implements GridUpdate<CommandClaim.Receipt>, CommandReference {
   /** The group's decision. */
   public enum Status {
     /** This is the first claim, and the command has not expired. */
@@ -54,10 +56,26 @@ public record CommandClaim(long commandNumber, long leaseId)
   public CommandClaim {
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkCounter("leaseId", leaseId);
+    GridFormat.checkCounter("expiryMicros", expiryMicros);
   }
 
+  public CommandClaim(GridEvent.CommandIssued issued) {
+    this(issued.commandNumber(), 0, issued.expiryMicros());
+  }
+
+  /** Names the command by its number alone, which another history reuses. */
   public CommandClaim(long commandNumber) {
-    this(commandNumber, 0);
+    this(commandNumber, 0, 0);
+  }
+
+  /** Names the command by its number alone, which another history reuses. */
+  public CommandClaim(long commandNumber, long leaseId) {
+    this(commandNumber, leaseId, 0);
+  }
+
+  @Override
+  public CommandClaim withExpiry(long value) {
+    return new CommandClaim(commandNumber, leaseId, value);
   }
 
   @Override
@@ -78,14 +96,24 @@ public record CommandClaim(long commandNumber, long leaseId)
   @Override
   public void writeTo(Encoder encoder) {
     RequestType.COMMAND_CLAIM.writeHeader(encoder).putLong(commandNumber);
-    if (leaseId != 0) {
+    if (leaseId != 0 || expiryMicros != 0) {
       encoder.putLong(leaseId);
+    }
+    if (expiryMicros != 0) {
+      encoder.putLong(expiryMicros);
     }
   }
 
   static CommandClaim readBody(Decoder decoder) {
+    long commandNumber = decoder.getCounter();
+    if (decoder.getRemaining() > Long.BYTES) {
+      return new CommandClaim(
+          commandNumber,
+          decoder.getCounter(),
+          GridFormat.getFlaggedCounter(decoder, "expiryMicros"));
+    }
     return new CommandClaim(
-        decoder.getCounter(),
+        commandNumber,
         decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "leaseId") : 0);
   }
 }

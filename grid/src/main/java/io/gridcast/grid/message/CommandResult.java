@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * A substation's report on one of its commands. The first report for a command is final.
  *
  * @param detail the cause, for an operator to read; may be empty
+ * @param expiryMicros see {@link CommandClaim#expiryMicros}. The group does not store it.
  */
-public record CommandResult(long commandNumber, Status status, String detail)
-    implements GridUpdate<CommandResult.Receipt> {
+public record CommandResult(long commandNumber, Status status, String detail, long expiryMicros)
+    implements GridUpdate<CommandResult.Receipt>, CommandReference {
   public static final int MAX_DETAIL_BYTES = 256;
 
   /** The reason with which the group rejects a second result. */
@@ -49,6 +50,21 @@ public record CommandResult(long commandNumber, Status status, String detail)
   public CommandResult {
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkText("detail", detail, MAX_DETAIL_BYTES);
+    GridFormat.checkCounter("expiryMicros", expiryMicros);
+  }
+
+  public CommandResult(GridEvent.CommandIssued issued, Status status, String detail) {
+    this(issued.commandNumber(), status, detail, issued.expiryMicros());
+  }
+
+  /** Names the command by its number alone, which another history reuses. */
+  public CommandResult(long commandNumber, Status status, String detail) {
+    this(commandNumber, status, detail, 0);
+  }
+
+  @Override
+  public CommandResult withExpiry(long value) {
+    return new CommandResult(commandNumber, status, detail, value);
   }
 
   @Override
@@ -66,12 +82,16 @@ public record CommandResult(long commandNumber, Status status, String detail)
   public void writeTo(Encoder encoder) {
     RequestType.COMMAND_RESULT.writeHeader(encoder).putLong(commandNumber).putEnum(status);
     encoder.putBytes(detail.getBytes(StandardCharsets.UTF_8));
+    if (expiryMicros != 0) {
+      encoder.putLong(expiryMicros);
+    }
   }
 
   static CommandResult readBody(Decoder decoder) {
     return new CommandResult(
         decoder.getCounter(),
         decoder.getEnum(STATUSES),
-        GridFormat.decodeText(decoder.getBytes(MAX_DETAIL_BYTES)));
+        GridFormat.decodeText(decoder.getBytes(MAX_DETAIL_BYTES)),
+        decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "expiryMicros") : 0);
   }
 }

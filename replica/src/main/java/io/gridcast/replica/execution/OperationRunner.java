@@ -7,6 +7,7 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -72,7 +73,7 @@ final class OperationRunner {
         yield new Outcome(true, NO_VALUE);
       }
       case ACKNOWLEDGE ->
-          runBuiltIn(payload, Decoder::getCounter, sequence -> acknowledgeEvents(sender, sequence));
+          runBuiltIn(payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named));
       case LOCATE_STREAM ->
           runBuiltIn(
               payload,
@@ -167,7 +168,8 @@ final class OperationRunner {
     return action.apply(argument);
   }
 
-  private Outcome acknowledgeEvents(ClientId sender, long sequence) {
+  private Outcome acknowledgeEvents(ClientId sender, Acknowledgement acknowledgement) {
+    long sequence = acknowledgement.lastSequence();
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, sender);
     long nextSequence = streams.getExtent(outbox).nextSequence();
     if (sequence >= nextSequence) { // A position of another history would drop unread events.
@@ -177,8 +179,12 @@ final class OperationRunner {
               + " is past the end of the outbox, whose next sequence is "
               + nextSequence);
     }
-    streams.acknowledgeEvents(sender, sequence);
-    return new Outcome(true, NO_VALUE);
+    return streams.acknowledgeEvents(sender, acknowledgement)
+        ? new Outcome(true, NO_VALUE)
+        : createFailure(
+            "sequence="
+                + sequence
+                + " is not the acknowledged event: a restore or a replay has reused its number");
   }
 
   private Outcome locateStream(ClientId sender, StreamId id) {

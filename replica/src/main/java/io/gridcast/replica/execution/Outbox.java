@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.Expiry;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
@@ -11,7 +12,7 @@ import java.util.function.Predicate;
 
 /** One client's events, one in a page. It drops an event only if it is acknowledged or expired. */
 final class Outbox extends EventStream {
-  static final int MAX_EVENTS = 256;
+  static final int MAX_EVENTS = Acknowledgement.MAX_EVENTS;
   static final int MAX_PAYLOAD_BYTES = 2 << 20;
 
   private final WorkMeter meter;
@@ -51,8 +52,20 @@ final class Outbox extends EventStream {
     return hasRoom(addedCount, addedBytes);
   }
 
-  void acknowledgeThrough(long sequence) {
-    dropEvents(sequence, event -> event.sequence() <= sequence);
+  /** Returns false, and removes nothing, if the last sequence number is that of another event. */
+  boolean acknowledgeEvents(Acknowledgement acknowledgement) {
+    long lastSequence = acknowledgement.lastSequence();
+    List<Event> page = lastSequence < firstSequence ? List.of() : readPage(lastSequence);
+    for (Event event : page) {
+      meter.chargeRead(event.payload().length);
+      if (event.sequence() == lastSequence
+          && acknowledgement.firstSequence() <= lastSequence
+          && !acknowledgement.coversEvent(event)) {
+        return false;
+      }
+    }
+    dropEvents(lastSequence, acknowledgement::coversEvent);
+    return true;
   }
 
   @Override

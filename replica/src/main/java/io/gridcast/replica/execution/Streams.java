@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.StreamId;
@@ -63,9 +64,10 @@ public final class Streams {
     return ((Outbox) getStreamForUpdate(outbox)).makeRoom(eventCount, payloadBytes, origin);
   }
 
-  void acknowledgeEvents(ClientId client, long sequence) {
-    ((Outbox) getStreamForUpdate(StreamKey.resolve(StreamId.OUTBOX, client)))
-        .acknowledgeThrough(sequence);
+  /** See {@link Outbox#acknowledgeEvents}. */
+  boolean acknowledgeEvents(ClientId client, Acknowledgement acknowledgement) {
+    return ((Outbox) getStreamForUpdate(StreamKey.resolve(StreamId.OUTBOX, client)))
+        .acknowledgeEvents(acknowledgement);
   }
 
   void append(StreamKey key, Origin origin, Event.Kind kind, byte[] payload, long expiryMicros) {

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 
 /**
  * A wormhole's signature over a group's view, made after a quorum round that began after {@code
@@ -10,6 +11,7 @@ import java.nio.charset.StandardCharsets;
  * @param timestampMicros the cell's agreed time of the round
  * @param epochMicros when the cell last started after an outage of unknown length; whatever was
  *     given an expiry before then has expired
+ * @param forks the group's most recent forks, oldest first
  */
 public record ViewCertificate(
     HistoryId historyId,
@@ -18,11 +20,12 @@ public record ViewCertificate(
     long logIndex,
     long timestampMicros,
     long epochMicros,
+    List<Fork> forks,
     Digest nonceRoot,
     int signerHost,
     byte[] signature)
     implements Encodable {
-  private static final byte[] CONTEXT = "gridcast view 2".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] CONTEXT = "gridcast view 3".getBytes(StandardCharsets.US_ASCII);
 
   /** Returns the bytes that {@code signature} covers. */
   public byte[] getSignedBytes() {
@@ -37,6 +40,7 @@ public record ViewCertificate(
         logIndex,
         timestampMicros,
         epochMicros,
+        forks,
         nonceRoot,
         signerHost,
         signer.sign(getSignedBytes()));
@@ -50,6 +54,7 @@ public record ViewCertificate(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
+        decoder.getList(Fork.MAX_COUNT, Fork::readFrom),
         Digest.readFrom(decoder),
         decoder.getSlot(),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
@@ -68,6 +73,7 @@ public record ViewCertificate(
         .putLong(logIndex)
         .putLong(timestampMicros)
         .putLong(epochMicros)
+        .putList(forks)
         .put(nonceRoot)
         .putByte(signerHost);
   }

@@ -6,6 +6,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -63,6 +64,9 @@ final class CellState {
     admitsBoots = !record.boots().isEmpty();
     previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
+    if (record.kind() != LogRecord.Kind.ORDINARY) {
+      groups.values().forEach(group -> group.addFork(group.history.getLastIndex(), nowMicros));
+    }
   }
 
   void applyCommand(Command command) {
@@ -99,9 +103,11 @@ final class CellState {
         .putList(List.copyOf(groups.values()));
     List<Encodable> histories =
         groups.values().stream().map(group -> group.history.captureEntries()).toList();
+    List<List<Fork>> forks = groups.values().stream().map(group -> group.forks).toList();
     return output -> {
       output.putFixedBytes(encoder.toBytes());
       histories.forEach(output::put);
+      forks.forEach(output::putList);
     };
   }
 
@@ -116,6 +122,11 @@ final class CellState {
         .getList(Integer.MAX_VALUE, GroupState::readFrom)
         .forEach(group -> groups.put(group.id, group));
     groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
+    if (decoder.getRemaining() > 0) { // A snapshot of an earlier release has no forks.
+      groups
+          .values()
+          .forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
+    }
   }
 
   private void applyToGroup(GroupState group, GroupCommand command) {
@@ -186,6 +197,7 @@ final class CellState {
   private void replayGroup(GroupState group, Digest version) {
     group.applications.tailMap(group.checkpoint.index()).clear();
     group.applications.put(group.checkpoint.index(), version);
+    group.addFork(group.checkpoint.index(), nowMicros);
     group.divergence = "";
     for (int index = 0; index < group.slots.length; index++) {
       new SlotLifecycle(this, group, index).stopForReplay();

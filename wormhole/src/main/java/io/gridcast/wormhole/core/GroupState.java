@@ -9,6 +9,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** What the cell has agreed about one group. */
 final class GroupState implements Encodable {
@@ -37,6 +39,9 @@ final class GroupState implements Encodable {
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
   EntryHistory history = new EntryHistory(1);
+
+  /** The most recent forks, oldest first. The list is immutable. */
+  List<Fork> forks = List.of();
 
   /** How the votes for the next checkpoint differ, or empty. */
   String divergence = "";
@@ -63,6 +68,14 @@ final class GroupState implements Encodable {
 
   long getNextIndex() {
     return history.getLastIndex() + 1;
+  }
+
+  /** Begins a branch. Clients that have seen an entry above {@code lastIndex} learn of its loss. */
+  void addFork(long lastIndex, long nowMicros) {
+    forks =
+        Stream.concat(forks.stream(), Stream.of(new Fork(lastIndex, nowMicros)))
+            .skip(forks.size() == Fork.MAX_COUNT ? 1 : 0)
+            .toList();
   }
 
   /** Returns the version for the entry after {@code index}. The group must have had a joiner. */

@@ -276,6 +276,7 @@ final class ReplicaSession {
                   group.history.getLastIndex(),
                   context.state().nowMicros,
                   context.state().epochMicros,
+                  group.forks,
                   certificates.removeFirst().nonceRoot(),
                   context.host(),
                   new byte[Signer.SIGNATURE_BYTES]));

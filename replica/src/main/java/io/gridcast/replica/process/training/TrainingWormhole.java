@@ -103,6 +103,7 @@ final class TrainingWormhole {
               log.size(),
               getTimestampMicros(),
               0,
+              List.of(),
               request.nonceRoot(),
               slot,
               new byte[0]);

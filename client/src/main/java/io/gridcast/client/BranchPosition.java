@@ -1,0 +1,37 @@
+package io.gridcast.client;
+
+import io.gridcast.wormhole.api.Fork;
+import java.util.List;
+
+/**
+ * A log entry that a client has seen, within one history.
+ *
+ * @param branchMicros the {@link Fork#startMicros} of the entry's branch or of an ancestor, or 0
+ * @param timestampMicros the entry's agreed time. It dates the entry to a descendant of that
+ *     branch.
+ */
+public record BranchPosition(long branchMicros, long logIndex, long timestampMicros) {
+  /** The start of the log, which no fork withdraws. */
+  public static final BranchPosition START = new BranchPosition(0, 0, 0);
+
+  /** Returns the id of the branch whose forks are {@code forks}. */
+  static long getBranchMicros(List<Fork> forks) {
+    return forks.isEmpty() ? 0 : forks.get(forks.size() - 1).startMicros();
+  }
+
+  /** Returns whether the branch whose most recent forks are {@code forks} lacks this entry. */
+  boolean isWithdrawn(List<Fork> forks) {
+    int branchIndex = forks.stream().map(Fork::startMicros).toList().lastIndexOf(branchMicros);
+    boolean precedesList =
+        branchMicros == 0
+            || (forks.size() == Fork.MAX_COUNT && branchMicros < forks.get(0).startMicros());
+    return (branchIndex < 0 && !precedesList)
+        || forks.stream()
+            .skip(branchIndex + 1L)
+            .anyMatch(fork -> logIndex > fork.lastIndex() && timestampMicros < fork.startMicros());
+  }
+
+  BranchPosition withBranch(long value) {
+    return new BranchPosition(value, logIndex, timestampMicros);
+  }
+}

@@ -1,0 +1,98 @@
+package io.gridcast.grid.client;
+
+import io.gridcast.client.HistoryChangedException;
+import io.gridcast.client.OutboxObserver;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.protocol.Event;
+import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands that one client's outbox listener was given, so that a claim or a result that has
+ * only a number reaches the command that its sender saw. It is thread-safe.
+ */
+final class DeliveredCommands implements OutboxObserver {
+  /** As many as the group retains for a substation. */
+  private static final int MAX_NUMBERS = 4096;
+
+  /** The commands with one number, by their expiries. Only a new history adds a second. */
+  private static final class Entry {
+    final Set<Long> unfinishedExpiries = new HashSet<>(2);
+    long lastExpiryMicros;
+  }
+
+  /** In the order of their last delivery. */
+  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+
+  private final ThreadLocal<GridEvent.@Nullable CommandIssued> currentCommand = new ThreadLocal<>();
+
+  @Override
+  public void onCallStart(Event event) {
+    if (decodeEvent(event) instanceof GridEvent.CommandIssued issued) {
+      currentCommand.set(issued);
+      addCommand(issued);
+    }
+  }
+
+  @Override
+  public void onCallEnd() {
+    currentCommand.remove();
+  }
+
+  /**
+   * Returns the expiry of the command that the calling thread means by {@code commandNumber}, or 0
+   * if none was delivered.
+   *
+   * @throws HistoryChangedException if it can mean either of two
+   */
+  synchronized long resolveExpiry(long commandNumber) {
+    GridEvent.CommandIssued current = currentCommand.get();
+    if (current != null && current.commandNumber() == commandNumber) {
+      return current.expiryMicros();
+    }
+    Entry entry = entries.get(commandNumber);
+    if (entry == null) {
+      return 0;
+    }
+    if (entry.unfinishedExpiries.stream().anyMatch(expiry -> expiry != entry.lastExpiryMicros)) {
+      throw new HistoryChangedException(
+          "commandNumber="
+              + commandNumber
+              + " names commands of two histories; create the claim or result from its CommandIssued");
+    }
+    return entry.lastExpiryMicros;
+  }
+
+  /** Records that the command has a result, after which the program no longer refers to it. */
+  synchronized void markFinished(long commandNumber, long expiryMicros) {
+    Entry entry = entries.get(commandNumber);
+    if (entry != null) {
+      entry.unfinishedExpiries.remove(expiryMicros);
+    }
+  }
+
+  private synchronized void addCommand(GridEvent.CommandIssued issued) {
+    Entry entry = entries.remove(issued.commandNumber());
+    if (entry == null) {
+      entry = new Entry();
+    }
+    entry.unfinishedExpiries.add(issued.expiryMicros());
+    entry.lastExpiryMicros = issued.expiryMicros();
+    entries.put(issued.commandNumber(), entry);
+    if (entries.size() > MAX_NUMBERS) {
+      entries.remove(entries.keySet().iterator().next());
+    }
+  }
+
+  private static @Nullable GridEvent decodeEvent(Event event) {
+    try {
+      return GridEvent.decodeIfGrid(event.topic(), event.payload());
+    } catch (MalformedDataException e) {
+      return null; // The listener decides what a malformed event means.
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.gridcast.grid.message;
+
+/** A substation's update that refers to one of its commands. */
+public sealed interface CommandReference permits CommandClaim, CommandResult {
+  long commandNumber();
+
+  /** Returns the command's expiry, or 0 if the update has only the command's number. */
+  long expiryMicros();
+
+  GridUpdate<?> withExpiry(long value);
+}

@@ -1,0 +1,23 @@
+package io.gridcast.wormhole.api;
+
+/**
+ * The start of a branch of a group's log within one history: a cold start, which may follow a
+ * restore from backups, or a replay. An entry above {@code lastIndex} that a client saw on an
+ * earlier branch is withdrawn. After an ordinary power failure there is no such entry.
+ *
+ * @param lastIndex the last entry that this branch shares with its parent
+ * @param startMicros the agreed time at which the branch began, which also identifies it
+ */
+public record Fork(long lastIndex, long startMicros) implements Encodable {
+  /** A group keeps this many of its most recent forks, since each lease carries them. */
+  public static final int MAX_COUNT = 8;
+
+  public static Fork readFrom(Decoder decoder) {
+    return new Fork(decoder.getCounter(), decoder.getCounter());
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.putLong(lastIndex).putLong(startMicros);
+  }
+}
