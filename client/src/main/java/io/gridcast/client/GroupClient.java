@@ -10,6 +10,7 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Signer;
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -177,6 +178,12 @@ public final class GroupClient implements AutoCloseable {
     return position == null || options.historyId() != null || options.historyNumber() != 0
         ? options
         : position.bindOptions(options);
+  }
+
+  /** Returns the sequence number that the next event of {@code stream} gets, by an ordered read. */
+  public CompletableFuture<Long> readNextSequence(StreamId stream, SendOptions options) {
+    return submit(Operations.createLocate(stream), options)
+        .thenApply(result -> ByteBuffer.wrap(result.value()).getLong(Long.BYTES));
   }
 
   /** Returns this client's one observer of {@code type}, which the first call creates. */

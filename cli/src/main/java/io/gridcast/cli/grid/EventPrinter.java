@@ -25,6 +25,7 @@ final class EventPrinter implements EventListener {
   private final JsonOutput output;
   private final @Nullable String topic;
   private final boolean keepsEvents;
+  private final long firstGapSequence;
 
   // Guarded by this.
   private long remainingCount;
@@ -34,8 +35,19 @@ final class EventPrinter implements EventListener {
   private @Nullable StreamCursor start;
   private final List<Event> printedEvents = new ArrayList<>();
 
-  /** Prints only the events of {@code topic}, or all if it is null. */
-  EventPrinter(JsonOutput output, @Nullable String topic, long maxLineCount, boolean keepsEvents) {
+  /**
+   * Prints only the events of {@code topic}, or all if it is null.
+   *
+   * @param firstGapSequence earlier events that are missing were removed before the start, and are
+   *     no gap
+   */
+  EventPrinter(
+      JsonOutput output,
+      @Nullable String topic,
+      long maxLineCount,
+      boolean keepsEvents,
+      long firstGapSequence) {
+    this.firstGapSequence = firstGapSequence;
     this.keepsEvents = keepsEvents;
     this.output = output;
     this.topic = topic;
@@ -61,12 +73,15 @@ final class EventPrinter implements EventListener {
   }
 
   @Override
-  public void onGap(long firstMissing, long resumeSequence) {
+  public void onGap(long gapStart, long resumeSequence) {
+    StreamCursor next = getPosition().withNextSequence(resumeSequence);
+    long firstMissing = Math.max(gapStart, firstGapSequence);
+    if (firstMissing >= resumeSequence) {
+      skipEvent(next);
+      return;
+    }
     ObjectNode json = JsonOutput.createObject().put("sequence", firstMissing).put("type", "gap");
-    printLine(
-        json.put("missing_count", resumeSequence - firstMissing),
-        getPosition().withNextSequence(resumeSequence),
-        null);
+    printLine(json.put("missing_count", resumeSequence - firstMissing), next, null);
   }
 
   @Override
@@ -116,13 +131,13 @@ final class EventPrinter implements EventListener {
     if (topic == null || topic.equals(event.topic())) {
       printLine(json, next, event);
     } else {
-      skipEvent(next);
+      skipEvent(next.withFirstSequence(next.nextSequence()));
     }
   }
 
   private synchronized void skipEvent(StreamCursor next) {
     if (!stopped) {
-      position = next.withFirstSequence(next.nextSequence());
+      position = next;
       notifyAll();
     }
   }

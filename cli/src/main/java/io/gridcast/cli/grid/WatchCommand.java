@@ -89,13 +89,18 @@ public final class WatchCommand extends GridSubcommand {
       Optional<StreamCursor> saved = cursor == null ? Optional.empty() : cursor.readCursor();
       StreamStart position = saved.map(StreamStart::at).orElseGet(() -> parseStart(stream));
       waitUntilReady(connection);
-
+      // Between an outbox's pending events lie those that were acknowledged.
+      long firstGapSequence =
+          stream == StreamId.OUTBOX && position == StreamStart.OLDEST
+              ? connection.awaitResult(group.readNextSequence(stream, connection.getSendOptions()))
+              : 1;
       EventPrinter printer =
           new EventPrinter(
               new JsonOutput(getOutput()),
               topic,
               maxLineCount == null ? Long.MAX_VALUE : maxLineCount,
-              acknowledge);
+              acknowledge,
+              firstGapSequence);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());

@@ -5,6 +5,7 @@ import io.gridcast.client.OutboxObserver;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.protocol.Event;
 import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -28,19 +29,20 @@ final class DeliveredCommands implements OutboxObserver {
   /** In the order of their last delivery. */
   private final Map<Long, Entry> entries = new LinkedHashMap<>();
 
-  private final ThreadLocal<GridEvent.@Nullable CommandIssued> currentCommand = new ThreadLocal<>();
+  /** The command of the listener's call that each thread is in. */
+  private final Map<Thread, GridEvent.CommandIssued> currentCommands = new HashMap<>(2);
 
   @Override
-  public void onCallStart(Event event) {
+  public synchronized void onCallStart(Event event) {
     if (decodeEvent(event) instanceof GridEvent.CommandIssued issued) {
-      currentCommand.set(issued);
+      currentCommands.put(Thread.currentThread(), issued);
       addCommand(issued);
     }
   }
 
   @Override
-  public void onCallEnd() {
-    currentCommand.remove();
+  public synchronized void onCallEnd() {
+    currentCommands.remove(Thread.currentThread());
   }
 
   /**
@@ -50,7 +52,7 @@ final class DeliveredCommands implements OutboxObserver {
    * @throws HistoryChangedException if it can mean either of two
    */
   synchronized long resolveExpiry(long commandNumber) {
-    GridEvent.CommandIssued current = currentCommand.get();
+    GridEvent.CommandIssued current = currentCommands.get(Thread.currentThread());
     if (current != null && current.commandNumber() == commandNumber) {
       return current.expiryMicros();
     }
@@ -75,7 +77,7 @@ final class DeliveredCommands implements OutboxObserver {
     }
   }
 
-  private synchronized void addCommand(GridEvent.CommandIssued issued) {
+  private void addCommand(GridEvent.CommandIssued issued) {
     Entry entry = entries.remove(issued.commandNumber());
     if (entry == null) {
       entry = new Entry();
