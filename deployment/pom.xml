@@ -40,5 +40,9 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -91,15 +91,10 @@ final class Containment implements AutoCloseable {
         new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, onKill);
     DiskGovernor governor =
         new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, onKill);
-    Path root = Isolation.getSandboxRoot(bundle).toRealPath();
     tasks.repeatTask(
         MONITOR_INTERVAL,
         () -> {
-          sandboxes =
-              wormhole
-                  .get()
-                  .map(process -> SandboxProcesses.listSandboxes(process, root))
-                  .orElse(List.of());
+          sandboxes = wormhole.get().map(SandboxProcesses::listSandboxes).orElse(List.of());
           monitor.enforceLimits(sandboxes);
         });
     tasks.repeatTask(GOVERNOR_INTERVAL, () -> governor.adjustLimits(sandboxes));

@@ -19,6 +19,9 @@ final class CpuGroups implements AutoCloseable {
   /** The 3 s in the background group may take at most a fifth of a rebuild's deadline. */
   private static final int MIN_BACKGROUND_DEADLINE_SECONDS = 15;
 
+  /** The kernel refuses a cpu.weight above 10,000. */
+  private static final double MAX_SHARE = 100;
+
   private final ControlGroups controlGroups;
 
   private CpuGroups(ControlGroups controlGroups) {
@@ -72,10 +75,11 @@ final class CpuGroups implements AutoCloseable {
   }
 
   private void writeShare(String name, double fraction) throws IOException {
+    double share = Math.min(fraction, MAX_SHARE);
     if (controlGroups.isVersion2()) {
-      controlGroups.writeSetting(name, "cpu.weight", Math.round(fraction * 100));
+      controlGroups.writeSetting(name, "cpu.weight", Math.max(1, Math.round(share * 100)));
     } else {
-      controlGroups.writeSetting(name, "cpu.shares", Math.round(fraction * 1024));
+      controlGroups.writeSetting(name, "cpu.shares", Math.round(share * 1024));
     }
   }
 }

@@ -181,19 +181,18 @@ public final class Isolation implements AutoCloseable {
     return bundle.inventory().isolation().firstUserId() + bundle.host().basePort();
   }
 
-  /**
-   * Deleting this mount point detaches every replica's file system. It is outside the state
-   * directory, so that the replicas outlive its deletion with their open data files.
-   */
+  /** Each sandbox builds its file system on this mount point, and then moves it away. */
   static Path getSandboxRoot(HostBundle bundle) {
     return bundle.directory().resolve("sandbox");
   }
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
-    Path script = directory.resolve("sandbox.sh");
-    try (InputStream input = Isolation.class.getResourceAsStream("sandbox.sh")) {
-      Files.write(script, Objects.requireNonNull(input).readAllBytes());
+    for (String name : List.of("sandbox.sh", "restrict.pl")) {
+      try (InputStream input = Isolation.class.getResourceAsStream(name)) {
+        Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
+      }
     }
+    Path script = directory.resolve("sandbox.sh");
     List<String> command = new ArrayList<>(UNSHARE_COMMAND);
     Files.createDirectories(root);
     command.addAll(List.of("bash", script.toString(), root.toString()));

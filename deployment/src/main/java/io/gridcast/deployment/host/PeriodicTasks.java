@@ -8,14 +8,14 @@ import java.util.function.Consumer;
 
 /** Repeats a host's measurements, each on its own thread, until {@link #close}. */
 final class PeriodicTasks implements AutoCloseable {
-  private final Consumer<RuntimeException> onFailure;
+  private final Consumer<Throwable> onFailure;
   private volatile boolean closed;
 
   interface Task {
     void run() throws IOException;
   }
 
-  PeriodicTasks(Consumer<RuntimeException> onFailure) {
+  PeriodicTasks(Consumer<Throwable> onFailure) {
     this.onFailure = onFailure;
   }
 
@@ -27,7 +27,7 @@ final class PeriodicTasks implements AutoCloseable {
               task.run();
             } catch (IOException | RefusedException ignored) {
               // The wormhole or the disk is unavailable, and the next poll tries again.
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
               onFailure.accept(e);
             }
             LockSupport.parkNanos(interval.toNanos());

@@ -22,6 +22,9 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   /** Less than a third of Linux's default range of ephemeral ports. */
   static final int MIN_DESCRIPTOR_COUNT = 8192;
 
+  /** A correct replica has a few hundred mappings of files. */
+  static final int MAX_MAPPING_COUNT = 8192;
+
   private static final int DESCRIPTORS_PER_CLIENT = 4;
 
   static ResourceLimits compute(Inventory inventory) {

@@ -6,6 +6,7 @@ import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Kills each replica that exceeds its {@link ResourceLimits}, and orders its rebuild. */
 final class ResourceMonitor {
@@ -45,13 +48,14 @@ final class ResourceMonitor {
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
-    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
-      int group = endpoint.group();
-      long storedBytes = DiskUsage.measureTree(bundle.getReplicaDirectory(endpoint)).getByteCount();
-
-      limitsByGroup.put(
-          group, limitsByGroup.getOrDefault(group, limits).withStoredBytes(storedBytes));
-    }
+    measureDirectories()
+        .forEach(
+            (endpoint, usage) ->
+                limitsByGroup.put(
+                    endpoint.group(),
+                    limitsByGroup
+                        .getOrDefault(endpoint.group(), limits)
+                        .withStoredBytes(usage.getByteCount())));
   }
 
   void enforceLimits(List<SandboxProcesses> sandboxes) throws IOException {
@@ -59,41 +63,65 @@ final class ResourceMonitor {
     boolean isMemoryScarce =
         KernelFiles.sumFields(MEMORY_INFO, "MemAvailable:")
             < KernelFiles.sumFields(MEMORY_INFO, "MemTotal:") / SCARCITY_DIVISOR;
+    Map<ReplicaEndpoint, DiskUsage> usages = measureDirectories();
     for (SandboxProcesses sandbox : sandboxes) {
+      DiskUsage disk = Objects.requireNonNull(usages.get(sandbox.endpoint()));
       ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().group()));
       Optional<String> violation =
-          findViolation(sandbox, isMemoryScarce ? limits.withScarceMemory() : limits);
+          findViolation(sandbox, disk, isMemoryScarce ? limits.withScarceMemory() : limits);
       if (violation.isPresent() && sandbox.kill(violation.get(), onKill)) {
         pendingRebuilds.add(sandbox.endpoint().group());
       }
     }
-    eraseOversizedDirectories(sandboxes);
+    eraseOversizedDirectories(sandboxes, usages);
     for (int group : List.copyOf(pendingRebuilds)) {
       adminClient.orderRebuild(group, bundle.getSlot(), true);
       pendingRebuilds.remove(group);
     }
   }
 
-  private Optional<String> findViolation(SandboxProcesses sandbox, ResourceLimits limits)
-      throws IOException {
-    DiskUsage disk = DiskUsage.measureTree(bundle.getReplicaDirectory(sandbox.endpoint()));
+  private Map<ReplicaEndpoint, DiskUsage> measureDirectories() throws IOException {
+    List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
+    Map<Path, DiskUsage> usages =
+        DiskUsage.measureTrees(endpoints.stream().map(bundle::getReplicaDirectory).toList());
+    return endpoints.stream()
+        .collect(
+            Collectors.toMap(
+                endpoint -> endpoint,
+                endpoint ->
+                    Objects.requireNonNull(usages.get(bundle.getReplicaDirectory(endpoint)))));
+  }
+
+  private Optional<String> findViolation(
+      SandboxProcesses sandbox, DiskUsage disk, ResourceLimits limits) throws IOException {
     long processBytes = sandbox.measureMemoryBytes();
-    List<Path> descriptors = List.of();
     if ((pollCount + sandbox.endpoint().group()) % POLLS_PER_SCAN == 0) {
-      descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
+      List<Path> descriptors = sandbox.listDescriptors(limits.descriptorCount() + 1);
+      List<Path> mappings = sandbox.listMappings(ResourceLimits.MAX_MAPPING_COUNT + 1);
+      Optional<String> violation =
+          ResourceLimits.findViolation(
+                  "descriptorCount", descriptors.size(), limits.descriptorCount())
+              .or(
+                  () ->
+                      ResourceLimits.findViolation(
+                          "mappingCount", mappings.size(), ResourceLimits.MAX_MAPPING_COUNT));
+      if (violation.isPresent()) {
+        return violation;
+      }
       Object device = Files.getAttribute(bundle.getReplicasDirectory(), "unix:dev");
-      for (SandboxProcesses.UnlinkedFile file : sandbox.listUnlinkedFiles(descriptors)) {
+      List<Path> links = Stream.concat(descriptors.stream(), mappings.stream()).toList();
+      List<Path> diskLinks = new ArrayList<>();
+      for (SandboxProcesses.UnlinkedFile file : SandboxProcesses.listUnlinkedFiles(links)) {
         if (file.device().equals(device)) {
-          disk.addFile(file.attributes());
+          diskLinks.add(file.link());
         } else {
           processBytes += Math.min(file.attributes().size(), limits.memoryBytes()); // A memfd.
         }
       }
+      disk.addLinkedFiles(diskLinks);
     }
     long memoryBytes = Math.max(processBytes, chargedMemoryBytes.applyAsLong(sandbox.endpoint()));
-    return ResourceLimits.findViolation(
-            "descriptorCount", descriptors.size(), limits.descriptorCount())
-        .or(() -> ResourceLimits.findViolation("memoryBytes", memoryBytes, limits.memoryBytes()))
+    return ResourceLimits.findViolation("memoryBytes", memoryBytes, limits.memoryBytes())
         .or(() -> limits.findDiskViolation(disk));
   }
 
@@ -101,13 +129,14 @@ final class ResourceMonitor {
    * A removed replica's directory normally stays until the successor has joined, which the
    * successor cannot do on a full disk. The removal needed 4 other members.
    */
-  private void eraseOversizedDirectories(List<SandboxProcesses> sandboxes) throws IOException {
+  private void eraseOversizedDirectories(
+      List<SandboxProcesses> sandboxes, Map<ReplicaEndpoint, DiskUsage> usages) throws IOException {
     List<ReplicaEndpoint> running = sandboxes.stream().map(SandboxProcesses::endpoint).toList();
     for (ReplicaEndpoint endpoint : running) {
       Path directory = bundle.getReplicaDirectory(endpoint.getOther());
       if (!running.contains(endpoint.getOther())
           && Objects.requireNonNull(limitsByGroup.get(endpoint.group()))
-              .findDiskViolation(DiskUsage.measureTree(directory))
+              .findDiskViolation(Objects.requireNonNull(usages.get(endpoint.getOther())))
               .isPresent()
           && isOccupant(endpoint)) {
         // After a failure the next poll tries again.

@@ -4,7 +4,6 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.replica.process.RosterFile;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,11 +13,15 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -30,20 +33,21 @@ import java.util.function.Consumer;
  */
 final class RosterCollector implements AutoCloseable {
   private static final long POLL_INTERVAL_MILLIS = 250;
+  private static final long COLLECT_TIMEOUT_SECONDS = 10;
 
   private final HostBundle bundle;
   private final Consumer<String> log;
   private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(
-          task -> {
-            Thread thread = new Thread(task, "gridcast-roster");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newSingleThreadScheduledExecutor(RosterCollector::createThread);
+
+  /** A replica can block the opening of its file with a lease, so each read has its own thread. */
+  private final Executor readers = Executors.newCachedThreadPool(RosterCollector::createThread);
 
   // Guarded by this.
-  private final Map<ReplicaEndpoint, FileVersion> collectedVersions = new HashMap<>();
-  private final Set<Integer> failingGroups = new HashSet<>();
+  private final Map<ReplicaEndpoint, CompletableFuture<Void>> reads = new HashMap<>();
+
+  private final Map<ReplicaEndpoint, FileVersion> collectedVersions = new ConcurrentHashMap<>();
+  private final Set<Integer> failingGroups = ConcurrentHashMap.newKeySet();
 
   private record FileVersion(FileTime modifiedTime, long size) {}
 
@@ -52,25 +56,15 @@ final class RosterCollector implements AutoCloseable {
     this.log = log;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // collectUpdates reports its own failures.
+  @SuppressWarnings("FutureReturnValueIgnored") // Each read reports its own failure.
   void startPolling() {
     scheduler.scheduleWithFixedDelay(
-        this::collectUpdates, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        () -> startReads(false), 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  synchronized void collectUpdates() {
-    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
-      int group = endpoint.group();
-      try {
-        collectEndpoint(endpoint);
-      } catch (NoSuchFileException erasedMeanwhile) {
-        collectedVersions.remove(endpoint);
-      } catch (IOException | MalformedDataException e) {
-        if (failingGroups.add(group)) { // Once, so that a replica cannot fill the log.
-          log.accept("warning: cannot keep the roster updates of group=" + group + ": " + e);
-        }
-      }
-    }
+  /** Waits until the present files are copied, but not for one that its replica blocks. */
+  void collectUpdates() {
+    startReads(true).completeOnTimeout(null, COLLECT_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 
   @Override
@@ -79,17 +73,58 @@ final class RosterCollector implements AutoCloseable {
     collectUpdates();
   }
 
-  private void collectEndpoint(ReplicaEndpoint endpoint) throws IOException {
-    Path file = bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.FILE_NAME);
-    if (!Files.isRegularFile(file)) {
-      return;
+  /** An endpoint has one read at a time. The next is queued only if {@code queuesRead}. */
+  private synchronized CompletableFuture<Void> startReads(boolean queuesRead) {
+    for (ReplicaEndpoint endpoint : bundle.listEndpoints()) {
+      CompletableFuture<Void> read =
+          reads.getOrDefault(endpoint, CompletableFuture.completedFuture(null));
+      if (read.isDone() ? findNewVersion(endpoint).isPresent() : queuesRead) {
+        reads.put(endpoint, read.thenRunAsync(() -> collectEndpoint(endpoint), readers));
+      }
     }
-    FileVersion version = new FileVersion(Files.getLastModifiedTime(file), Files.size(file));
-    if (!version.equals(collectedVersions.get(endpoint))) {
-      RosterStore.open(bundle, endpoint.group())
-          .addUpdates(RosterFile.decodeUpdates(readUntrustedFile(file)));
-      collectedVersions.put(endpoint, version);
+    return CompletableFuture.allOf(reads.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  private Optional<FileVersion> findNewVersion(ReplicaEndpoint endpoint) {
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(
+              getFile(endpoint), BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      FileVersion version = new FileVersion(attributes.lastModifiedTime(), attributes.size());
+      return attributes.isRegularFile() && !version.equals(collectedVersions.get(endpoint))
+          ? Optional.of(version)
+          : Optional.empty();
+    } catch (IOException absent) {
+      return Optional.empty();
     }
+  }
+
+  private void collectEndpoint(ReplicaEndpoint endpoint) {
+    int group = endpoint.group();
+    try {
+      Optional<FileVersion> version = findNewVersion(endpoint);
+      if (version.isPresent()) {
+        RosterStore.open(bundle, group)
+            .addUpdates(RosterFile.decodeUpdates(readUntrustedFile(getFile(endpoint))));
+        collectedVersions.put(endpoint, version.get());
+      }
+    } catch (NoSuchFileException erasedMeanwhile) {
+      collectedVersions.remove(endpoint);
+    } catch (IOException | RuntimeException e) {
+      if (failingGroups.add(group)) { // Once, so that a replica cannot fill the log.
+        log.accept("warning: cannot keep the roster updates of group=" + group + ": " + e);
+      }
+    }
+  }
+
+  private Path getFile(ReplicaEndpoint endpoint) {
+    return bundle.getReplicaDirectory(endpoint).resolve(RosterExporter.FILE_NAME);
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(task, "gridcast-roster");
+    thread.setDaemon(true);
+    return thread;
   }
 
   /** The replica may swap in a link, or a FIFO, which Linux opens at once only with both modes. */

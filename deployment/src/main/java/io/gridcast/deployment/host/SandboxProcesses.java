@@ -23,10 +23,10 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
   }
 
   /** An unlinked file that a process keeps open or mapped. */
-  record UnlinkedFile(Object device, BasicFileAttributes attributes) {}
+  record UnlinkedFile(Path link, Object device, BasicFileAttributes attributes) {}
 
-  /** Lists the sandboxes of {@code wormhole}, whose file systems are mounted on {@code root}. */
-  static List<SandboxProcesses> listSandboxes(ProcessHandle wormhole, Path root) {
+  /** Lists the sandboxes of {@code wormhole}. See sandbox.sh for the path of their procfs. */
+  static List<SandboxProcesses> listSandboxes(ProcessHandle wormhole) {
     List<SandboxProcesses> sandboxes = new ArrayList<>();
     for (ProcessHandle child : ProcessTree.listChildren(wormhole)) {
       String directory = "/proc/" + child.pid();
@@ -41,7 +41,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
                     Integer.parseInt(arguments.get(index + 1)),
                     Integer.parseInt(arguments.get(endpointIndex + 1))),
                 child,
-                listProcesses(Path.of(directory, "root", root.toString(), "proc"))));
+                listProcesses(Path.of(directory, "root/../sandbox/proc"))));
       }
     }
     return sandboxes;
@@ -69,22 +69,19 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
   }
 
   List<Path> listDescriptors(int maxCount) {
-    return processes.stream()
-        .flatMap(process -> KernelFiles.listEntries(process.resolve("fd")).stream())
-        .limit(maxCount)
-        .toList();
+    return listLinks("fd", maxCount);
+  }
+
+  /** Does not read the file maps, whose length the replica chooses through its paths. */
+  List<Path> listMappings(int maxCount) {
+    return listLinks("map_files", maxCount);
   }
 
   /**
-   * Returns the unlinked files among {@code descriptors} and the mappings, each inode once. It
-   * leaves out those of root, such as a JDK that was upgraded.
+   * Returns the unlinked files among the targets of {@code links}, each inode once. It leaves out
+   * those of root, such as a JDK that was upgraded.
    */
-  List<UnlinkedFile> listUnlinkedFiles(List<Path> descriptors) {
-    List<Path> links = new ArrayList<>(descriptors);
-    processes.stream()
-        .flatMap(process -> listUnlinkedMappings(process).stream())
-        .limit(1 << 16)
-        .forEach(links::add);
+  static List<UnlinkedFile> listUnlinkedFiles(List<Path> links) {
     Map<Object, UnlinkedFile> files = new HashMap<>();
     for (Path link : links) {
       try {
@@ -94,7 +91,7 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
             && !Files.getAttribute(link, "unix:uid").equals(0)) {
           files.put(
               attributes.fileKey(),
-              new UnlinkedFile(Files.getAttribute(link, "unix:dev"), attributes));
+              new UnlinkedFile(link, Files.getAttribute(link, "unix:dev"), attributes));
         }
       } catch (IOException ignored) {
         // It was closed after the listing.
@@ -103,12 +100,10 @@ record SandboxProcesses(ReplicaEndpoint endpoint, ProcessHandle wrapper, List<Pa
     return List.copyOf(files.values());
   }
 
-  /** The names in map_files are the address ranges of maps, without leading zeros. */
-  private static List<Path> listUnlinkedMappings(Path process) {
-    return List.of(KernelFiles.readText(process.resolve("maps")).split("\n", -1)).stream()
-        .filter(line -> line.endsWith(" (deleted)"))
-        .map(line -> line.substring(0, line.indexOf(' ')).replaceAll("\\b0+\\B", ""))
-        .map(process.resolve("map_files")::resolve)
+  private List<Path> listLinks(String directoryName, int maxCount) {
+    return processes.stream()
+        .flatMap(process -> KernelFiles.listEntries(process.resolve(directoryName)).stream())
+        .limit(maxCount)
         .toList();
   }
 

@@ -72,7 +72,15 @@ if [ -n "$directory" ]; then
   bind_path nodev,noexec "$directory"
   bind_path nodev,noexec "$socket"
 fi
+cp --no-preserve=mode "${0%/*}/restrict.pl" "$root"
 mount --no-mtab --all --fstab "$root/mounts"
+
+# Moves the file system below an empty one that covers "/", so that ".." leads to no file of the host.
+# A process enters a mount on its own root only through "/..", so this shell keeps the host's files.
+mount --no-mtab -t tmpfs -o mode=755,size=4k,nosuid,nodev,noexec sandbox /
+mkdir /../sandbox
+mount --no-mtab --no-canonicalize --move "$root" /../sandbox
+root=/../sandbox
 
 # Under memory pressure the kernel kills a replica before it kills the wormhole.
 echo 500 >/proc/self/oom_score_adj
@@ -98,7 +106,7 @@ mkfifo -m 622 "$admission_pipe"
     chroot "$root" \
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
     --inh-caps=-all --bounding-set=-all \
-    setsid "$@"
+    perl /restrict.pl setsid "$@"
 } <&0 3>"$admission_pipe" &
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.

@@ -105,6 +105,7 @@ class ContainmentTest {
           memoryBytes @ for i in 1 2 3; do dd if=/dev/urandom bs=350M count=1 | sleep 99 & done
           diskBytes @ truncate -s 9G excess-1 excess-2
           diskBytes @ exec 7>excess; rm excess; truncate -s 18G /proc/self/fd/7
+          mappingCount @ touch excess; /usr/bin/python3 -c "import ctypes, sys, time; map_file = ctypes.CDLL(None).mmap; [map_file(None, 4096, 1, 1, 0, 0) for _ in range(20000)]; time.sleep(99)" <excess
           fileCount @ touch excess-{1..4200}
           fileCount @ mkdir -p excess-1/2/3/4/5/6/7/8/9
           descriptorCount @ for i in {1..900}; do exec {d}</dev/null; done; for i in {1..9}; do sleep 99 & done
@@ -171,7 +172,11 @@ class ContainmentTest {
     assumeTrue(hasIoController, "this machine lacks the I/O controller");
     Process heavy = new ProcessBuilder("cat").start();
     Process light = new ProcessBuilder("cat").start();
-    try (ControlGroups groups = ControlGroups.create("io", 1, List.of("0_0", "1_0"))) {
+    // The other endpoint is a joiner's, which has a higher guaranteed rate.
+    int endpoint = getReplica(cell.getStatus()).committed().endpoint();
+    String heavyName = "0_" + endpoint;
+    String lightName = "1_" + endpoint;
+    try (ControlGroups groups = ControlGroups.create("io", 1, List.of(heavyName, lightName))) {
       IoController controller = new IoController(groups, BlockDevices.findDevice(directory));
       AtomicReference<Duration> syncTime = new AtomicReference<>(Duration.ofMillis(1));
       DiskGovernor governor =
@@ -183,15 +188,15 @@ class ContainmentTest {
               (group, message) -> LOG_LINES.add(message));
       String limitFile = groups.isVersion2() ? "io.max" : IoMetric.WRITE_BYTES.version1File;
 
-      simulateWrites(governor, heavy, light);
-      assertThat(Files.readString(groups.getDirectory("0_0").resolve(limitFile))).isEmpty();
+      simulateWrites(governor, endpoint, heavy, light);
+      assertThat(Files.readString(groups.getDirectory(heavyName).resolve(limitFile))).isEmpty();
       assertThat(LOG_LINES).isEmpty();
 
       syncTime.set(Duration.ofMillis(200));
-      simulateWrites(governor, heavy, light);
-      assertThat(Files.readString(groups.getDirectory("0_0").resolve(limitFile)))
+      simulateWrites(governor, endpoint, heavy, light);
+      assertThat(Files.readString(groups.getDirectory(heavyName).resolve(limitFile)))
           .contains(Long.toString(IoMetric.WRITE_BYTES.guaranteedRate));
-      assertThat(Files.readString(groups.getDirectory("1_0").resolve(limitFile))).isEmpty();
+      assertThat(Files.readString(groups.getDirectory(lightName).resolve(limitFile))).isEmpty();
       assertThat(heavy.onExit()).succeedsWithin(TIMEOUT);
       assertThat(light.isAlive()).isTrue();
     } finally {
@@ -201,7 +206,8 @@ class ContainmentTest {
   }
 
   /** Polls with procfs counters that grow by 1 TiB for group 0, and by one byte for group 1. */
-  private static void simulateWrites(DiskGovernor governor, Process... writers) throws IOException {
+  private static void simulateWrites(DiskGovernor governor, int endpoint, Process... writers)
+      throws IOException {
     for (long poll = 0; poll < 40; poll++) {
       List<SandboxProcesses> sandboxes = new ArrayList<>();
       for (int group = 0; group < writers.length; group++) {
@@ -210,7 +216,7 @@ class ContainmentTest {
             process.resolve("io"), "write_bytes: " + (group == 0 ? poll << 40 : poll));
         sandboxes.add(
             new SandboxProcesses(
-                new ReplicaEndpoint(group, 0), writers[group].toHandle(), List.of(process)));
+                new ReplicaEndpoint(group, endpoint), writers[group].toHandle(), List.of(process)));
       }
       governor.adjustLimits(sandboxes);
     }

@@ -30,6 +30,18 @@ class CpuGroupsTest {
   }
 
   @Test
+  void limitsAShareToTheRangeOfTheVersion2Weight() throws IOException {
+    try (CpuGroups groups = createGroups(1)) {
+      double fullWeight = readWeight(groups, "3_0");
+      groups.setShare(new ReplicaEndpoint(3, 1), 250);
+      groups.raiseBackgroundShare(250);
+
+      assertThat(readWeight(groups, "3_1")).isEqualTo(100 * fullWeight);
+      assertThat(readWeight(groups, "background")).isEqualTo(100 * fullWeight);
+    }
+  }
+
+  @Test
   void joinerWithAShortDeadlineStartsInItsOwnGroup() {
     try (CpuGroups groups = createGroups(1)) {
       assertThat(groups.getJoinerFile(60)).hasParentRaw(groups.getDirectory("background"));

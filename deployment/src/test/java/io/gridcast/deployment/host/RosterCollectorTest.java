@@ -16,10 +16,13 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.replica.process.RosterFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +60,43 @@ class RosterCollectorTest {
     Files.move(target, file, StandardCopyOption.REPLACE_EXISTING);
     new RosterCollector(host, line -> {}).close();
     assertThat(store.readUpdates()).hasSize(initialCount + 1);
+  }
+
+  @Test
+  void fileLeaseOfOneGroupDelaysNoOtherGroup() throws IOException {
+    Deployment deployment = Deployment.create(directory, Inventory.createLocal(2, 9000), null);
+    HostBundle host = deployment.getHostBundle("host-0");
+    ClientBundle administrator = deployment.getClientBundle(new ClientId(Role.ADMINISTRATOR, 0));
+    RosterStore store = RosterStore.open(host, 1);
+    int initialCount = store.readUpdates().size();
+    Path leasedFile =
+        Files.createDirectories(host.getReplicaDirectory(0, 0)).resolve(RosterExporter.FILE_NAME);
+    Files.write(leasedFile, RosterFile.encodeUpdates(List.of()));
+    Files.write(
+        Files.createDirectories(host.getReplicaDirectory(1, 1)).resolve(RosterExporter.FILE_NAME),
+        encodeRevocation(
+            administrator.getGroup(1).credential(),
+            Identity.parsePrivateKey(administrator.privateKey())));
+    String program =
+        """
+        import fcntl, os, signal, sys
+        signal.signal(signal.SIGIO, signal.SIG_IGN)
+        fcntl.fcntl(os.open(sys.argv[1], os.O_RDONLY), fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        print("leased", flush=True)
+        sys.stdin.read()
+        """;
+    Process holder =
+        new ProcessBuilder("/usr/bin/python3", "-c", program, leasedFile.toString()).start();
+    try {
+      assertThat(holder.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("leased");
+
+      // The kernel breaks a lease after 45 s.
+      assertThat(CompletableFuture.runAsync(() -> new RosterCollector(host, line -> {}).close()))
+          .succeedsWithin(Duration.ofSeconds(30));
+      assertThat(store.readUpdates()).hasSize(initialCount + 1);
+    } finally {
+      holder.destroyForcibly();
+    }
   }
 
   private static byte[] encodeRevocation(Credential credential, Identity signer) {

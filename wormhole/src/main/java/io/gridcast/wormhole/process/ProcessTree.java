@@ -22,6 +22,9 @@ public final class ProcessTree {
   private static final long EXIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int OUTPUT_BYTES_PER_SECOND = 256 << 10;
 
+  /** Ends the walk of a tree that keeps growing. A sandbox dies with its first two processes. */
+  private static final int MAX_LISTED_COUNT = 1024;
+
   final long incarnation;
 
   private final Process root;
@@ -87,7 +90,7 @@ public final class ProcessTree {
   /** Returns the root and its descendants, breadth first. */
   private List<ProcessHandle> listTree() {
     List<ProcessHandle> tree = new ArrayList<>(List.of(root.toHandle()));
-    for (int index = 0; index < tree.size(); index++) {
+    for (int index = 0; index < Math.min(tree.size(), MAX_LISTED_COUNT); index++) {
       tree.addAll(listChildren(tree.get(index)));
     }
     return tree;

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.process;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
@@ -21,7 +22,8 @@ import java.util.function.IntSupplier;
 
 /**
  * Erases a tree that a hostile replica wrote. It follows no link, and its memory and path lengths
- * do not grow with the tree: each subdirectory is moved up to the root instead of being entered.
+ * do not grow with the tree: each entry is moved up to the root before it is examined. No replica
+ * can write the root, so a name there keeps its file between two calls.
  */
 final class TreeEraser {
   /**
@@ -56,7 +58,7 @@ final class TreeEraser {
     this.waitingTreeCount = waitingTreeCount;
   }
 
-  /** Erases {@code root}, which holds only directories. The next boot retries after a failure. */
+  /** Erases {@code root}, which no replica can write. The next boot retries after a failure. */
   static void eraseTree(Path root, IntSupplier waitingTreeCount) {
     try {
       TreeEraser eraser = new TreeEraser(root, waitingTreeCount);
@@ -90,21 +92,31 @@ final class TreeEraser {
     }
   }
 
+  /** {@code directory} is an entry of the root; an interrupted erasure can leave a file there. */
   private void eraseDirectory(Path directory) throws IOException {
     if (Files.isDirectory(directory, LinkOption.NOFOLLOW_LINKS)) {
+      grantOwnerAccess(directory);
       try (DirectoryStream<Path> entries = Files.newDirectoryStream(directory)) {
         for (Path entry : entries) {
-          if (Files.isDirectory(entry, LinkOption.NOFOLLOW_LINKS)) {
-            grantOwnerAccess(entry);
-            Files.move(
-                entry, root.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
-          } else {
-            eraseFile(entry);
+          Path moved = moveToRoot(entry);
+          if (!Files.isDirectory(moved, LinkOption.NOFOLLOW_LINKS)) {
+            eraseFile(moved);
           }
         }
       }
     }
-    deletePath(directory);
+    eraseFile(directory);
+  }
+
+  private Path moveToRoot(Path entry) throws IOException {
+    Path target = root.resolve(UUID.randomUUID().toString());
+    try {
+      return Files.move(entry, target, StandardCopyOption.ATOMIC_MOVE);
+    } catch (AccessDeniedException readOnlyDirectory) {
+      // Never for root. Any other user is also the replicas' user, so a link gains them nothing.
+      grantOwnerAccess(entry);
+      return Files.move(entry, target, StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 
   /** A file with another hard link is only unlinked, since truncating it would destroy that one. */

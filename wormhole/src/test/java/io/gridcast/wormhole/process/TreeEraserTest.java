@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,44 @@ class TreeEraserTest {
     TreeEraser.eraseTree(directory.resolve("root"), () -> 1);
     assertThat(directory.resolve("root")).doesNotExist();
     assertThat(outside).hasSize(LARGE_BYTES);
+  }
+
+  @Test
+  void keepsTargetOfALinkThatIsExchangedWithAnEntryDuringTheErasure() throws Exception {
+    Path tree = Files.createDirectories(directory.resolve("root/data"));
+    Path outside = createLargeFile(directory.resolve("outside"));
+    Files.setPosixFilePermissions(outside, PosixFilePermissions.fromString("rw-------"));
+    for (int index = 0; index < 300; index++) {
+      createLargeFile(tree.resolve("file-" + index));
+    }
+    // The flag 2 is RENAME_EXCHANGE. The link has a directory of its own, which is not erased.
+    String program =
+        """
+        import ctypes, os, sys
+        tree, outside = sys.argv[1:]
+        directory, exchange = os.open(tree, os.O_RDONLY), ctypes.CDLL(None).renameat2
+        names = os.listdir(directory)
+        for name in names:
+            os.symlink(outside, f"{outside}-{name}")
+        print("ready", flush=True)
+        for name in names:
+            while exchange(directory, name.encode(), directory, f"{outside}-{name}".encode(), 2) == 0:
+                pass
+        """;
+    Process writer =
+        new ProcessBuilder("/usr/bin/python3", "-c", program, tree.toString(), outside.toString())
+            .start();
+    try {
+      assertThat(writer.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("ready");
+      TreeEraser.eraseTree(directory.resolve("root"), () -> 6);
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+
+    assertThat(outside).hasSize(LARGE_BYTES);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(outside)))
+        .isEqualTo("rw-------");
+    assertThat(directory.resolve("root")).doesNotExist();
   }
 
   @Test

@@ -1,0 +1,40 @@
+# Usage: perl restrict.pl COMMAND...
+#
+# Runs COMMAND so that neither it nor a descendant can send a descriptor. Sandboxes share the network
+# namespace, so a passed socket or directory would outlive its owner's rebuild. The caller has set
+# no_new_privs. It is Perl because neither bash nor util-linux before 2.40 can install a filter.
+use strict;
+
+# By the ELF machine of this program: AUDIT_ARCH, and the numbers of seccomp, sendmsg and sendmmsg.
+my %numbers_by_machine = (62 => [0xc000003e, 317, 46, 307], 183 => [0xc00000b7, 277, 211, 269]);
+my ($io_uring_setup, $landlock_create_ruleset, $landlock_restrict_self) = (425, 444, 446);
+
+open(my $program, '<', '/proc/self/exe') or die "cannot open /proc/self/exe: $!\n";
+read($program, my $header, 20);
+my $machine = unpack('x18 S', $header);
+my ($architecture, $seccomp, @denied_calls) =
+  @{$numbers_by_machine{$machine} or die "ELF machine=$machine is neither x86-64 nor aarch64\n"};
+
+my ($load, $jump_if_equal, $jump_if_at_least, $return) = (0x20, 0x15, 0x35, 0x06);
+my $deny = [$return, 0, 0, 0x00050001];  # SECCOMP_RET_ERRNO with EPERM.
+my @instructions = (
+  # The 32-bit and x32 interfaces have the same calls under other numbers.
+  [$load, 0, 0, 4], [$jump_if_equal, 1, 0, $architecture], $deny,
+  [$load, 0, 0, 0], [$jump_if_at_least, 0, 1, 0x40000000], $deny,
+  (map { ([$jump_if_equal, 0, 1, $_], $deny) } @denied_calls, $io_uring_setup),
+  [$return, 0, 0, 0x7fff0000],  # SECCOMP_RET_ALLOW.
+);
+my $code = join '', map { pack('S C C L', @$_) } @instructions;
+my $filter = pack('S x![P] P', scalar @instructions, $code);
+# SECCOMP_SET_MODE_FILTER. Without the flag SPEC_ALLOW, kernels before 5.16 would slow the replica down.
+syscall($seccomp, 1, 4, $filter) == 0 or die "cannot install the seccomp filter: $!\n";
+
+# LANDLOCK_SCOPE_ABSTRACT_UNIX_SOCKET, which needs Linux 6.12. The ruleset is closed on exec.
+my $attributes = pack('Q Q Q', 0, 0, 1);
+my $ruleset = syscall($landlock_create_ruleset, $attributes, length $attributes, 0);
+$ruleset < 0 or syscall($landlock_restrict_self, $ruleset, 0) == 0
+  or die "cannot enforce the Landlock ruleset: $!\n";
+
+# Otherwise glibc's resolver uses sendmmsg.
+$ENV{RES_OPTIONS} = 'single-request';
+exec { $ARGV[0] } @ARGV or die "cannot run command=$ARGV[0]: $!\n";
