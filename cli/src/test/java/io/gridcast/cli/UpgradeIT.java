@@ -28,23 +28,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** Opens the data of release 0.1.0, and compares it with what that release printed. */
+/** Opens the data of each earlier release, and compares it with what that release printed. */
 class UpgradeIT {
   @TempDir Path scratch;
   private Installation gridcast;
 
-  @BeforeEach
-  void unpackFixture() throws Exception {
-    ReleaseFixture.unpackInto(scratch);
-    gridcast = Installation.unpack(scratch);
-  }
-
-  @Test
-  void hostsThatAreUpgradedSeparatelyServeAllData() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void hostsThatAreUpgradedSeparatelyServeAllData(ReleaseFixture fixture) throws Exception {
+    unpackFixture(fixture);
     // Only a checkpoint and batches from the other hosts' directories can replace these.
     FileTrees.deleteTree(scratch.resolve("grid/hosts/host-2/state/replicas/group-0"));
     assertThat(upgradeHost(0, 5).errors()).contains("intactLogCount=5");
@@ -78,11 +75,16 @@ class UpgradeIT {
       assertRevokedBundleIsRefused();
       assertThat(gridcast.getOutput("command", "--dir", "grid", "--substation", 0, 2001, "on"))
           .startsWith("command 5 ");
+      if (fixture != ReleaseFixture.V0_1_0) {
+        assertLoadAndPendingCommandsAreKept();
+      }
     }
   }
 
-  @Test
-  void devUpgradesACellWithAnOperatorsApplication() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void devUpgradesACellWithAnOperatorsApplication(ReleaseFixture fixture) throws Exception {
+    unpackFixture(fixture);
     try (Run dev =
             gridcast.startCommand("dev", "--dir", "permits", "--base-port", findBasePort(1));
         ClientRuntime runtime = ClientRuntime.start()) {
@@ -99,14 +101,53 @@ class UpgradeIT {
     }
   }
 
-  @Test
-  void refusesTheStateOfAnotherCell() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void refusesTheStateOfAnotherCell(ReleaseFixture fixture) throws Exception {
+    unpackFixture(fixture);
     Path log = scratch.resolve("grid/hosts/host-6/state/wormhole");
     FileTrees.deleteTree(log);
     Files.move(scratch.resolve("permits/hosts/host-6/state/wormhole"), log);
 
     assertThat(upgradeHost(0, 7).errors()).contains("different cells");
     assertThat(scratch.resolve("grid/hosts/host-0/state/replicas/group-0/batches-0")).exists();
+  }
+
+  /** The application appends its version to a row. Only group 0 had activated version b. */
+  @Test
+  void eachGroupKeepsItsResultsInAnUnfinishedRollout() throws Exception {
+    unpackFixture(ReleaseFixture.V0_2_0);
+    assertThat(gridcast.runCommand("upgrade", "--dir", "rollout").errors())
+        .contains("groups with different applications");
+    try (Run dev =
+            gridcast.startCommand("dev", "--dir", "rollout", "--base-port", findBasePort(2));
+        ClientRuntime runtime = ClientRuntime.start()) {
+      dev.waitUntilReady(); // It pins its last build, which finishes the rollout.
+      ClientBundle bundle = ClientBundle.read(scratch.resolve("rollout/clients/console-0.bundle"));
+
+      assertThat(List.of(0, 1))
+          .map(group -> runtime.connect(bundle, group).query(new byte[1]).join().value())
+          .map(value -> new String(value, StandardCharsets.UTF_8))
+          .containsExactly("b:aabb", "b:aaaa");
+    }
+  }
+
+  private void unpackFixture(ReleaseFixture fixture) throws Exception {
+    fixture.unpackInto(scratch);
+    gridcast = Installation.unpack(scratch);
+  }
+
+  private void assertLoadAndPendingCommandsAreKept() throws Exception {
+    double confirmedValue =
+        Double.parseDouble(Files.readString(scratch.resolve("expected/confirmed-counter")));
+    assertThat(
+            Double.parseDouble(gridcast.getOutput("read", "--dir", "grid", "--substation", 3, 1)))
+        .isBetween(confirmedValue, confirmedValue + 1);
+    String watch = "watch --dir grid --substation 0 --cursor outbox.cursor --count 3";
+    assertThat(gridcast.getOutput((Object[]) watch.split(" ", -1)).lines())
+        .map(line -> new ObjectMapper().readTree(line))
+        .map(json -> json.path("sequence").asInt() + " " + json.path("type").asText())
+        .containsExactly("3 expired", "4 expired", "5 command");
   }
 
   private Outcome upgradeHost(int host, int copyCount) throws Exception {

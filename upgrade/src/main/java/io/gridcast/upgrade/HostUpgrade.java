@@ -7,23 +7,20 @@ import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.replica.storage.DamagedStateException;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.core.InitialGroup;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -32,18 +29,18 @@ import java.util.function.Consumer;
  */
 final class HostUpgrade {
   private final HostBundle bundle;
-  private final ReleasedHost localHost;
-  private final List<ReleasedHost> hosts;
+
+  /** The state directories by slot, this host's first. */
+  private final Map<Integer, Path> directories = new LinkedHashMap<>();
+
   private final Consumer<String> progress;
 
   HostUpgrade(HostBundle bundle, List<Path> stateDirectories, Consumer<String> progress)
       throws IOException {
     this.bundle = bundle;
     this.progress = line -> progress.accept(bundle.host().name() + ": " + line);
-    localHost =
-        new ReleasedHost(FileTrees.createPrivateDirectory(bundle.getStateDirectory()).toRealPath());
-    Map<String, ReleasedHost> hostsByName =
-        new LinkedHashMap<>(Map.of(bundle.host().name(), localHost));
+    Path localDirectory = FileTrees.createPrivateDirectory(bundle.getStateDirectory()).toRealPath();
+    directories.put(bundle.getSlot(), localDirectory);
     for (Path directory : stateDirectories) {
       if (!Files.isDirectory(directory.resolve("wormhole"))
           && !FileTrees.listDirectory(directory).isEmpty()) {
@@ -52,29 +49,26 @@ final class HostUpgrade {
                 + directory
                 + " is not a host's state directory: it has no subdirectory wormhole");
       }
-      ReleasedHost copy = new ReleasedHost(directory.toRealPath());
-      if (!hostsByName.containsValue(copy)) {
-        String name = findHostName(bundle, directory);
-        ReleasedHost earlier = hostsByName.putIfAbsent(name, copy);
-        if (earlier != null && !earlier.equals(localHost)) {
+      Path copy = directory.toRealPath();
+      if (!directories.containsValue(copy)) {
+        HostSpec host = findHost(bundle, directory);
+        Path earlier = directories.putIfAbsent(bundle.inventory().getSlot(host), copy);
+        if (earlier != null && !earlier.equals(localDirectory)) {
           throw new ConfigurationException(
               "directory=%s and directory=%s are both copies of host=%s; name only the latest"
-                  .formatted(earlier.stateDirectory(), directory, name));
+                  .formatted(earlier, directory, host.name()));
         }
       }
     }
-    hosts = List.copyOf(hostsByName.values());
   }
 
-  /**
-   * The release's files name no host, and can be equal on all, so only the path tells them apart.
-   */
-  private static String findHostName(HostBundle bundle, Path directory) {
+  /** The files of release 0.1.0 name no host, so only the path tells the copies apart. */
+  private static HostSpec findHost(HostBundle bundle, Path directory) {
     Path path = directory.toAbsolutePath().normalize();
     for (int index = path.getNameCount() - 1; index >= 0; index--) {
       for (HostSpec host : bundle.inventory().getCellHosts(bundle.host().cell())) {
         if (path.getName(index).toString().equals(host.name())) {
-          return host.name();
+          return host;
         }
       }
     }
@@ -82,67 +76,95 @@ final class HostUpgrade {
         "directory=" + directory + " names no host of this cell; give each copy its host's name");
   }
 
-  boolean isComplete() throws IOException {
-    return localHost.isArchived() ? localHost.hasNewerLog() : !Upgrade.hasReleasedImage(bundle);
+  /**
+   * Returns the release whose data the host holds, or nothing if it needs no upgrade. The live cell
+   * log decides, since the release may have served again after an interrupted upgrade.
+   */
+  Optional<Release> findRelease() throws IOException {
+    Optional<Release> bundleRelease =
+        ReleasedImage.findImage(bundle.getImageStore(), bundle.image()).map(ReleasedImage::release);
+    Optional<Release> newestRelease = Optional.empty();
+    for (Release release : Release.values()) {
+      ReleasedHost localHost = listHosts(release).get(0);
+      if (localHost.hasLiveLog()) {
+        return Optional.of(release);
+      } else if (localHost.isArchived() || bundleRelease.equals(Optional.of(release))) {
+        newestRelease = Optional.of(release);
+      }
+    }
+    return newestRelease.isPresent() && listHosts(newestRelease.get()).get(0).isSuperseded()
+        ? Optional.empty()
+        : newestRelease;
   }
 
-  /** The caller holds the host's lock. */
-  void convertHost() throws IOException, InterruptedException {
-    Digest bundleImage = localHost.isArchived() ? localHost.readArchivedImage() : bundle.image();
-    ReleasedLog log = readLatestLog(bundleImage);
-    Path image = verifyImage(selectImage(log, bundleImage));
-    // First, so that the release can still start if its application is refused.
-    Digest newImage = bundle.getImageStore().buildImage(Upgrade.findApplicationJar(image));
-    localHost.archiveLog(bundleImage);
+  /** The caller holds the host's lock. The release can start until every group is converted. */
+  void convertHost(Release release) throws IOException, InterruptedException {
+    List<ReleasedHost> hosts = listHosts(release);
+    ReleasedHost localHost = hosts.get(0);
+    ReleasedImage bundleImage =
+        ReleasedImage.openImage(
+            release,
+            bundle.getImageStore(),
+            localHost.isArchived() && !isBundleOfRelease(release)
+                ? localHost.readArchivedImage()
+                : bundle.readConfiguredImage());
+    ReleasedLog log;
+    try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
+      log = reader.readLatestLog(hosts);
+    }
+    ReleasedApplications applications = new ReleasedApplications(log, bundleImage, progress);
+    localHost.archiveLog(bundleImage.digest());
     List<InitialGroup> groups = new ArrayList<>();
+    List<Path> stagedDirectories = new ArrayList<>();
     for (ReleasedLog.Group group : log.groups()) {
-      groups.add(convertGroup(group, image));
+      Path directory = localHost.stageReplica(group.id());
+      stagedDirectories.add(directory);
+      groups.add(
+          new InitialGroup(
+              group.id(),
+              group.view(),
+              convertGroup(group, applications.getCode(group.id()), hosts, directory),
+              applications.getConvertedVersion(group.id())));
       progress.accept(
           "converted group %d (%d of %d)"
               .formatted(group.id(), groups.size(), log.groups().size()));
     }
-    bundle.replaceImage(newImage);
-    byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups);
-    localHost.deleteLog();
-    Wormhole.initializeDataDirectory(
-        bundle.getWormholeDataDirectory(),
-        bundle.getCellId(),
-        bundle.getSlot(),
-        new Genesis(HistoryId.UPGRADED, log.cellMicros(), state));
-    progress.accept("upgraded to state=" + Digest.compute(state));
-  }
-
-  private ReleasedLog readLatestLog(Digest image) throws IOException {
-    URL[] jars = {verifyImage(image).resolve(Upgrade.RELEASED_WORMHOLE_JAR).toUri().toURL()};
-    List<ReleasedLog> logs = new ArrayList<>();
-    try (URLClassLoader release = new URLClassLoader(jars, ClassLoader.getPlatformClassLoader())) {
-      for (ReleasedHost host : hosts) {
-        ReleasedLog.readLog(release, host.getLogDirectory()).ifPresent(logs::add);
-      }
+    Image image = applications.getConvertedImage();
+    String rolloutFailure = applications.describeUnfinishedRollout();
+    if (!rolloutFailure.isEmpty()) {
+      progress.accept("warning: " + rolloutFailure);
     }
-    return ReleasedLog.selectLatest(logs, hosts.size());
+    byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
+    localHost.installReplicas(stagedDirectories);
+    bundle.replaceImage(image.digest());
+    // A cell that has never started has no history to continue.
+    Genesis genesis =
+        log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
+    Wormhole.initializeDataDirectory(
+        bundle.getWormholeDataDirectory(), bundle.getCellId(), bundle.getSlot(), genesis);
+    progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
   }
 
-  /** During a rollout, the image that most members ran gave the answers that clients accepted. */
-  private static Digest selectImage(ReleasedLog log, Digest bundleImage) {
-    List<Digest> images =
-        log.groups().stream().flatMap(group -> group.memberImages().stream()).toList();
-    return images.stream()
-        .distinct()
-        .max(Comparator.comparingInt(image -> Collections.frequency(images, image)))
-        .filter(image -> !image.equals(Digest.ZERO))
-        .orElse(bundleImage);
+  private boolean isBundleOfRelease(Release release) throws IOException {
+    return ReleasedImage.findImage(bundle.getImageStore(), bundle.readConfiguredImage())
+        .filter(image -> image.release() == release)
+        .isPresent();
   }
 
-  private Path verifyImage(Digest image) throws IOException {
-    bundle.getImageStore().verifyImage(image);
-    return bundle.getImageStore().getImageDirectory(image);
+  private List<ReleasedHost> listHosts(Release release) {
+    return directories.entrySet().stream()
+        .map(entry -> new ReleasedHost(release, entry.getValue(), entry.getKey()))
+        .toList();
   }
 
-  private InitialGroup convertGroup(ReleasedLog.Group group, Path image)
+  /** Writes the group's state into {@code directory}, and returns its checkpoint. */
+  private Checkpoint convertGroup(
+      ReleasedLog.Group group,
+      ReleasedApplications.GroupCode code,
+      List<ReleasedHost> hosts,
+      Path directory)
       throws IOException, InterruptedException {
     Map<Digest, byte[]> batches = ReleasedBatches.readBatches(group, hosts);
-    Path directory = localHost.archiveReplica(group.id());
     List<Path> stateFiles = new ArrayList<>();
     for (ReleasedHost host : hosts) {
       stateFiles.addAll(host.listReplicaFiles(group.id(), NodeFile.FILE_NAME));
@@ -150,16 +172,14 @@ final class HostUpgrade {
     try (OfflineState state = new OfflineState(directory, stateFiles)) {
       StateStore store = state.restoreRoot(group.checkpoint().root());
       Replay.applyEntries(
-          bundle.inventory().isolation(), image, group, batches, store, state::flushIfLarge);
+          bundle.inventory().isolation(), code, group, batches, store, state::flushWrites);
       StateMigration.migrateState(store, state::flushWrites);
-      return new InitialGroup(
-          group.id(),
-          group.view(),
-          new Checkpoint(group.checkpoint().index() + group.entries().size(), state.flushWrites()));
+      return new Checkpoint(
+          group.checkpoint().index() + group.entries().size(), state.flushWrites());
     } catch (DamagedStateException e) {
       throw new ConfigurationException(
-          "%s; add another host's replicas/group-%d/%s to its copy"
-              .formatted(e.getMessage(), group.id(), NodeFile.FILE_NAME));
+          "%s; add another host's %s of group=%d to its copy"
+              .formatted(e.getMessage(), NodeFile.FILE_NAME, group.id()));
     }
   }
 }

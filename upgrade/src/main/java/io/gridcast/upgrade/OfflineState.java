@@ -25,8 +25,6 @@ import java.util.Objects;
 
 /** A stopped replica's state. The checkpoint that it starts from stays intact in the file. */
 final class OfflineState implements StateTransfer, AutoCloseable {
-  private static final long MAX_MEMTABLE_BYTES = 32 << 20;
-
   private final NodeFile file;
   private final CheckpointWriter writer;
   private final StateStore store;
@@ -50,15 +48,6 @@ final class OfflineState implements StateTransfer, AutoCloseable {
       throw new IllegalStateException("root=" + root + " was not restored by the calling thread");
     }
     return store;
-  }
-
-  /**
-   * Bounds the memory of a long conversion. Equal writes are flushed at equal points on all hosts.
-   */
-  void flushIfLarge() {
-    if (store.getMemtableBytes() > MAX_MEMTABLE_BYTES) {
-      flushWrites();
-    }
   }
 
   /** Syncs the writes, and returns the new root. */

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** Finds batches in the batch logs of release 0.1.0. */
+/** Finds batches in the batch logs of an earlier release. */
 final class ReleasedBatches {
   private static final int MAGIC = 0x47434201;
   private static final int HEADER_BYTES = 2 * Integer.BYTES + Digest.BYTES;

@@ -1,6 +1,7 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.replica.process.RosterExporter;
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
@@ -8,22 +9,57 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The state directory of a host of release 0.1.0, or a copy of one. The upgrade moves the release's
- * files to subdirectories, so another host's upgrade, or a repeated one, still finds them.
+ * The state directory of a host of an earlier release, or a copy of one. The upgrade keeps the
+ * release's files in subdirectories, so another host's upgrade, or a repeated one, still finds
+ * them.
  */
-record ReleasedHost(Path stateDirectory) {
-  private static final String ARCHIVE_NAME = "0.1.0";
-  private static final String IMAGE_FILE = "image";
-  private static final List<String> LOG_FILES =
-      List.of("segment-0", "segment-1", "snapshot", "fork-v1");
+record ReleasedHost(Release release, Path stateDirectory, int slot) {
+  static final String WATERMARK_FILE = "watermark";
 
-  Path getLogDirectory() {
-    return isArchived() ? getLogArchive() : stateDirectory.resolve("wormhole");
+  private static final String IMAGE_FILE = "image";
+  private static final String MOVED_PREFIX = "moved";
+
+  /** Without its clock file the cell begins an epoch, which expires the pending commands. */
+  private static final List<String> LOG_FILES =
+      List.of(
+          "segment-0",
+          "segment-1",
+          "snapshot",
+          "fork-v1",
+          "generation",
+          "clock-v1",
+          WATERMARK_FILE);
+
+  /** Returns the release's file from the live cell log if that is its latest, else the archived. */
+  byte[] readLogFile(String name) throws IOException {
+    return readIfExists(hasUnarchivedLog() ? getLiveFile(name) : getLogArchive().resolve(name));
+  }
+
+  /** Returns whether the live segments, if there are any, have the release's format. */
+  boolean hasLiveLog() throws IOException {
+    for (String name : LOG_FILES.subList(0, 2)) {
+      if (ReleasedSegments.hasFormat(readIfExists(getLiveFile(name)), release)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a later release has written a cell log here, or has applied records. Call it
+   * only without {@link #hasLiveLog}.
+   */
+  boolean isSuperseded() throws IOException {
+    return getLiveFile("segment-0").toFile().length() > 0
+        || getLiveFile("segment-1").toFile().length() > 0
+        || (isArchived() && differsFromArchive(WATERMARK_FILE));
   }
 
   boolean isArchived() {
@@ -36,23 +72,22 @@ record ReleasedHost(Path stateDirectory) {
   }
 
   /**
-   * Returns the files of the group's replica and of its predecessor. A replica may have planted
+   * Returns the files of the group's replicas and of their predecessors. A replica may have planted
    * links.
    */
   List<Path> listReplicaFiles(int group, String namePrefix) throws IOException {
     Pattern pattern =
         Pattern.compile(
-            "(%s/)?(group-%d|previous/group-%<d-\\d+)/%s[^/]*"
-                .formatted(ARCHIVE_NAME, group, namePrefix));
-    Path root = stateDirectory.resolve("replicas");
-    if (!Files.exists(root)) {
+            "(%s/(%s\\d+/)?)?(group-%d(_1)?|previous/group-%<d-\\d+)/%s[^/]*"
+                .formatted(release, MOVED_PREFIX, group, namePrefix));
+    if (!Files.exists(getReplicasDirectory())) {
       return List.of();
     }
-    Path realRoot = root.toRealPath();
+    Path realRoot = getReplicasDirectory().toRealPath();
     try (Stream<Path> files =
         Files.find(
             realRoot,
-            4,
+            5,
             (file, attributes) ->
                 attributes.isRegularFile()
                     && pattern.matcher(realRoot.relativize(file).toString()).matches())) {
@@ -60,65 +95,106 @@ record ReleasedHost(Path stateDirectory) {
     }
   }
 
-  /** Copies the cell log, which from then on is read from the copy. */
+  /** Copies the cell log. It replaces an earlier copy if the release has served since. */
   void archiveLog(Digest image) throws IOException {
-    if (!isArchived()) {
-      FileTrees.createPrivateDirectory(getLogArchive());
+    if (hasUnarchivedLog() || !isArchived()) {
+      Files.deleteIfExists(getLogArchive().resolve(IMAGE_FILE));
+      FileTrees.syncPath(FileTrees.createPrivateDirectory(getLogArchive()));
       for (String name : LOG_FILES) {
-        Path file = getLogArchive().resolveSibling(name);
-        if (Files.exists(file)) {
-          FileTrees.syncPath(
-              Files.copy(file, getLogArchive().resolve(name), StandardCopyOption.REPLACE_EXISTING));
+        Files.deleteIfExists(getLogArchive().resolve(name));
+        if (Files.exists(getLiveFile(name))) {
+          FileTrees.syncPath(Files.copy(getLiveFile(name), getLogArchive().resolve(name)));
         }
       }
+      FileTrees.syncPath(getLogArchive());
       FileTrees.writePrivateFile(getLogArchive().resolve(IMAGE_FILE), image.toString());
       FileTrees.syncPath(stateDirectory.resolve("wormhole"));
     }
   }
 
-  /** Returns whether the host has a cell log other than the archived one. */
-  boolean hasNewerLog() throws IOException {
-    for (String name : LOG_FILES.subList(0, 2)) {
-      Path file = getLogArchive().resolveSibling(name);
-      Path copy = getLogArchive().resolve(name);
-      if (Files.exists(file) && (!Files.exists(copy) || Files.mismatch(file, copy) >= 0)) {
-        return true;
+  /**
+   * Returns a new directory for the group, which shares the files of this host's most complete
+   * replica. The release's own directories stay as they are, so it can still start.
+   */
+  Path stageReplica(int group) throws IOException {
+    FileTrees.createPrivateDirectory(getReplicasDirectory());
+    Path directory = getStagingDirectory().resolve("group-" + group);
+    FileTrees.deleteTree(directory);
+    Files.createDirectories(directory);
+    Optional<Path> stateFile =
+        listReplicaFiles(group, NodeFile.FILE_NAME).stream()
+            .filter(file -> file.endsWith(NodeFile.FILE_NAME))
+            .max(Comparator.comparingLong(file -> file.toFile().length()));
+    if (stateFile.isPresent()) {
+      for (String name : List.of(NodeFile.FILE_NAME, RosterExporter.FILE_NAME)) {
+        Path file = stateFile.get().resolveSibling(name);
+        if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+          Files.createLink(directory.resolve(name), file);
+        }
       }
     }
-    return false;
-  }
-
-  void deleteLog() throws IOException {
-    for (String name : LOG_FILES) {
-      Files.deleteIfExists(getLogArchive().resolveSibling(name));
-    }
-  }
-
-  /** Returns the replica's new directory, which shares {@code state.dat} with the archived one. */
-  Path archiveReplica(int group) throws IOException {
-    Path archive =
-        FileTrees.createPrivateDirectory(stateDirectory.resolve("replicas").resolve(ARCHIVE_NAME));
-    String groupName = "group-" + group;
-    for (String name : List.of(groupName, "previous")) {
-      if (!Files.exists(archive.resolve(name))) {
-        Files.move(
-            Files.createDirectories(archive.resolveSibling(name)),
-            archive.resolve(name),
-            StandardCopyOption.ATOMIC_MOVE);
-      }
-    }
-    Path directory = Files.createDirectories(archive.resolveSibling(groupName));
-    Path stateFile = archive.resolve(groupName).resolve(NodeFile.FILE_NAME);
-    if (Files.isRegularFile(stateFile, LinkOption.NOFOLLOW_LINKS)
-        && !Files.exists(directory.resolve(NodeFile.FILE_NAME))) {
-      Files.createLink(directory.resolve(NodeFile.FILE_NAME), stateFile);
-    }
-    FileTrees.syncPath(archive);
-    FileTrees.syncPath(stateDirectory.resolve("replicas"));
+    FileTrees.syncPath(directory);
     return directory;
   }
 
+  /** Deletes the live cell log, and replaces all replicas' directories with the staged ones. */
+  void installReplicas(List<Path> stagedDirectories) throws IOException {
+    for (String name : LOG_FILES) {
+      Files.deleteIfExists(getLiveFile(name));
+    }
+    FileTrees.syncPath(stateDirectory.resolve("wormhole"));
+    Path archive = FileTrees.createPrivateDirectory(getReplicaArchive());
+    Path moved = Files.createTempDirectory(archive, MOVED_PREFIX);
+    for (Path path : FileTrees.listDirectory(getReplicasDirectory())) {
+      if (path.getFileName().toString().matches("group-\\d+(_1)?|previous")) {
+        Files.move(path, moved.resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      }
+    }
+    for (Path path : stagedDirectories) {
+      Files.move(
+          path, getReplicasDirectory().resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    }
+    FileTrees.deleteTree(getStagingDirectory());
+    for (Path directory : List.of(moved, archive, getReplicasDirectory())) {
+      FileTrees.syncPath(directory);
+    }
+  }
+
+  /** A live log that only lacks files of its archive is one that an upgrade had begun to delete. */
+  private boolean hasUnarchivedLog() throws IOException {
+    return hasLiveLog()
+        && (!isArchived() || differsFromArchive("segment-0") || differsFromArchive("segment-1"));
+  }
+
+  private boolean differsFromArchive(String name) throws IOException {
+    Path copy = getLogArchive().resolve(name);
+    return Files.exists(getLiveFile(name))
+        && (!Files.exists(copy) || Files.mismatch(getLiveFile(name), copy) >= 0);
+  }
+
+  private Path getLiveFile(String name) {
+    return stateDirectory
+        .resolve(name.equals(WATERMARK_FILE) ? "replicas" : "wormhole")
+        .resolve(name);
+  }
+
+  private Path getReplicasDirectory() {
+    return stateDirectory.resolve("replicas");
+  }
+
   private Path getLogArchive() {
-    return stateDirectory.resolve("wormhole").resolve(ARCHIVE_NAME);
+    return stateDirectory.resolve("wormhole").resolve(release.toString());
+  }
+
+  private Path getReplicaArchive() {
+    return getReplicasDirectory().resolve(release.toString());
+  }
+
+  private Path getStagingDirectory() {
+    return getReplicaArchive().resolve("staging");
+  }
+
+  private static byte[] readIfExists(Path file) throws IOException {
+    return Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
   }
 }

@@ -11,19 +11,19 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 
 /**
- * An object or a class of release 0.1.0, reached by reflection. The release's own code, which every
- * host has in its image, reads its formats, so this module repeats none of it.
+ * An object or a class of an earlier release, reached by reflection. The release's own code reads
+ * its formats and applies its rules, so this module repeats none of them.
  */
 record ReleasedObject(Object value) {
   static ReleasedObject loadClass(ClassLoader loader, String relativeName) {
     try {
       return new ReleasedObject(loader.loadClass("io.gridcast." + relativeName));
     } catch (ClassNotFoundException e) {
-      throw new IllegalStateException(
-          "the image is not of release 0.1.0: it lacks class=" + relativeName, e);
+      throw new IllegalStateException("the earlier release's jars lack class=" + relativeName, e);
     }
   }
 
@@ -45,13 +45,31 @@ record ReleasedObject(Object value) {
         () -> Objects.requireNonNullElse(method.invoke(value, unwrapAll(arguments)), value));
   }
 
+  boolean callPredicate(String methodName, Object... arguments) {
+    return (boolean) callMethod(methodName, arguments).value;
+  }
+
+  /** Calls this class's {@code readFrom}. */
+  ReleasedObject decodeValue(byte[] bytes) {
+    return callMethod(
+        "readFrom",
+        loadClass(getType().getClassLoader(), "wormhole.api.Decoder").createInstance(bytes));
+  }
+
   ReleasedObject getField(String name) {
-    return wrapResult(
-        () -> {
-          Field field = getType().getDeclaredField(name);
-          field.setAccessible(true);
-          return field.get(value);
-        });
+    return findField(name).orElseThrow();
+  }
+
+  /** Returns nothing if the field is null. */
+  Optional<ReleasedObject> findField(String name) {
+    ReleasedObject result =
+        wrapResult(
+            () -> {
+              Field field = getType().getDeclaredField(name);
+              field.setAccessible(true);
+              return Optional.ofNullable(field.get(value));
+            });
+    return ((Optional<?>) result.value).map(ReleasedObject::new);
   }
 
   long getLong(String fieldName) {
@@ -80,9 +98,7 @@ record ReleasedObject(Object value) {
                         && candidate.getParameterCount() == arguments.length)
             .findAny()
             .orElseThrow(
-                () ->
-                    new IllegalStateException(
-                        "the image is not of release 0.1.0: it lacks method=" + name));
+                () -> new IllegalStateException("the earlier release's jars lack method=" + name));
     executable.setAccessible(true);
     return executable;
   }
@@ -98,7 +114,7 @@ record ReleasedObject(Object value) {
       return new ReleasedObject(call.call());
     } catch (Exception e) {
       throw new IllegalStateException(
-          "release 0.1.0 failed: " + Objects.requireNonNullElse(e.getCause(), e), e);
+          "the earlier release's code failed: " + Objects.requireNonNullElse(e.getCause(), e), e);
     }
   }
 }

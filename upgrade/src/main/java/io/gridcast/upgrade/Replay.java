@@ -26,12 +26,13 @@ final class Replay {
 
   static void applyEntries(
       IsolationSpec isolation,
-      Path image,
+      ReleasedApplications.GroupCode code,
       ReleasedLog.Group group,
       Map<Digest, byte[]> batches,
       StateStore store,
-      Runnable afterEntry)
+      Runnable takeCheckpoint)
       throws IOException, InterruptedException {
+    Path image = code.image().getDirectory();
     Path upgradeJar = ImageStore.locateClass(ReplayMain.class.getName());
     List<String> command =
         List.of(
@@ -41,13 +42,16 @@ final class Replay {
             "-XX:-UsePerfData",
             "-Xlog:disable",
             "-Xmx768m",
-            "-Xss512k",
+            "-Djava.util.concurrent.ForkJoinPool.common.parallelism=0",
             "-cp",
             String.join(
                 File.pathSeparator, image + "/*", image + "/application/*", upgradeJar.toString()),
             ReplayMain.class.getName(),
+            code.image().release().name(),
             Integer.toString(group.id()),
-            Long.toString(group.checkpoint().index()));
+            Long.toString(group.checkpoint().index()),
+            image.toString(),
+            code.firstVersion().toString());
     try (Sandbox sandbox = Sandbox.open(isolation)) {
       Process process = sandbox.startProcess(List.of(image, upgradeJar), command);
       new Thread(
@@ -60,7 +64,7 @@ final class Replay {
             group.entries(),
             batches,
             store,
-            afterEntry);
+            takeCheckpoint);
       } catch (EOFException e) {
         throw new IOException(
             "the replay of group=" + group.id() + " ended with exitCode=" + process.waitFor(), e);
@@ -75,19 +79,21 @@ final class Replay {
       List<ReleasedLog.Entry> entries,
       Map<Digest, byte[]> batches,
       StateStore store,
-      Runnable afterEntry)
+      Runnable takeCheckpoint)
       throws IOException {
     Iterator<ReleasedLog.Entry> remainingEntries = entries.iterator();
     while (true) {
       List<byte[]> call = channel.readFields(MAX_CALL_FIELDS);
       switch (ReplayChannel.Call.valueOf(new String(call.get(0), StandardCharsets.US_ASCII))) {
-        case NEXT_ENTRY -> {
-          afterEntry.run();
-          channel.writeFields(
-              remainingEntries.hasNext()
-                  ? listFields(remainingEntries.next(), batches)
-                  : List.of());
-        }
+        case NEXT_ENTRY ->
+            channel.writeFields(
+                remainingEntries.hasNext()
+                    ? listFields(remainingEntries.next(), batches)
+                    : List.of());
+        case MEMTABLE_BYTES ->
+            channel.writeFields(
+                List.of(ByteBuffer.allocate(Long.BYTES).putLong(store.getMemtableBytes()).array()));
+        case CHECKPOINT -> takeCheckpoint.run();
         case GET -> channel.writeFields(Stream.ofNullable(store.get(call.get(1))).toList());
         case SCAN ->
             channel.writeFields(

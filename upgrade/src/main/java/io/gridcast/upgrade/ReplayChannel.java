@@ -12,13 +12,15 @@ import java.util.List;
 
 /** Lists of byte arrays between the upgrade and its replay process. It depends on the JDK alone. */
 final class ReplayChannel {
-  /** What the replay process asks for. Only the first three are answered. */
+  /** What the replay process asks for. Only the first four are answered. */
   enum Call {
     NEXT_ENTRY,
     GET,
     SCAN,
+    MEMTABLE_BYTES,
     PUT,
     DELETE,
+    CHECKPOINT,
     FINISH
   }
 

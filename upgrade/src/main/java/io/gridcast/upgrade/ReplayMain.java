@@ -4,10 +4,14 @@ import io.gridcast.upgrade.ReplayChannel.Call;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,20 +22,40 @@ import org.jspecify.annotations.Nullable;
 public final class ReplayMain {
   private static final ClassLoader RELEASE = ReplayMain.class.getClassLoader();
 
+  private static final long CHECKPOINT_INTERVAL_MICROS = 10_000_000;
+
   private final ReplayChannel channel = new ReplayChannel(System.in, System.out);
+  private final Release release;
+  private final Path imageDirectory;
+  private final Map<Object, Object> loadedApplications = new HashMap<>();
 
-  private ReplayMain() {}
-
-  /** Takes the group and the index of its checkpoint. */
-  public static void main(String[] arguments) throws IOException {
-    ReplayMain replay = new ReplayMain();
-    System.setOut(System.err); // The application's output must not reach the channel.
-    replay.applyEntries(Integer.parseInt(arguments[0]), Long.parseLong(arguments[1]));
+  private ReplayMain(Release release, Path imageDirectory) {
+    this.release = release;
+    this.imageDirectory = imageDirectory;
   }
 
-  private void applyEntries(int group, long checkpointIndex) throws IOException {
-    Object application =
-        ServiceLoader.load(loadClass("api.StateMachine").getType()).findFirst().orElseThrow();
+  /**
+   * Takes the release, the group, the index of its checkpoint, the image's directory, and the
+   * application version at that checkpoint.
+   */
+  public static void main(String[] arguments) throws ExecutionException, InterruptedException {
+    ReplayMain replay = new ReplayMain(Release.valueOf(arguments[0]), Path.of(arguments[3]));
+    System.setOut(System.err); // The application's output must not reach the channel.
+    FutureTask<Boolean> task =
+        new FutureTask<>(
+            () -> {
+              replay.applyEntries(
+                  Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), arguments[4]);
+              return true;
+            });
+    Thread thread = new Thread(null, task, "ordering", replay.release.stackBytes);
+    thread.setDaemon(true); // The application's threads inherit this, and so cannot delay the exit.
+    thread.start();
+    task.get();
+  }
+
+  private void applyEntries(int group, long checkpointIndex, String version) throws IOException {
+    ReleasedObject application = createApplication(version);
     ReleasedObject store =
         loadClass("replica.storage.StateStore")
             .createProxy((proxy, method, arguments) -> callStore(method.getName(), arguments));
@@ -40,24 +64,58 @@ public final class ReplayMain {
             .createProxy((proxy, method, arguments) -> null);
     ReleasedObject executor =
         loadClass("replica.execution.Executor")
-            .createInstance(store, application, group, 1L)
+            .createInstance(store, application, group, CHECKPOINT_INTERVAL_MICROS)
             .callMethod("resumeFrom", checkpointIndex);
-    for (List<byte[]> entry = requestFields(Call.NEXT_ENTRY);
-        !entry.isEmpty();
-        entry = requestFields(Call.NEXT_ENTRY)) {
+    for (List<byte[]> fields = requestFields(Call.NEXT_ENTRY);
+        !fields.isEmpty();
+        fields = requestFields(Call.NEXT_ENTRY)) {
+      ReleasedObject entry = loadClass("wormhole.api.WormholeNotice").decodeValue(fields.get(0));
       Object requests =
-          entry.size() == 1
-              ? List.of()
-              : decodeValue("protocol.Batch", entry.get(1)).getField("requests");
-      executor.callMethod(
-          "applyEntry",
-          decodeValue("wormhole.api.WormholeNotice", entry.get(0)),
-          requests,
-          listener);
+          fields.size() == 1 ? List.of() : decodeBatch(entry, fields.get(1)).getField("requests");
+      executor.callMethod("applyEntry", entry, requests, listener);
+      boolean isActivation = entry.getType().getSimpleName().equals("ApplicationActivated");
+      if (isActivation) {
+        application.callMethod("activateVersion", entry.getField("version"));
+      }
+      // A checkpoint drops the requests that were committed early, and so decides results.
+      if (isActivation || executor.callPredicate("isCheckpointDue")) {
+        executor.callMethod("sealCheckpoint");
+        sendCall(Call.CHECKPOINT);
+      }
     }
     executor.callMethod("sealCheckpoint");
     sendCall(Call.FINISH);
     channel.flushOutput();
+  }
+
+  private ReleasedObject createApplication(String version) {
+    if (release == Release.V0_1_0) {
+      return new ReleasedObject(
+          ServiceLoader.load(loadClass("api.StateMachine").getType()).findFirst().orElseThrow());
+    }
+    ReleasedObject applications =
+        loadClass("replica.execution.Applications")
+            .createProxy(
+                (proxy, method, arguments) ->
+                    loadedApplications.computeIfAbsent(arguments[0], this::loadApplication));
+    return loadClass("replica.execution.ActiveApplication")
+        .createInstance(applications)
+        .callMethod(
+            "activateVersion", loadClass("wormhole.api.Digest").callMethod("parseHex", version));
+  }
+
+  private Object loadApplication(Object version) {
+    ReleasedObject jar =
+        loadClass("wormhole.api.ImageManifest")
+            .callMethod("getApplicationJar", imageDirectory, version);
+    return loadClass("replica.process.ApplicationLoader").callMethod("load", jar).value();
+  }
+
+  private ReleasedObject decodeBatch(ReleasedObject entry, byte[] bytes) {
+    ReleasedObject batchClass = loadClass("protocol.Batch");
+    return release == Release.V0_1_0
+        ? batchClass.decodeValue(bytes)
+        : batchClass.callMethod("decode", bytes, entry.getField("digest"));
   }
 
   private @Nullable Object callStore(String methodName, Object[] arguments) throws IOException {
@@ -75,6 +133,12 @@ public final class ReplayMain {
         }
         return rows;
       }
+      case "getMemtableBytes" -> {
+        return ByteBuffer.wrap(requestFields(Call.MEMTABLE_BYTES).get(0)).getLong();
+      }
+      case "getDeviceReadCount", "getSkippedKeyCount" -> {
+        return 0L; // They decide no result.
+      }
       case "put" -> sendCall(Call.PUT, (byte[]) arguments[0], (byte[]) arguments[1]);
       case "delete" -> sendCall(Call.DELETE, (byte[]) arguments[0]);
       default -> throw new UnsupportedOperationException("method=" + methodName);
@@ -91,11 +155,6 @@ public final class ReplayMain {
     List<byte[]> fields = new ArrayList<>(List.of(arguments));
     fields.add(0, call.name().getBytes(StandardCharsets.US_ASCII));
     channel.writeFields(fields);
-  }
-
-  private static ReleasedObject decodeValue(String className, byte[] bytes) {
-    return loadClass(className)
-        .callMethod("readFrom", loadClass("wormhole.api.Decoder").createInstance(bytes));
   }
 
   private static ReleasedObject loadClass(String relativeName) {

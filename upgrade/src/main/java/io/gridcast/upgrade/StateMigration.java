@@ -18,13 +18,11 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Converts a checkpointed replicated state from version 2 to the current one. Equal states give
- * equal writes and equal flushes, and so equal roots.
+ * Converts a checkpointed replicated state from version 2 or 3 to the current one. Equal states
+ * give equal writes and equal flushes, and so equal roots.
  */
 public final class StateMigration {
-  private static final int OLD_VERSION = 2;
-
-  // The first byte of version 2's keys.
+  // The first byte of both versions' keys.
   private static final byte METADATA = 0;
   private static final byte CLIENT = 1;
   private static final byte STREAM = 3;
@@ -49,8 +47,8 @@ public final class StateMigration {
    * has never been checkpointed is empty, and stays so.
    *
    * @param flushWrites called when the memtable is full, to take an intermediate checkpoint and
-   *     wait for it; such a checkpoint is of neither version
-   * @throws MalformedDataException if the state is not of version 2
+   *     wait for it; such a checkpoint is of no version
+   * @throws MalformedDataException if the state is of neither version 2 nor 3
    */
   public static void migrateState(StateStore store, Runnable flushWrites) {
     byte[] metadata = store.get(new byte[] {METADATA});
@@ -60,8 +58,15 @@ public final class StateMigration {
   }
 
   private void convertRows(Decoder metadata) {
-    metadata.expectVersion("replicated state", OLD_VERSION);
+    int version = metadata.getByte();
+    if (version != Release.V0_1_0.formatVersion && version != Release.V0_2_0.formatVersion) {
+      throw new MalformedDataException("the replicated state has version=" + version);
+    }
     visitSection(CLIENT, (key, value) -> importer.importClient(readClient(key), value));
+    if (version == Release.V0_2_0.formatVersion) {
+      importer.importMetadata(metadata);
+      return;
+    }
     visitSection(STREAM, this::convertHeader);
     visitSection(EVENT, this::convertPage);
     visitSection(APPLICATION, importer::countApplicationRow);
@@ -80,7 +85,6 @@ public final class StateMigration {
   }
 
   private void visitSection(byte section, BiConsumer<byte[], byte[]> visitor) {
-
     byte[] toKey = {(byte) (section + 1)};
     List<Map.Entry<byte[], byte[]>> rows = store.scan(new byte[] {section}, toKey, ROWS_PER_SCAN);
     while (!rows.isEmpty()) {

@@ -4,20 +4,15 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Converts a directory of release 0.1.0 while its hosts are stopped. */
+/** Converts a directory of an earlier release while its hosts are stopped. */
 public final class Upgrade {
-  /** Later images hold only the wormhole's interface. */
-  static final String RELEASED_WORMHOLE_JAR = "gridcast-wormhole.jar";
-
   private Upgrade() {}
 
   /**
@@ -38,34 +33,16 @@ public final class Upgrade {
    */
   public static boolean upgradeDeployment(Deployment deployment, Consumer<String> progress)
       throws IOException, InterruptedException {
+    if (!deployment.isDevelopment()) {
+      return new FleetUpgrade(deployment, progress).convertBundles();
+    }
     List<HostBundle> bundles = deployment.getHostBundles();
-    if (deployment.isDevelopment()) {
-      List<Path> stateDirectories = new ArrayList<>();
-      for (HostBundle bundle : bundles) {
-        stateDirectories.add(bundle.getStateDirectory());
-        FileTrees.createPrivateDirectory(bundle.getWormholeDataDirectory());
-      }
-      return upgradeHosts(bundles, stateDirectories, progress);
-    }
-    if (!hasReleasedImage(bundles.get(bundles.size() - 1))) {
-      return false;
-    }
-    deployment.writeRosters();
-    Digest image = deployment.buildImage(null, List.of());
+    List<Path> stateDirectories = new ArrayList<>();
     for (HostBundle bundle : bundles) {
-      bundle.replaceImage(image);
+      stateDirectories.add(bundle.getStateDirectory());
+      FileTrees.createPrivateDirectory(bundle.getWormholeDataDirectory());
     }
-    return true;
-  }
-
-  static boolean hasReleasedImage(HostBundle bundle) throws IOException {
-    return Files.exists(
-        bundle.getImageStore().getImageDirectory(bundle.image()).resolve(RELEASED_WORMHOLE_JAR));
-  }
-
-  static @Nullable Path findApplicationJar(Path releasedImage) {
-    Path jar = releasedImage.resolve("application/application.jar");
-    return Files.exists(jar) ? jar : null;
+    return upgradeHosts(bundles, stateDirectories, progress);
   }
 
   private static boolean upgradeHosts(
@@ -74,10 +51,11 @@ public final class Upgrade {
     boolean hasConverted = false;
     for (HostBundle bundle : bundles) {
       HostUpgrade upgrade = new HostUpgrade(bundle, stateDirectories, progress);
-      if (!upgrade.isComplete()) {
+      Optional<Release> release = upgrade.findRelease();
+      if (release.isPresent()) {
         DirectoryLock lock = DirectoryLock.acquire(bundle.getStateDirectory());
         try (lock) {
-          upgrade.convertHost();
+          upgrade.convertHost(release.get());
         }
         hasConverted = true;
       }

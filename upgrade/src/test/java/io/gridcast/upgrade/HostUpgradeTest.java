@@ -7,26 +7,31 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.deployment.host.Host;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class HostUpgradeTest {
   @TempDir Path directory;
+  private final List<String> notes = new ArrayList<>();
 
   @Test
   void leavesTheStateUnchangedIfTheApplicationCannotBeInstrumented() throws Exception {
-    Path cell = ReleaseFixture.unpackInto(directory).resolve("permits");
+    Path cell = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("permits");
     HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
     Path image = bundle.getImageStore().getImageDirectory(bundle.image());
-    Path jar = Upgrade.findApplicationJar(image);
+    Path jar = image.resolve(ReleasedImage.APPLICATION_JAR);
     Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(jar));
     entries.put("Truncated.class", new byte[3]);
     Jars.writeEntries(entries, jar);
@@ -40,9 +45,10 @@ class HostUpgradeTest {
     assertThat(FileTrees.listTree(bundle.getStateDirectory())).hasSameElementsAs(expectedPaths);
   }
 
-  @Test
-  void countsEachHostOnce() throws Exception {
-    Path hosts = ReleaseFixture.unpackInto(directory).resolve("permits/hosts");
+  @ParameterizedTest
+  @EnumSource
+  void countsEachHostOnce(ReleaseFixture fixture) throws Exception {
+    Path hosts = fixture.unpackInto(directory).resolve("permits/hosts");
     HostBundle bundle = HostBundle.open(hosts.resolve("host-0"));
     List<Path> copies = new ArrayList<>();
     for (int host = 0; host < 5; host++) {
@@ -50,7 +56,7 @@ class HostUpgradeTest {
       FileTrees.copyTree(hosts.resolve("host-" + host + "/state"), copies.get(host));
     }
 
-    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}).convertHost())
+    assertThatThrownBy(() -> Upgrade.upgradeHost(bundle, copies, line -> {}))
         .hasMessageContaining("intactLogCount=5 in hostCount=5");
     copies.add(hosts.resolve("host-1/state"));
     assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
@@ -58,5 +64,86 @@ class HostUpgradeTest {
     copies.set(5, Files.move(copies.get(5), directory.resolve("unnamed")));
     assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
         .hasMessageContaining("names no host");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void convertsTheLiveLogsIfTheReleaseHasServedSinceAnInterruptedUpgrade(ReleaseFixture fixture)
+      throws Exception {
+    String expectedState =
+        upgradeFirstHost(fixture.unpackInto(directory.resolve("control")).resolve("permits"));
+    Path cell = fixture.unpackInto(directory.resolve("postponed")).resolve("permits");
+    for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
+      Path segment = bundle.getWormholeDataDirectory().resolve("segment-0");
+      byte[] latest = Files.readAllBytes(segment);
+      Files.write(segment, Arrays.copyOf(latest, 4096));
+      new ReleasedHost(fixture.getRelease(), bundle.getStateDirectory(), bundle.getSlot())
+          .archiveLog(bundle.image());
+      Files.write(segment, latest);
+    }
+
+    assertThat(upgradeFirstHost(cell)).isEqualTo(expectedState);
+    deleteSegments(cell);
+    assertThat(upgradeFirstHost(cell)).as("a repetition from the archive").isEqualTo(expectedState);
+  }
+
+  @Test
+  void keepsTheReleasesFilesUntilEveryGroupIsConverted() throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("rollout");
+    for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
+      Files.delete(bundle.getReplicaDirectory(1, 0).resolve("batches-0"));
+    }
+    List<Path> expectedPaths = FileTrees.listTree(cell.resolve("hosts/host-0"));
+
+    assertThatThrownBy(() -> upgradeFirstHost(cell)).hasMessageContaining("group=1 has committed");
+
+    assertThat(notes).anyMatch(note -> note.contains("converted group 0"));
+    assertThat(FileTrees.listTree(cell.resolve("hosts/host-0"))).containsAll(expectedPaths);
+  }
+
+  @Test
+  void doesNotReturnToTheArchiveOnceTheNewReleaseHasServed() throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("permits");
+    upgradeFirstHost(cell);
+    Files.write(cell.resolve("hosts/host-0/state/replicas/watermark"), new byte[] {1});
+    deleteSegments(cell);
+
+    assertThat(upgradeFirstHost(cell)).isEmpty();
+  }
+
+  @Test
+  void refusesLogsThatAreOlderThanTheReplicas() throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("permits");
+    for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
+      Path segment = bundle.getWormholeDataDirectory().resolve("segment-0");
+      byte[] content = Files.readAllBytes(segment);
+      Arrays.fill(content, 8 * 4096, content.length, (byte) 0);
+      Files.write(segment, content);
+    }
+
+    assertThatThrownBy(() -> upgradeFirstHost(cell))
+        .hasMessageContaining("have applied records that no cell log holds");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void newReleaseRefusesABundleThatWasNotUpgraded(ReleaseFixture fixture) throws Exception {
+    HostBundle bundle =
+        HostBundle.open(fixture.unpackInto(directory).resolve("fleet/hosts/north-1"));
+
+    assertThatThrownBy(() -> Host.formatHost(bundle)).hasMessageContaining("`gridcast upgrade`");
+  }
+
+  /** Returns the printed digest of the new state, or an empty string if nothing was converted. */
+  private String upgradeFirstHost(Path cell) throws Exception {
+    List<HostBundle> bundles = Deployment.open(cell).getHostBundles();
+    List<Path> copies = bundles.stream().map(HostBundle::getStateDirectory).toList();
+    return Upgrade.upgradeHost(bundles.get(0), copies, notes::add)
+        ? notes.get(notes.size() - 1).replaceFirst(".* state=", "")
+        : "";
+  }
+
+  private static void deleteSegments(Path cell) throws Exception {
+    Files.delete(cell.resolve("hosts/host-0/state/wormhole/segment-0"));
   }
 }

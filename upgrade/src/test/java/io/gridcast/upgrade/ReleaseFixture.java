@@ -8,16 +8,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The files that release 0.1.0 (commit bbc4acf) wrote under {@code write-fixture}. */
-public final class ReleaseFixture {
-  private static final String ARCHIVE = "../upgrade/fixtures/0.1.0/data.tar.xz";
+/** The files that a release wrote under its {@code write-fixture}. */
+public enum ReleaseFixture {
+  /** Commit bbc4acf. */
+  V0_1_0,
+  /** Commit abfde75. */
+  V0_2_0;
 
-  private ReleaseFixture() {}
+  Release getRelease() {
+    return Release.valueOf(name());
+  }
 
-  public static Path unpackInto(Path directory) throws IOException, InterruptedException {
+  public Path unpackInto(Path directory) throws IOException, InterruptedException {
+    String archive = "../upgrade/fixtures/" + getRelease() + "/data.tar.xz";
     Process tar =
         new ProcessBuilder(
-                "tar", "--extract", "--file", ARCHIVE, "--directory", directory.toString())
+                "tar",
+                "--extract",
+                "--file",
+                archive,
+                "--directory",
+                Files.createDirectories(directory).toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     assertThat(tar.waitFor()).isZero();

@@ -7,20 +7,30 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.bundle.RosterStore;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.Jars;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Digest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasedBundlesTest {
   @TempDir Path directory;
 
-  @Test
-  void opensTheAdministratorsDirectory() throws Exception {
-    Path fleet = ReleaseFixture.unpackInto(directory).resolve("fleet");
+  @ParameterizedTest
+  @EnumSource
+  void opensTheAdministratorsDirectory(ReleaseFixture fixture) throws Exception {
+    Path fleet = fixture.unpackInto(directory).resolve("fleet");
 
     Deployment deployment = Deployment.open(fleet);
 
@@ -30,36 +40,151 @@ class ReleasedBundlesTest {
         .verifyImage(deployment.getHostBundle("north-1").image());
   }
 
-  @Test
-  void buildsAnImageInTheAdministratorsDirectory() throws Exception {
-    Deployment deployment = Deployment.open(ReleaseFixture.unpackInto(directory).resolve("fleet"));
+  @ParameterizedTest
+  @EnumSource
+  void buildsAnImageInTheAdministratorsDirectory(ReleaseFixture fixture) throws Exception {
+    Deployment deployment = Deployment.open(fixture.unpackInto(directory).resolve("fleet"));
     Digest image = deployment.buildImage(null, List.of());
     assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
-        .hasSize(1);
+        .isNotEmpty();
   }
 
-  @Test
-  void derivesRostersFromBundlesAndRevocations() throws Exception {
-    Deployment deployment = Deployment.open(ReleaseFixture.unpackInto(directory).resolve("grid"));
+  @ParameterizedTest
+  @EnumSource
+  void derivesRostersFromBundlesAndRevocations(ReleaseFixture fixture) throws Exception {
+    Deployment deployment = Deployment.open(fixture.unpackInto(directory).resolve("grid"));
     deployment.writeRosters();
     assertThat(RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates())
         .flatExtracting(RosterUpdate::getEntries)
         .contains(
             new RosterEntry(ClientId.ofSubstation(2), 0, true),
-            new RosterEntry(ClientId.ofSubstation(4), 1, false))
-        .endsWith(RosterEntry.AUTHORITY);
+            new RosterEntry(ClientId.ofSubstation(4), 1, false),
+            RosterEntry.AUTHORITY);
   }
 
-  @Test
-  void upgradeGivesTheHostBundlesACurrentImageAndKeepsTheirKeys() throws Exception {
-    Path fleet = ReleaseFixture.unpackInto(directory).resolve("fleet");
+  @ParameterizedTest
+  @EnumSource
+  void upgradeGivesTheHostBundlesACurrentImageAndKeepsTheirKeys(ReleaseFixture fixture)
+      throws Exception {
+    Path fleet = fixture.unpackInto(directory).resolve("fleet");
     HostBundle released = Deployment.open(fleet).getHostBundle("north-7");
 
     assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isTrue();
 
     HostBundle upgraded = Deployment.open(fleet).getHostBundle("north-7");
     assertThat(upgraded.getImageStore().listApplications(upgraded.image())).hasSize(1);
+    upgraded.checkRelease();
     assertThat(upgraded.wormholeKeys()).isEqualTo(released.wormholeKeys());
     assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isFalse();
+  }
+
+  @Test
+  void signedRostersOfTheReleaseStayAuthentic() throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("grid");
+
+    assertThat(listEntries(cell, "host-3", 0))
+        .contains(new RosterEntry(ClientId.ofSubstation(4), 1, false), RosterEntry.AUTHORITY);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void upgradeChangesNoFileThatTheReleaseOfAnotherCellReads(ReleaseFixture fixture)
+      throws Exception {
+    Path fleet = fixture.unpackInto(directory).resolve("fleet");
+    Map<Path, byte[]> expectedContents = new HashMap<>();
+    for (Path path : FileTrees.listTree(fleet)) {
+      if (Files.isRegularFile(path) && !path.toString().endsWith(".jar")) {
+        expectedContents.put(path, Files.readAllBytes(path));
+      }
+    }
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    expectedContents.forEach((path, content) -> assertThat(path).hasBinaryContent(content));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void bundlesGetTheHostsImageWhicheverJarWasBuiltLast(ReleaseFixture fixture) throws Exception {
+    Deployment hosts =
+        Deployment.open(fixture.unpackInto(directory.resolve("hosts")).resolve("permits"));
+    List<Path> copies = hosts.getHostBundles().stream().map(HostBundle::getStateDirectory).toList();
+    Upgrade.upgradeHost(hosts.getHostBundle("host-0"), copies, line -> {});
+    Digest expectedImage = HostBundle.open(hosts.getHostBundle("host-0").directory()).image();
+    Path fleet = fixture.unpackInto(directory.resolve("administrator")).resolve("permits");
+    Files.delete(fleet.resolve("development"));
+    Files.delete(fleet.resolve("hosts/host-1/images"));
+    FileTrees.copyTree(fleet.resolve("images"), fleet.resolve("hosts/host-1/images"));
+    Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(fleet.resolve("application.jar")));
+    entries.put("never-pinned.txt", new byte[1]);
+    Jars.writeEntries(entries, fleet.resolve("application.jar"));
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    HostBundle replacement = HostBundle.open(fleet.resolve("hosts/host-1"));
+    assertThat(replacement.image()).isEqualTo(expectedImage);
+    replacement.getImageStore().verifyImage(expectedImage);
+  }
+
+  /** The second release's own upgrade left such clients out of the rosters that it wrote. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rostersListClientsWhoseBundlesWereMoved(boolean hasIncompleteRosters) throws Exception {
+    Path fleet = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("fleet");
+    Files.delete(fleet.resolve("clients/substation-1.bundle"));
+    Files.delete(fleet.resolve("clients/console-0.bundle"));
+    if (hasIncompleteRosters) {
+      String inventory = Files.readString(fleet.resolve("deployment.toml"));
+      Files.writeString(
+          fleet.resolve("deployment.toml"),
+          inventory.replaceAll("(?m)^(substations|consoles) = .*", "$1 = 0"));
+      Deployment.open(fleet).writeRosters();
+      Files.writeString(fleet.resolve("deployment.toml"), inventory);
+    }
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    assertThat(listEntries(fleet, "north-1", 1))
+        .contains(
+            new RosterEntry(ClientId.ofSubstation(1), 0, true),
+            new RosterEntry(ClientId.ofConsole(0), 0, true));
+  }
+
+  @Test
+  void rostersKeepRevocationsWhoseBundlesWereDeleted() throws Exception {
+    Path fleet = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("fleet");
+    List<ClientId> clients =
+        List.of(ClientId.ofConsole(0), ClientId.ofConsole(7), ClientId.ofSubstation(9));
+    for (ClientId client : clients) {
+      Deployment.open(fleet).getClientRegistry().recordRevocation(client, 2);
+    }
+    Files.delete(fleet.resolve("clients/console-0.bundle"));
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    assertThat(listEntries(fleet, "north-1", 1))
+        .filteredOn(entry -> entry.generation() == 2)
+        .extracting(RosterEntry::client)
+        .containsExactlyInAnyOrderElementsOf(clients);
+  }
+
+  @Test
+  void upgradeDoesNotProvisionAClientThatTheRostersRevoke() throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("grid");
+    Files.delete(cell.resolve("clients/substation-4.bundle"));
+
+    Deployment.open(cell).writeRosters();
+
+    assertThat(listEntries(cell, "host-3", 0))
+        .doesNotContain(new RosterEntry(ClientId.ofSubstation(4), 1, true));
+  }
+
+  private static List<RosterEntry> listEntries(Path deployment, String host, int group)
+      throws Exception {
+    return RosterStore.open(Deployment.open(deployment).getHostBundle(host), group)
+        .readUpdates()
+        .stream()
+        .flatMap(update -> update.getEntries().stream())
+        .toList();
   }
 }

@@ -24,7 +24,7 @@ class ReleasedGridDataTest {
 
   @BeforeAll
   static void readStateFile(@TempDir Path directory) throws Exception {
-    ReleaseFixture.unpackInto(directory);
+    ReleaseFixture.V0_1_0.unpackInto(directory);
     stateFile =
         Files.readAllBytes(directory.resolve("grid/hosts/host-0/state/replicas/group-0/state.dat"));
   }

@@ -2,43 +2,110 @@ package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
-import java.net.URL;
-import java.net.URLClassLoader;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ReleasedLogTest {
   @TempDir Path directory;
+  private final List<ReleasedHost> hosts = new ArrayList<>();
+  private HostBundle bundle;
+  private ReleasedImage image;
 
   @Test
   void readsTheSameLogAfterTheReleaseHasWrittenASnapshot() throws Exception {
-    HostBundle bundle =
-        HostBundle.open(ReleaseFixture.unpackInto(directory).resolve("grid/hosts/host-0"));
-    Path logDirectory = bundle.getWormholeDataDirectory();
-    Path image = bundle.getImageStore().getImageDirectory(bundle.image());
-    URL[] jars = {image.resolve(Upgrade.RELEASED_WORMHOLE_JAR).toUri().toURL()};
-    try (URLClassLoader release = new URLClassLoader(jars, ClassLoader.getPlatformClassLoader())) {
-      ReleasedLog expected = ReleasedLog.readLog(release, logDirectory).orElseThrow();
-      ReleasedObject state = ReleasedLog.createState(release);
+    openCell(ReleaseFixture.V0_1_0);
+    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
+      List<ReleasedHost> copies = Collections.nCopies(7, hosts.get(0));
+      ReleasedLog expected = reader.readLatestLog(copies);
+      ReleasedObject state = reader.createState();
       List<ReleasedObject> records =
-          ReleasedLog.recoverStore(release, logDirectory, state).getField("records").listElements();
+          reader.recoverStore(hosts.get(0), state).getField("records").listElements();
       List<ReleasedObject> coveredRecords = records.subList(0, records.size() - 3);
-      ReleasedLog.applyRecords(release, coveredRecords, state);
+      reader.applyRecords(coveredRecords, state);
       ReleasedObject snapshot =
-          ReleasedObject.loadClass(release, "wormhole.log.Snapshot")
+          reader
+              .loadClass("log.Snapshot")
               .callMethod(
                   "capture",
                   coveredRecords.get(coveredRecords.size() - 1).callMethod("getPosition"),
-                  ReleasedLog.createApplication(release, state));
-      Files.write(logDirectory.resolve("snapshot"), (byte[]) snapshot.getField("bytes").value());
+                  reader.createApplication(state));
+      Files.write(
+          bundle.getWormholeDataDirectory().resolve("snapshot"),
+          (byte[]) snapshot.getField("bytes").value());
 
-      assertThat(ReleasedLog.readLog(release, logDirectory).orElseThrow())
-          .usingRecursiveComparison()
-          .isEqualTo(expected);
+      assertThat(reader.readLatestLog(copies)).usingRecursiveComparison().isEqualTo(expected);
     }
+  }
+
+  @Test
+  void fixtureHasBatchesAfterEachGroupsCheckpoint() throws Exception {
+    openCell(ReleaseFixture.V0_2_0);
+    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
+      assertThat(reader.readLatestLog(hosts).groups())
+          .hasSize(2)
+          .allSatisfy(
+              group -> assertThat(group.entries()).anyMatch(entry -> entry.batch() != null));
+    }
+  }
+
+  /** The root covers every result, and the points at which the release took its checkpoints. */
+  @Test
+  void replayReachesTheRootThatTheReleaseCommitted() throws Exception {
+    openCell(ReleaseFixture.V0_2_0);
+    ReleasedLog.Group group;
+    Checkpoint expected;
+    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
+      expected = reader.readLatestLog(hosts).groups().get(1).checkpoint();
+      ReleasedObject state = reader.createState();
+      Iterator<ReleasedObject> records =
+          reader.recoverStore(hosts.get(0), state).getField("records").listElements().iterator();
+      ReleasedObject groupState = state.getField("groups").listElements().get(1);
+      ReleasedObject record;
+      do {
+        record = records.next();
+        reader.applyRecords(List.of(record.getField("record")), state);
+      } while ((long) groupState.callMethod("getNextIndex").value() <= expected.index());
+      group =
+          ReleasedLog.extractLog(Release.V0_2_0, state, record.getField("position"))
+              .groups()
+              .get(1);
+    }
+    assertThat(group.checkpoint().index()).isLessThan(expected.index());
+    Digest version = group.applications().get(0);
+    List<Digest> roots = new ArrayList<>();
+
+    try (OfflineState state =
+        new OfflineState(
+            Files.createDirectory(directory.resolve("replay")),
+            hosts.get(0).listReplicaFiles(1, "state.dat"))) {
+      Replay.applyEntries(
+          bundle.inventory().isolation(),
+          new ReleasedApplications.GroupCode(image, version, version),
+          group,
+          ReleasedBatches.readBatches(group, hosts),
+          state.restoreRoot(group.checkpoint().root()),
+          () -> roots.add(state.flushWrites()));
+    }
+
+    assertThat(roots).containsExactly(expected.root());
+  }
+
+  private void openCell(ReleaseFixture fixture) throws Exception {
+    for (HostBundle host :
+        Deployment.open(fixture.unpackInto(directory).resolve("grid")).getHostBundles()) {
+      hosts.add(new ReleasedHost(fixture.getRelease(), host.getStateDirectory(), host.getSlot()));
+    }
+    bundle = HostBundle.open(directory.resolve("grid/hosts/host-0"));
+    image = new ReleasedImage(fixture.getRelease(), bundle.getImageStore(), bundle.image());
   }
 }

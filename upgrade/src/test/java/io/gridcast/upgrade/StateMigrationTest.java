@@ -44,6 +44,10 @@ class StateMigrationTest {
   @Test
   void keepsEventsSequenceNumbersRevocationsAndRows() {
     rows.put(new byte[] {0}, new Encoder(41).putByte(2).putLong(77).put(Digest.ZERO).toBytes());
+    ClientId movedClient = ClientId.ofSubstation(99);
+    Encoder sessions = new Encoder(64).putInt(0).putLong(0).putLong(0).putInt(1);
+    sessions.putLong(9).putLong(0).putLong(5).putLong(3);
+    rows.put(ClientIds.write(new Encoder(6).putByte(1), movedClient).toBytes(), sessions.toBytes());
     Encoder client = new Encoder(64).putInt(0).putLong(0).putLong(2).putInt(1);
     client.putLong(9).putLong(1).putLong(5).putLong(3); // One session.
     rows.put(ClientIds.write(new Encoder(6).putByte(1), SUBSTATION).toBytes(), client.toBytes());
@@ -70,6 +74,9 @@ class StateMigrationTest {
         .containsExactly(tuple(6L, ""));
     assertThat(executor.getSessions().isRevoked(createCredential(1))).isTrue();
     assertThat(executor.getSessions().isRevoked(createCredential(2))).isFalse();
+    assertThat(rows.subMap(new byte[] {6}, new byte[] {7}).keySet())
+        .as("the roster's rows")
+        .containsExactly(ClientIds.write(new Encoder(6).putByte(6), movedClient).toBytes());
     assertThat(rows.get(new byte[] {5, 1})).isSameAs(alarm);
     assertThat(flushCount).hasValueGreaterThan(3);
   }

@@ -18,8 +18,8 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "upgrade",
     description = {
-      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0.",
-      "It can be repeated, and keeps the release's files in subdirectories named 0.1.0."
+      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0 or 0.2.0.",
+      "It can be repeated, and keeps the release's files in subdirectories that are named after it."
     })
 public final class UpgradeCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();

@@ -17,7 +17,7 @@ class CursorFileTest {
 
   @Test
   void readsReleasedFileAsCursorOfUpgradedHistory() throws Exception {
-    ReleaseFixture.unpackInto(directory);
+    ReleaseFixture.V0_1_0.unpackInto(directory);
     GroupAccess access =
         ClientBundle.read(directory.resolve("grid/clients/console-0.bundle")).getGroup(0);
     CursorFile file = new CursorFile(directory.resolve("alarms.cursor"), access, StreamId.ROLE);

@@ -1,6 +1,7 @@
 package io.gridcast.deployment.bundle;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.config.Inventory;
@@ -16,12 +17,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The client bundles of a deployment, and the credential generation that each client is at. */
 public final class ClientRegistry {
   private static final String BUNDLE_SUFFIX = ".bundle";
+  private static final String REVOCATION_SUFFIX = ".revoked";
+  private static final Pattern REVOCATION_FILE =
+      Pattern.compile("(substation|console)-(\\d{1,10})" + Pattern.quote(REVOCATION_SUFFIX));
   private static final int VERSION = 1;
 
   private final Path deploymentDirectory;
@@ -84,6 +91,21 @@ public final class ClientRegistry {
     return bundles;
   }
 
+  /**
+   * Returns the clients that were revoked at least once, whether or not they have a bundle here.
+   */
+  List<ClientId> listRevokedClients() throws IOException {
+    List<ClientId> clients = new ArrayList<>();
+    for (Path file : FileTrees.listDirectory(directory)) {
+      Matcher matcher = REVOCATION_FILE.matcher(String.valueOf(file.getFileName()));
+      if (matcher.matches()) {
+        Role role = Role.valueOf(matcher.group(1).toUpperCase(Locale.ROOT));
+        clients.add(new ClientId(role, Integer.parseInt(matcher.group(2))));
+      }
+    }
+    return clients;
+  }
+
   synchronized ClientBundle issueBundle(ClientId client, List<GroupDescriptor> descriptors)
       throws IOException {
     Identity identity =
@@ -136,6 +158,6 @@ public final class ClientRegistry {
   }
 
   private Path getRevocationFile(ClientId client) {
-    return directory.resolve(client + ".revoked");
+    return directory.resolve(client + REVOCATION_SUFFIX);
   }
 }

@@ -170,19 +170,11 @@ public final class Deployment {
     return bundle;
   }
 
-  /** Completes each group's roster from the client bundles, here and in the host bundles. */
+  /** Completes each group's roster from the clients' files, here and in the host bundles. */
   public void writeRosters() throws IOException {
-    Map<Integer, List<RosterEntry>> entries = new HashMap<>();
-    for (ClientBundle bundle : clients.listBundles()) {
-      RosterEntry entry = clients.getRosterEntry(bundle);
-      for (GroupAccess access : bundle.groups()) {
-        entries.computeIfAbsent(access.getGroup(), group -> new ArrayList<>()).add(entry);
-      }
-    }
+    RosterBuilder builder = new RosterBuilder(this);
     for (int group = 0; group < inventory.groupCount(); group++) {
-      List<RosterEntry> groupEntries = entries.getOrDefault(group, new ArrayList<>());
-      groupEntries.add(RosterEntry.AUTHORITY);
-      addRosterEntries(group, groupEntries);
+      addRosterEntries(group, builder.listEntries(group));
     }
   }
 

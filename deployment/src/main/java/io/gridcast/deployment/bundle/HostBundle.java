@@ -62,6 +62,12 @@ public record HostBundle(
   }
 
   static HostBundle open(Path directory, Inventory inventory) throws IOException {
+    HostBundle bundle = readHostFile(directory, inventory);
+    return bundle.withImage(
+        new ImageStore(directory.resolve("images")).resolveUpgrade(bundle.image));
+  }
+
+  private static HostBundle readHostFile(Path directory, Inventory inventory) throws IOException {
     Path realDirectory = directory.toRealPath();
     return TomlSection.read(
         directory.resolve(HOST_FILE),
@@ -105,6 +111,21 @@ public record HostBundle(
 
   public ImageStore getImageStore() throws IOException {
     return new ImageStore(directory.resolve("images").toRealPath());
+  }
+
+  /** Returns the image that the bundle names for the release that wrote it. */
+  public Digest readConfiguredImage() throws IOException {
+    return readHostFile(directory, inventory).image;
+  }
+
+  /** Refuses a bundle whose replicas would apply the log with another release's rules. */
+  public void checkRelease() throws IOException {
+    if (getImageStore().isOfOtherRelease(image)) {
+      throw new ConfigurationException(
+          ("directory=%s has image=%s of another release; convert the host with `gridcast upgrade`, or if it has no"
+                  + " data, run that in the administrator's directory and copy the bundle again")
+              .formatted(directory, image));
+    }
   }
 
   public Path getKeyFile() {
@@ -180,7 +201,7 @@ public record HostBundle(
 
   /** Names another image in the bundle's files. */
   public void replaceImage(Digest newImage) throws IOException {
-    new HostBundle(directory, inventory, host, newImage, authorityKey, wormholeKeys).writeFiles();
+    withImage(newImage).writeFiles();
   }
 
   void writeFiles() throws IOException {
@@ -198,6 +219,10 @@ public record HostBundle(
     }
     FileTrees.writePrivateFile(directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
     FileTrees.writePrivateFile(directory.resolve(HOST_FILE), text.toString());
+  }
+
+  private HostBundle withImage(Digest newImage) {
+    return new HostBundle(directory, inventory, host, newImage, authorityKey, wormholeKeys);
   }
 
   private static Digest parseDigest(TomlSection file, String key) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.jar.JarFile;
 import java.util.stream.Stream;
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory of replica images, each in a subdirectory that is named by its digest. */
 public record ImageStore(Path directory) {
+
+  /** Only an image of release 0.1.0, which has no manifest, holds the wormhole. */
+  public static final String FIRST_RELEASE_JAR = "gridcast-wormhole.jar";
+
+  private static final int FIRST_RELEASE_STATE_VERSION = 2;
 
   /** One class from each jar that a replica needs. Nothing else of the class path is included. */
   private static final Map<String, String> REPLICA_CLASSES =
@@ -79,19 +85,42 @@ public record ImageStore(Path directory) {
     if (applicationJar != null) {
       checkApplicationJar(applicationJar);
     }
-    Path staging = Files.createTempDirectory(Files.createDirectories(directory), "staging");
-    try {
-      for (Map.Entry<String, String> jar : REPLICA_CLASSES.entrySet()) {
-        copyAsJar(locateClass(jar.getValue()), staging.resolve(jar.getKey()));
-      }
-      addApplications(
-          staging,
-          applicationJar == null ? locateClass(GRID_CLASS) : applicationJar,
-          earlierVersions);
-      return installImage(staging);
-    } finally {
-      FileTrees.deleteTree(staging);
+    return assembleImage(
+        applicationJar == null ? locateClass(GRID_CLASS) : applicationJar, earlierVersions);
+  }
+
+  /** Adds an image of the running version with {@code versions} from the store's other images. */
+  public Digest buildImageOfVersions(List<Digest> versions) throws IOException {
+    return assembleImage(null, versions);
+  }
+
+  /** Makes this release use {@code image} where a bundle names {@code releasedImage}. */
+  public void recordUpgrade(Digest releasedImage, Digest image) throws IOException {
+    FileTrees.writePrivateFile(getUpgradeFile(releasedImage), image + "\n");
+  }
+
+  /** Returns the image that an upgrade has recorded for {@code image}, or else {@code image}. */
+  Digest resolveUpgrade(Digest image) throws IOException {
+    Path file = getUpgradeFile(image);
+    return Files.exists(file) ? Digest.parseHex(Files.readString(file).strip()) : image;
+  }
+
+  /** Returns the version of the image's replicated state, or nothing if it is absent or damaged. */
+  public Optional<Integer> findStateVersion(Digest image) {
+    Path imageDirectory = getImageDirectory(image);
+    if (Files.exists(imageDirectory.resolve(FIRST_RELEASE_JAR))) {
+      return Optional.of(FIRST_RELEASE_STATE_VERSION);
     }
+    try {
+      return Optional.of(ImageManifest.read(imageDirectory).stateVersion());
+    } catch (IOException e) {
+      return Optional.empty(); // The check of its digest reports it.
+    }
+  }
+
+  /** Returns whether the image's replicas would apply a log with another release's rules. */
+  public boolean isOfOtherRelease(Digest image) {
+    return findStateVersion(image).orElse(Limits.STATE_VERSION) != Limits.STATE_VERSION;
   }
 
   public void copyImage(Digest image, ImageStore source) throws IOException {
@@ -122,19 +151,43 @@ public record ImageStore(Path directory) {
     }
   }
 
-  private void addApplications(Path staging, Path source, List<Digest> earlierVersions)
+  private Path getUpgradeFile(Digest image) {
+    return directory.resolve(image + ".state-" + Limits.STATE_VERSION);
+  }
+
+  /**
+   * {@code source} is the application to activate, unless that is one of {@code storedVersions}.
+   */
+  private Digest assembleImage(@Nullable Path source, List<Digest> storedVersions)
+      throws IOException {
+    Path staging = Files.createTempDirectory(Files.createDirectories(directory), "staging");
+    try {
+      for (Map.Entry<String, String> jar : REPLICA_CLASSES.entrySet()) {
+        copyAsJar(locateClass(jar.getValue()), staging.resolve(jar.getKey()));
+      }
+      addApplications(staging, source, storedVersions);
+      return installImage(staging);
+    } finally {
+      FileTrees.deleteTree(staging);
+    }
+  }
+
+  private void addApplications(Path staging, @Nullable Path source, List<Digest> earlierVersions)
       throws IOException {
     Path unnamedJar = ImageManifest.getApplicationJar(staging, Digest.ZERO);
     Files.createDirectories(unnamedJar.resolveSibling(""));
-    JarInstrumenter.instrumentJar(source, unnamedJar);
-    Digest target = Digest.compute(Files.readAllBytes(unnamedJar));
-    Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
+    Digest target = null;
+    if (source != null) {
+      JarInstrumenter.instrumentJar(source, unnamedJar);
+      target = Digest.compute(Files.readAllBytes(unnamedJar));
+      Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
+    }
     List<Digest> versions =
-        Stream.concat(Stream.of(target), earlierVersions.stream())
+        Stream.concat(Stream.ofNullable(target), earlierVersions.stream())
             .distinct()
             .limit(ImageManifest.MAX_APPLICATIONS)
             .toList();
-    for (Digest version : versions.subList(1, versions.size())) {
+    for (Digest version : versions.subList(target == null ? 0 : 1, versions.size())) {
       Files.copy(findApplicationJar(version), ImageManifest.getApplicationJar(staging, version));
     }
     new ImageManifest(Limits.STATE_VERSION, versions).write(staging);

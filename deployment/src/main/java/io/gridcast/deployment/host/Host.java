@@ -245,6 +245,7 @@ public final class Host implements AutoCloseable {
 
   private static DirectoryLock lockHost(HostBundle bundle) throws IOException {
     bundle.checkKeyFile();
+    bundle.checkRelease();
     FileTrees.createPrivateDirectory(bundle.directory());
     return DirectoryLock.acquire(FileTrees.createPrivateDirectory(bundle.getStateDirectory()));
   }

@@ -5,8 +5,8 @@ import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -116,11 +116,10 @@ public final class ImageCaches {
     }
   }
 
-  /** An upgraded bundle keeps the earlier release's images, which have no manifest. */
+  /** An upgraded bundle keeps the earlier releases' images. */
   private static List<Digest> listStartableImages(ImageStore store) throws IOException {
     return store.listImages().stream()
-        .filter(
-            image -> Files.exists(store.getImageDirectory(image).resolve(ImageManifest.FILE_NAME)))
+        .filter(image -> store.findStateVersion(image).equals(Optional.of(Limits.STATE_VERSION)))
         .toList();
   }
 

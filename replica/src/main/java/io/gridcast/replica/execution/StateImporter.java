@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -13,21 +14,27 @@ import java.util.List;
 public final class StateImporter {
   private final StateStore store;
   private final Streams streams;
+  private final Roster roster;
   private long applicationBytes;
 
   public StateImporter(StateStore store) {
     this.store = store;
+    this.roster = new Roster(store);
     this.streams = new Streams(store, new WorkMeter(), () -> GroupLimits.DEFAULT);
   }
 
   /**
-   * Rewrites a client's {@code row}, which lacks the lengths of its stored replies. It deletes
-   * those: they have the old encoding, and answer requests that no client of this protocol can
-   * repeat.
+   * Rewrites a client's {@code row} without its stored replies: they have the old encoding, and
+   * answer requests that no client of this protocol can repeat. A session proves that the client
+   * was provisioned, which the administrator's directory may not show.
    */
   public void importClient(ClientId client, byte[] row) {
-    ClientRecord record = Decoder.decode(row, ClientRecord::readWithoutReplyLengths);
+    ClientRecord record = ClientRecord.readWithoutReplyLengths(new Decoder(row));
     for (ClientRecord.Session session : record.sessions) {
+      RosterEntry entry = new RosterEntry(client, session.generation, true);
+      if (session.generation >= record.minGeneration && roster.lacksEntry(entry)) {
+        roster.putEntry(entry);
+      }
       for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
         store.delete(StateKeys.getReplyKey(client, session, replyIndex));
       }
@@ -55,9 +62,24 @@ public final class StateImporter {
   public void finishImport(long appliedMicros, Digest historyDigest) {
     streams.flushChanges();
     store.put(StateKeys.TOTAL_USAGE, new StateQuota.Usage(applicationBytes, 0, 0).encode());
+    writeMetadata(appliedMicros, 0, historyDigest, new AgreedLimits());
+  }
+
+  /** Rewrites the fields that follow version 3 in its metadata. It forgives the senders' debts. */
+  public void importMetadata(Decoder metadata) {
+    long appliedMicros = metadata.getLong();
+    long epochMicros = metadata.getLong();
+    Digest historyDigest = Digest.readFrom(metadata);
+    AgreedLimits limits = new AgreedLimits();
+    limits.restoreFrom(metadata);
+    writeMetadata(appliedMicros, epochMicros, historyDigest, limits);
+  }
+
+  private void writeMetadata(
+      long appliedMicros, long epochMicros, Digest historyDigest, AgreedLimits limits) {
     store.put(
         StateKeys.METADATA,
         Executor.encodeMetadata(
-            appliedMicros, 0, historyDigest, new AgreedLimits(), new WorkLedger()));
+            appliedMicros, epochMicros, historyDigest, limits, new WorkLedger()));
   }
 }

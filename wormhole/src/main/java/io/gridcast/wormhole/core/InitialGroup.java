@@ -1,20 +1,35 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 
-/** A group that continues from {@code checkpoint}, after the numbers of {@code lastView}. */
-public record InitialGroup(int id, View lastView, Checkpoint checkpoint) {
-  /** Returns the state for a {@link io.gridcast.wormhole.log.Genesis}, with every slot down. */
-  public static byte[] encodeCell(long cellMicros, List<InitialGroup> groups) {
+/**
+ * A group that continues from {@code checkpoint} with {@code application}, after the numbers of
+ * {@code lastView}.
+ */
+public record InitialGroup(int id, View lastView, Checkpoint checkpoint, Digest application) {
+  /**
+   * Returns the state for a {@link io.gridcast.wormhole.log.Genesis}, with every slot down.
+   *
+   * @param image becomes the first pin, so that no host's own image does
+   * @param rolloutFailure unless empty, no group activates another application before the next pin
+   */
+  public static byte[] encodeCell(
+      long cellMicros, List<InitialGroup> groups, Image image, String rolloutFailure) {
     CellState state = new CellState(event -> {});
     state.nowMicros = cellMicros;
+    state.rollout.pinnedImage = image;
+    state.rollout.pinCount = 1;
+    state.rollout.failure = rolloutFailure;
     for (InitialGroup initial : groups) {
       GroupState group = new GroupState(initial.id, cellMicros);
       group.view = new View(initial.lastView.number(), View.INITIAL.slots());
       group.checkpoint = initial.checkpoint;
+      group.applications.put(0L, initial.application);
       group.history = new EntryHistory(initial.checkpoint.index() + 1);
       for (int slot = 0; slot < group.slots.length; slot++) {
         group.slots[slot].lastIncarnation = initial.lastView.slots().get(slot).incarnation();

@@ -1,0 +1,84 @@
+package io.gridcast.deployment.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.protocol.RosterEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Derives roster entries from the administrator's files. Release 0.1.0 kept no rosters, and a
+ * client's bundle may have been moved to that client, so the inventory and the revocations count
+ * too.
+ */
+final class RosterBuilder {
+  private final Inventory inventory;
+  private final Map<Integer, Map<ClientId, RosterEntry>> entries = new HashMap<>();
+
+  RosterBuilder(Deployment deployment) throws IOException {
+    inventory = deployment.getInventory();
+    ClientRegistry registry = deployment.getClientRegistry();
+    Set<ClientId> clientsWithoutBundle = new LinkedHashSet<>(inventory.getClients());
+    for (ClientId client : registry.listRevokedClients()) {
+      clientsWithoutBundle.add(client);
+      addEntry(
+          new RosterEntry(client, registry.getMinimumGeneration(client), false),
+          listPossibleGroups(client));
+    }
+    for (ClientBundle bundle : registry.listBundles()) {
+      clientsWithoutBundle.remove(bundle.getClient());
+      addEntry(
+          registry.getRosterEntry(bundle),
+          bundle.groups().stream().map(GroupAccess::getGroup).toList());
+    }
+    Set<ClientId> listedClients = new HashSet<>();
+    for (int group = 0; group < inventory.groupCount(); group++) {
+      Set<ClientId> clients = deployment.getRosterStore(group).readEntries().keySet();
+      if (!clients.contains(RosterEntry.AUTHORITY.client())) {
+        listedClients.clear(); // The first rosters were interrupted, and so prove nothing.
+        break;
+      }
+      listedClients.addAll(clients);
+    }
+    clientsWithoutBundle.removeAll(listedClients);
+    for (ClientId client : clientsWithoutBundle) {
+      // A bundle of this generation may exist, and only a provisioned one is revoked by its
+      // successor.
+      long generation = registry.getMinimumGeneration(client);
+      addEntry(new RosterEntry(client, generation, true), inventory.getClientGroups(client));
+      addEntry(new RosterEntry(client, generation, false), listPossibleGroups(client));
+    }
+  }
+
+  /** Returns the group's entries. The last is the one that marks a roster as complete. */
+  List<RosterEntry> listEntries(int group) {
+    List<RosterEntry> groupEntries =
+        new ArrayList<>(entries.getOrDefault(group, Map.of()).values());
+    groupEntries.add(RosterEntry.AUTHORITY);
+    return groupEntries;
+  }
+
+  /** A console may have been given any group. */
+  private List<Integer> listPossibleGroups(ClientId client) {
+    return client.role() == Role.CONSOLE
+        ? IntStream.range(0, inventory.groupCount()).boxed().toList()
+        : inventory.getClientGroups(client);
+  }
+
+  private void addEntry(RosterEntry entry, List<Integer> groups) {
+    for (int group : groups) {
+      entry.mergeInto(entries.computeIfAbsent(group, key -> new LinkedHashMap<>()));
+    }
+  }
+}

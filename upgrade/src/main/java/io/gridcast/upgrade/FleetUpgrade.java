@@ -1,0 +1,83 @@
+package io.gridcast.upgrade;
+
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.wormhole.api.Digest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Converts an administrator's directory. It only adds files, so a host bundle serves both the
+ * release that its cell still runs and the new one.
+ */
+final class FleetUpgrade {
+  private final Deployment deployment;
+  private final ImageStore store;
+  private final Consumer<String> progress;
+
+  /** By each application version of an earlier release, the image that its hosts convert to. */
+  private final Map<Digest, Digest> convertedImages = new LinkedHashMap<>();
+
+  FleetUpgrade(Deployment deployment, Consumer<String> progress) {
+    this.deployment = deployment;
+    this.progress = progress;
+    store = new ImageStore(deployment.getDirectory().resolve("images"));
+  }
+
+  /**
+   * The directory does not know which application a cell runs, so each bundle gets an image of
+   * each.
+   *
+   * @return whether a bundle lacked an image
+   */
+  boolean convertBundles() throws IOException {
+    deployment.writeRosters();
+    for (Digest digest : store.listImages()) {
+      Optional<ReleasedImage> image = ReleasedImage.findImage(store, digest);
+      try {
+        if (image.isPresent()) {
+          convertApplications(image.get());
+        }
+      } catch (ConfigurationException e) { // It may be a build that was abandoned.
+        progress.accept("warning: skipping image=" + digest + ": " + e.getMessage());
+      }
+    }
+    boolean hasChanged = false;
+    for (HostBundle bundle : deployment.getHostBundles()) {
+      ImageStore bundleStore = bundle.getImageStore();
+      for (Digest image : convertedImages.values()) {
+        if (!Files.exists(bundleStore.getImageDirectory(image))) {
+          bundleStore.copyImage(image, store);
+          hasChanged = true;
+        }
+      }
+      Optional<ReleasedImage> configured = ReleasedImage.findImage(bundleStore, bundle.image());
+      if (configured.isPresent()) {
+        convertApplications(configured.get());
+        Digest version = configured.get().listApplications().get(0);
+        bundleStore.recordUpgrade(
+            bundle.image(), Objects.requireNonNull(convertedImages.get(version)));
+        hasChanged = true;
+      }
+    }
+    return hasChanged;
+  }
+
+  private void convertApplications(ReleasedImage image) throws IOException {
+    for (Digest version : image.listApplications()) {
+      if (!convertedImages.containsKey(version)) {
+        image.store().verifyImage(image.digest());
+        Digest converted = image.convertApplication(version, progress);
+        convertedImages.put(version, image.store().buildImageOfVersions(List.of(converted)));
+      }
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.gridcast.upgrade;
+
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
+import io.gridcast.wormhole.api.Thresholds;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * The code that answered each group's clients, and the image with which the cell continues. Each
+ * group keeps the application that it runs: only a pin ever activates another.
+ */
+final class ReleasedApplications {
+  /** A group's image, and its application before and after the entries that are replayed. */
+  record GroupCode(ReleasedImage image, Digest firstVersion, Digest lastVersion) {}
+
+  private final ReleasedImage bundleImage;
+  private final Map<Digest, ReleasedImage> images = new HashMap<>();
+  private final Map<Integer, GroupCode> groupCodes = new LinkedHashMap<>();
+  private final Map<Digest, Digest> convertedVersions = new LinkedHashMap<>();
+  private final Image convertedImage;
+
+  /** Adds the new image to the store, and changes nothing else. */
+  ReleasedApplications(ReleasedLog log, ReleasedImage bundleImage, Consumer<String> progress)
+      throws IOException {
+    this.bundleImage = bundleImage;
+    ReleasedImage pinnedImage = openImage(log.pinnedImage());
+    Digest pinnedVersion = pinnedImage.listApplications().get(0);
+    for (ReleasedLog.Group group : log.groups()) {
+      List<Digest> versions =
+          group.applications().isEmpty() ? List.of(pinnedVersion) : group.applications();
+      groupCodes.put(
+          group.id(),
+          bundleImage.release() == Release.V0_1_0
+              ? selectMembersCode(group)
+              : new GroupCode(pinnedImage, versions.get(0), versions.get(versions.size() - 1)));
+    }
+    List<GroupCode> codes = new ArrayList<>(groupCodes.values());
+    if (codes.isEmpty()) {
+      codes.add(new GroupCode(pinnedImage, pinnedVersion, pinnedVersion));
+    }
+    codes.sort(Comparator.comparing(code -> !code.lastVersion.equals(pinnedVersion)));
+    for (GroupCode code : codes) {
+      if (!convertedVersions.containsKey(code.lastVersion)) {
+        convertedVersions.put(
+            code.lastVersion, code.image.convertApplication(code.lastVersion, progress));
+      }
+    }
+    if (!convertedVersions.containsKey(pinnedVersion)) {
+      progress.accept(
+          "no group has activated the pinned application=%s; to roll it out, build and pin a new image"
+              .formatted(pinnedVersion));
+    }
+    ImageStore store = bundleImage.store();
+    Digest image =
+        store.buildImageOfVersions(convertedVersions.values().stream().distinct().toList());
+    convertedImage = new Image(image, ImageManifest.read(store.getImageDirectory(image)));
+  }
+
+  GroupCode getCode(int group) {
+    return Objects.requireNonNull(groupCodes.get(group));
+  }
+
+  Digest getConvertedVersion(int group) {
+    return Objects.requireNonNull(convertedVersions.get(getCode(group).lastVersion));
+  }
+
+  Image getConvertedImage() {
+    return convertedImage;
+  }
+
+  /** Returns why the new cell starts with a halted rollout, or an empty string. */
+  String describeUnfinishedRollout() {
+    return convertedImage.manifest().applications().size() == 1
+        ? ""
+        : "the upgrade found groups with different applications; pin image=%s to activate application=%s in all"
+            .formatted(convertedImage.digest(), convertedImage.manifest().getTargetApplication());
+  }
+
+  /** Release 0.1.0 changed the application slot by slot, and any 3 slots could answer a client. */
+  private GroupCode selectMembersCode(ReleasedLog.Group group) throws IOException {
+    List<Digest> versions = new ArrayList<>();
+    for (Digest image : group.slotImages()) {
+      versions.add(openImage(image).listApplications().get(0));
+    }
+    for (int slot = 0; slot < versions.size(); slot++) {
+      Digest version = versions.get(slot);
+      if (versions.size() - Collections.frequency(versions, version) < Thresholds.MATCHING_COPIES) {
+        return new GroupCode(openImage(group.slotImages().get(slot)), version, version);
+      }
+    }
+    throw new ConfigurationException(
+        ("group=%d is in a rollout, and clients may have accepted the answers of either application."
+                + " Start release %s again, and let the rollout finish")
+            .formatted(group.id(), bundleImage.release()));
+  }
+
+  /** Zero stands for the bundle's image. */
+  private ReleasedImage openImage(Digest digest) throws IOException {
+    ReleasedImage image = digest.equals(Digest.ZERO) ? bundleImage : images.get(digest);
+    if (image == null) {
+      image = ReleasedImage.openImage(bundleImage.release(), bundleImage.store(), digest);
+      images.put(digest, image);
+    }
+    return image;
+  }
+}

@@ -1,0 +1,154 @@
+package io.gridcast.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.Jars;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.config.ImageDigest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ReleasedApplicationsTest {
+  @TempDir Path directory;
+  private final List<String> notes = new ArrayList<>();
+  private ReleasedImage bundleImage;
+
+  @Test
+  void eachGroupOfTheFirstReleaseKeepsTheApplicationOfItsOwnMembers() throws Exception {
+    openCell(ReleaseFixture.V0_1_0, "permits");
+    Digest newImage = addImage("version-2.txt", new byte[1]);
+
+    ReleasedApplications applications = convertRollout(newImage, 7, 2);
+
+    assertThat(applications.getCode(0).image().digest()).isEqualTo(newImage);
+    assertThat(applications.getCode(1).image()).isEqualTo(bundleImage);
+    assertThat(applications.getConvertedImage().manifest().applications())
+        .containsExactly(applications.getConvertedVersion(0), applications.getConvertedVersion(1));
+    assertThat(applications.describeUnfinishedRollout()).contains("pin image=");
+  }
+
+  @Test
+  void refusesAGroupInWhichEitherApplicationCouldAnswer() throws Exception {
+    openCell(ReleaseFixture.V0_1_0, "permits");
+    Digest newImage = addImage("version-2.txt", new byte[1]);
+
+    assertThatThrownBy(() -> convertRollout(newImage, 7, 3))
+        .hasMessageContaining("group=1 is in a rollout");
+  }
+
+  @Test
+  void activatesNoApplicationThatWasOnlyPinned() throws Exception {
+    openCell(ReleaseFixture.V0_1_0, "permits");
+
+    ReleasedApplications applications =
+        convertRollout(addImage("version-2.txt", new byte[1]), 1, 0);
+
+    assertThat(applications.getConvertedImage().manifest().applications())
+        .containsExactly(applications.getConvertedVersion(0));
+    assertThat(applications.getCode(0).image()).isEqualTo(bundleImage);
+    assertThat(applications.describeUnfinishedRollout()).isEmpty();
+    assertThat(notes).anyMatch(note -> note.contains("no group has activated"));
+  }
+
+  @Test
+  void warnsOfAnApplicationThatContainsTheOldGridApplication() throws Exception {
+    openCell(ReleaseFixture.V0_1_0, "permits");
+    String entry = "io/gridcast/grid/application/GridStateMachine.class";
+    HostBundle grid = HostBundle.open(directory.resolve("grid/hosts/host-0"));
+    Path gridJar =
+        grid.getImageStore().getImageDirectory(grid.image()).resolve("gridcast-grid.jar");
+
+    convertRollout(addImage(entry, Jars.readEntries(gridJar).get(entry)), 7, 7);
+
+    assertThat(notes).anyMatch(note -> note.contains("contains the grid application"));
+  }
+
+  @Test
+  void eachGroupOfTheSecondReleaseKeepsItsActiveVersion() throws Exception {
+    ReleasedLog log = openCell(ReleaseFixture.V0_2_0, "rollout");
+
+    ReleasedApplications applications = new ReleasedApplications(log, bundleImage, notes::add);
+
+    assertThat(List.of(applications.getConvertedVersion(0), applications.getConvertedVersion(1)))
+        .hasSize(2)
+        .isEqualTo(bundleImage.store().listApplications(log.pinnedImage()))
+        .isEqualTo(applications.getConvertedImage().manifest().applications());
+    assertThat(applications.describeUnfinishedRollout()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void replacesTheBundledGridApplication(ReleaseFixture fixture) throws Exception {
+    ReleasedLog log = openCell(fixture, "grid");
+
+    ReleasedApplications applications = new ReleasedApplications(log, bundleImage, notes::add);
+
+    assertThat(applications.getConvertedImage().digest())
+        .isEqualTo(bundleImage.store().buildImage(null));
+    assertThat(notes).isEmpty();
+  }
+
+  private ReleasedLog openCell(ReleaseFixture fixture, String name) throws Exception {
+    List<HostBundle> bundles =
+        Deployment.open(fixture.unpackInto(directory).resolve(name)).getHostBundles();
+    Release release = fixture.getRelease();
+    bundleImage =
+        new ReleasedImage(release, bundles.get(0).getImageStore(), bundles.get(0).image());
+    try (ReleasedLogReader reader =
+        new ReleasedLogReader(bundleImage, bundles.get(0).getCellId())) {
+      return reader.readLatestLog(
+          bundles.stream()
+              .map(
+                  bundle -> new ReleasedHost(release, bundle.getStateDirectory(), bundle.getSlot()))
+              .toList());
+    }
+  }
+
+  /** Returns a copy of the bundle's image, whose application has a further entry. */
+  private Digest addImage(String entryName, byte[] content) throws Exception {
+    ImageStore store = bundleImage.store();
+    Path staging = store.directory().resolve("staging");
+    FileTrees.copyTree(bundleImage.getDirectory(), staging);
+    Path jar = staging.resolve(ReleasedImage.APPLICATION_JAR);
+    Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(jar));
+    entries.put(entryName, content);
+    Jars.writeEntries(entries, jar);
+    Digest image = ImageDigest.compute(staging);
+    Files.move(staging, store.getImageDirectory(image));
+    return image;
+  }
+
+  /** Takes for each group the number of slots that run {@code pinnedImage}. */
+  private ReleasedApplications convertRollout(Digest pinnedImage, int... slotCounts)
+      throws Exception {
+    List<ReleasedLog.Group> groups = new ArrayList<>();
+    for (int slotCount : slotCounts) {
+      List<Digest> images =
+          IntStream.range(0, 7)
+              .mapToObj(slot -> slot < slotCount ? pinnedImage : Digest.ZERO)
+              .toList();
+      groups.add(
+          new ReleasedLog.Group(
+              groups.size(), View.INITIAL, Checkpoint.INITIAL, List.of(), images, List.of()));
+    }
+    return new ReleasedApplications(
+        new ReleasedLog(HistoryId.UPGRADED, 1, pinnedImage, groups), bundleImage, notes::add);
+  }
+}
