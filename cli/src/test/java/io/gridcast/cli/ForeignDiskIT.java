@@ -7,6 +7,7 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
@@ -109,10 +110,11 @@ class ForeignDiskIT {
       }
       for (HostBundle host : Deployment.openHostBundles(cell)) {
         Files.move(host.getStateDirectory(), getLogCopy(host, history));
+        Host.formatHost(host);
       }
     }
     for (HostBundle host : Deployment.openHostBundles(cell).subList(0, 6)) {
-      Files.move(getLogCopy(host, host.getSlot() / 3), host.getStateDirectory());
+      replaceTree(host.getStateDirectory(), getLogCopy(host, host.getSlot() / 3));
     }
 
     Run waitingDev = gridcast.startCommand("dev", "--dir", cell);
