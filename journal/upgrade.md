@@ -30,3 +30,29 @@ The fixture was written by the release and killed with SIGKILL, so that it has s
 
 The fixture's cell logs are too short to have a snapshot, and the first version failed on every log that had one.
 An independent trial on a cell under load found it; `ReleasedLogTest` now covers it.
+
+## The second release
+
+Release 0.2.0 added two problems.
+
+**Its images lack the wormhole**, and only its `CellState` turns cell-log records into a group's entries.
+
+| option | why not |
+| --- | --- |
+| Read version 3 with the present classes | It would freeze the wormhole's commands and rules, or apply old records with new rules. |
+| Copy its 1,500 lines into `upgrade` | A second implementation, which could differ. |
+| An option that names the old installation | `dev` has none, and an operator may have removed it. |
+| Ship its `gridcast-wormhole.jar` as a resource | Chosen: 367 KB. `mvn package` in `abfde75` reproduces it, with the SHA-256 `bc7fb39d…a82a2d`. |
+
+**Its images hold only instrumented applications.** Instrumenting one again would count every step twice, and reject calls that were
+within the budget. So the version stays as it is, and the methods of `Probes` that it calls are a stored format. The grid application is
+recognized by the class that its jar registers, and replaced.
+
+Its checkpoints decide results, since each drops the requests that were committed early. The replay therefore takes them where the release did.
+`ReleasedLogTest` replays one interval of the fixture, and reaches the root that the release committed.
+
+The history id is kept, for the cursors. The new log starts at index 1 all the same. Continuing the old index was rejected on paper: two hosts
+that were given different copies would then order their logs instead of halting with `fork`. So the old watermark is checked against
+the selected log, and then archived. The control frame's version rose too, or a host of 0.2.0 with its long log would have won the cold start.
+
+Every slot starts again on endpoint 0, with a new directory and a new age. A guest of `reimage_command` is not restored by that, so the manual has the step.
