@@ -113,6 +113,33 @@ class OrderingAttackTest {
         .containsExactly(0L, 0L);
   }
 
+  /** With a request that stays early the padding commits; without one it is obsolete. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void proposerThatPadsWithRequestsThatCannotApplyIsThrottledAndAccused(boolean hasEarlyRequest) {
+    Scenario scenario = new Scenario();
+    RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));
+    RawClient accomplice = scenario.createHostileClient(ClientId.ofSubstation(100));
+    Operation[] operations = new Operation[4];
+    Arrays.fill(operations, new Operation(Operation.Kind.MULTICAST, new byte[64_000]));
+    List<SignedRequest> requests =
+        new ArrayList<>(
+            List.of(console.signRequest(1, 0, operations), console.signRequest(2, 0, operations)));
+    if (hasEarlyRequest) {
+      requests.add(scenario.signUpdate(accomplice, 2, 0));
+    }
+    for (int count = 0;
+        count < 250 && scenario.getReplica(0).getCounter(ReplicaCounter.ACCUSATIONS) == 0;
+        count++) {
+      scenario.injectProposal(
+          6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000 + count, requests));
+      scenario.cell.runFor(20 * Nanos.MILLISECOND);
+    }
+
+    assertThat(List.of(ReplicaCounter.REJECTED_OVER_BUDGET, ReplicaCounter.ACCUSATIONS))
+        .allMatch(counter -> scenario.getReplica(0).getCounter(counter) > 0);
+  }
+
   @Test
   void proposalInAnotherMembersNameGetsNoVote() {
     Scenario scenario = new Scenario();

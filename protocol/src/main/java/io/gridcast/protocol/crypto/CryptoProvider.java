@@ -16,6 +16,7 @@ public final class CryptoProvider {
       AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
       AmazonCorrettoCryptoProvider.install();
     }
+    LookupLimiter.install();
   }
 
   private CryptoProvider() {}

@@ -16,6 +16,9 @@ final class Handshake {
 
   private static final int MAX_RECEIVED_RECORDS = 16;
 
+  /** The record with the peer's Finished message needs about 20, and key updates may follow it. */
+  private static final int MAX_LOOKUPS_PER_RECORD = 100;
+
   private final TlsChannel channel;
   private int recordCount;
   private int receivedBytes;
@@ -32,18 +35,14 @@ final class Handshake {
   /** Advances until the handshake completes, which returns true, or must wait for {@code key}. */
   boolean advance(SelectionKey key, ScratchBuffers scratch) throws IOException {
     try {
-      int byteCount = channel.receive(scratch);
+      channel.receive(scratch);
       boolean complete = exchangeRecords(scratch, channel.beginWrite(scratch));
       channel.retainInput(scratch);
       channel.finishWrite(scratch);
-      receivedBytes += byteCount;
-      if (!complete && receivedBytes > MAX_RECEIVED_BYTES) {
-        throw new SSLException("handshakeBytes=" + receivedBytes + " exceeds the limit");
-      }
       key.interestOps(
           SelectionKey.OP_READ | (channel.getUnsentBytes() > 0 ? SelectionKey.OP_WRITE : 0));
       return complete; // The link writes what is still unsent.
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
       throw new SSLException("the engine failed on the peer's input", e);
     }
   }
@@ -55,11 +54,19 @@ final class Handshake {
         case NEED_TASK -> engine.getDelegatedTask().run();
         case NEED_WRAP -> channel.wrapRecord(ByteBuffer.allocate(0), records);
         case NEED_UNWRAP, NEED_UNWRAP_AGAIN -> {
-          if (!channel.hasRecord()) {
+          boolean hasRecord = channel.hasRecord();
+          // Before the engine parses it: some JDKs recurse without a limit into a certificate.
+          int byteCount =
+              receivedBytes + (hasRecord ? channel.getRecordBytes() : channel.getInputBytes());
+          if (byteCount > MAX_RECEIVED_BYTES) {
+            throw new SSLException("handshakeBytes=" + byteCount + " exceeds the limit");
+          }
+          if (!hasRecord) {
             return false;
           }
+          receivedBytes = byteCount;
           if (++recordCount > MAX_RECEIVED_RECORDS
-              || channel.unwrapRecord(scratch).hasRemaining()) {
+              || channel.unwrapRecord(scratch, MAX_LOOKUPS_PER_RECORD).hasRemaining()) {
             throw new SSLException("unexpected record number " + recordCount + " in a handshake");
           }
         }

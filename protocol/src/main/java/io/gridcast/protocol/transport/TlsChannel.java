@@ -1,5 +1,6 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.protocol.crypto.LookupLimiter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -68,17 +69,31 @@ final class TlsChannel {
     if (input.remaining() < RECORD_HEADER_BYTES) {
       return false;
     }
-    int recordBytes = RECORD_HEADER_BYTES + input.getChar(input.position() + 3);
+    int recordBytes = getRecordBytes();
     if (recordBytes > ScratchBuffers.MAX_RECORD_BYTES) {
       throw new SSLException("recordBytes=" + recordBytes + " exceeds the TLS limit");
     }
     return input.remaining() >= recordBytes;
   }
 
-  /** Decrypts the record that {@link #hasRecord} found, and returns its application data. */
-  ByteBuffer unwrapRecord(ScratchBuffers scratch) throws SSLException {
+  /** Returns the length of the record that {@link #hasRecord} found. */
+  int getRecordBytes() {
+    return RECORD_HEADER_BYTES + input.getChar(input.position() + 3);
+  }
+
+  /**
+   * Decrypts the record that {@link #hasRecord} found, and returns its application data. It fails
+   * once the record has cost {@code maxLookupCount} lookups; see {@link LookupLimiter}.
+   */
+  ByteBuffer unwrapRecord(ScratchBuffers scratch, int maxLookupCount) throws SSLException {
     ByteBuffer plaintext = scratch.receivedPlaintext.clear();
-    SSLEngineResult result = engine.unwrap(input, plaintext);
+    SSLEngineResult result;
+    LookupLimiter.setLimit(maxLookupCount);
+    try {
+      result = engine.unwrap(input, plaintext);
+    } finally {
+      LookupLimiter.removeLimit();
+    }
     if (result.getStatus() != SSLEngineResult.Status.OK) {
       throw new SSLException("unwrap status=" + result.getStatus());
     }
@@ -117,6 +132,10 @@ final class TlsChannel {
 
   int getUnsentBytes() {
     return unsent.remaining();
+  }
+
+  int getInputBytes() {
+    return input.remaining();
   }
 
   boolean hasInput() {

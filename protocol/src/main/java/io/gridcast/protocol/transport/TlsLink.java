@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.util.Objects;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Link} over TLS. It gets its channel once the handshake thread has authenticated it. */
@@ -23,11 +22,8 @@ final class TlsLink implements Link, ChannelHandler {
    */
   private static final int MAX_LARGE_FRAMES_PER_ROUND = 2;
 
-  /**
-   * Records without application data, such as key updates, are costly and invisible to the
-   * listener. A correct peer sends one key update per 2^37 bytes.
-   */
-  private static final int MAX_CONTROL_RECORDS_PER_INTERVAL = 8;
+  /** One key update needs about 20, and more with the JDK's own providers. */
+  private static final int MAX_LOOKUPS_PER_RECORD = 48;
 
   private record Connection(TlsChannel channel, SelectionKey key, VerificationKey remoteKey) {}
 
@@ -37,6 +33,7 @@ final class TlsLink implements Link, ChannelHandler {
   private final LinkListener listener;
   private final FrameReader reader;
   private final FrameWriter writer = new FrameWriter();
+  private final OverheadLimit overhead = new OverheadLimit();
   private @Nullable Connection connection;
   private ByteBuffer plaintext = ScratchBuffers.EMPTY;
   private boolean reading = true;
@@ -48,7 +45,6 @@ final class TlsLink implements Link, ChannelHandler {
   private int heartbeatIntervalCount = 1;
   private int idleIntervalCount = 1;
   private int silentIntervalCount;
-  private int controlRecordCount;
 
   TlsLink(TlsNetwork network, LinkScheduler scheduler, LinkListener listener) {
     this.network = network;
@@ -85,6 +81,7 @@ final class TlsLink implements Link, ChannelHandler {
   @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
     reader.setMaxFrameBytes(maxFrameBytes);
+    overhead.markAuthorized();
     network.markAuthorized(this);
   }
 
@@ -179,7 +176,7 @@ final class TlsLink implements Link, ChannelHandler {
       flush();
     }
     idleIntervalCount++;
-    controlRecordCount = 0;
+    overhead.startInterval();
     connection.channel().releaseSpareBuffers();
   }
 
@@ -261,15 +258,14 @@ final class TlsLink implements Link, ChannelHandler {
       }
       if (plaintext.hasRemaining()) {
         byte[] frame = reader.readFrame(plaintext);
+        overhead.countParse(frame != null);
         if (frame != null) {
           network.requestPoll();
           listener.onBuffer(this, frame, reader.getFrameBytes(), BootClock.getNanos());
         }
       } else {
-        plaintext = channel.unwrapRecord(scratch);
-        if (!plaintext.hasRemaining() && ++controlRecordCount > MAX_CONTROL_RECORDS_PER_INTERVAL) {
-          throw new SSLException("controlRecordCount=" + controlRecordCount + " exceeds the limit");
-        }
+        plaintext = channel.unwrapRecord(scratch, MAX_LOOKUPS_PER_RECORD);
+        overhead.countRecord(plaintext.remaining());
       }
     }
   }

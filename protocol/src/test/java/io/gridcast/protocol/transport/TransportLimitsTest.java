@@ -17,13 +17,19 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransportLimitsTest {
   private static final long SEED = Long.getLong("seed", 1);
@@ -116,6 +122,76 @@ class TransportLimitsTest {
     }
 
     assertThat(takeNext(serverEvents.closedLinks)).isSameAs(takeNext(serverEvents.openedLinks));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true,false", "3276,true,true", "12,false,true"})
+  void closesLinkOnlyIfOneRecordHoldsManyKeyUpdates(
+      int messageCount, boolean requestsUpdate, boolean isClosed) throws Exception {
+    Socket socket = openSocket(startServer(NO_TIMEOUTS, serverEvents));
+    SSLSocket tlsSocket = new TlsContext(Identity.generate()).wrapSocket(socket, true);
+    tlsSocket.startHandshake();
+    Link link = takeNext(serverEvents.openedLinks);
+
+    socket
+        .getOutputStream()
+        .write(RecordForger.createKeyUpdates(tlsSocket, messageCount, requestsUpdate));
+
+    assertThat(serverEvents.closedLinks.poll(isClosed ? 10 : 1, TimeUnit.SECONDS))
+        .isSameAs(isClosed ? link : null);
+  }
+
+  @Test
+  void closesUnauthorizedLinkAtItsSecondKeyUpdate() throws Exception {
+    RecordingListener unauthorized = new RecordingListener(false);
+    SSLSocket socket = openTlsSocket(startServer(NO_TIMEOUTS, unauthorized));
+    socket.startHandshake();
+    socket.startHandshake();
+
+    assertThat(takeNext(unauthorized.closedLinks)).isSameAs(takeNext(unauthorized.openedLinks));
+  }
+
+  @Test
+  void closesLinkThatFloodsHeartbeats() throws Exception {
+    byte[] heartbeats = new byte[4000];
+    Arrays.fill(heartbeats, (byte) FrameWriter.HEARTBEAT_LENGTH);
+    openTlsSocket(startServer(NO_TIMEOUTS, serverEvents)).getOutputStream().write(heartbeats);
+
+    assertThat(takeNext(serverEvents.closedLinks)).isSameAs(takeNext(serverEvents.openedLinks));
+  }
+
+  @Test
+  void closesLinkThatSendsAFrameInTinyRecords() throws Exception {
+    DataOutputStream output =
+        new DataOutputStream(
+            openTlsSocket(startServer(NO_TIMEOUTS, serverEvents)).getOutputStream());
+    output.writeInt(100_000);
+    try {
+      for (int index = 0; index < 1000; index++) {
+        output.write(0);
+      }
+    } catch (IOException expected) {
+      // The server has closed the link.
+    }
+
+    assertThat(takeNext(serverEvents.closedLinks)).isSameAs(takeNext(serverEvents.openedLinks));
+  }
+
+  /** A JDK without a nesting limit overflows its stack in a certificate of this size. */
+  @Test
+  void parsesNoHandshakeRecordAboveTheByteLimit() throws Exception {
+    SSLEngine engine = new TlsContext(Identity.generate()).createEngine(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setApplicationProtocols(
+        Collections.nCopies(40, "x".repeat(200)).toArray(String[]::new));
+    engine.setSSLParameters(parameters);
+    ByteBuffer hello = ByteBuffer.allocate(ScratchBuffers.MAX_RECORD_BYTES);
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    Socket socket = openSocket(startServer(NO_TIMEOUTS, serverEvents));
+
+    socket.getOutputStream().write(hello.array(), 0, hello.position());
+
+    assertThat(socket.getInputStream().read()).as("the start of a ServerHello").isEqualTo(-1);
   }
 
   @Test

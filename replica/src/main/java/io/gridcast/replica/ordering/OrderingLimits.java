@@ -38,6 +38,9 @@ public final class OrderingLimits {
 
   static final int MAX_BUFFERED_BYTES = MAX_OPEN_BATCHES * Limits.MAX_BATCH_BYTES;
 
+  /** Covers a proposer's open batches, its queue for one peer, and that link's socket buffers. */
+  static final int MAX_OBSOLETE_BYTE_CREDIT = 8 * MAX_BUFFERED_BYTES;
+
   /** How far a client or a proposer may run ahead of its {@link Allowance}. */
   static final long BURST_NANOS = 400 * MILLISECOND;
 

@@ -41,6 +41,9 @@ final class ProposalVoter {
     /** How many proposals may still arrive after their commit or their void without a charge. */
     long lateProposalCredit;
 
+    /** The answered requests' bytes, each of which a correct proposer may carry too late once. */
+    long obsoleteByteCredit = OrderingLimits.MAX_OBSOLETE_BYTE_CREDIT;
+
     /** The incarnation that sent {@code proposals}. */
     long incarnation;
   }
@@ -132,6 +135,15 @@ final class ProposalVoter {
     sources[slot].lateProposalCredit++;
   }
 
+  void addObsoleteCredit(SignedRequest answered) {
+    for (Source source : sources) {
+      source.obsoleteByteCredit =
+          Math.min(
+              OrderingLimits.MAX_OBSOLETE_BYTE_CREDIT,
+              source.obsoleteByteCredit + answered.body().length);
+    }
+  }
+
   /** Charges the proposer, which may be this member, for a batch that is applied or obsolete. */
   void chargeProposal(Batch batch, long commitNanos) {
     Source source = sources[batch.proposer()];
@@ -171,6 +183,7 @@ final class ProposalVoter {
         voter.closeVote(proposal.encoded.digest());
       }
       chargeProposal(batch, nowNanos);
+      chargeObsoleteBytes(batch, 0, nowNanos);
 
       return false;
     }
@@ -194,6 +207,22 @@ final class ProposalVoter {
     proposal.isVoted = true;
     voter.addVote(proposal.encoded.digest(), proposal.encoded.bytes());
     return true;
+  }
+
+  /**
+   * Charges for the requests of {@code batch} beyond its {@code answeredBytes}. No signature is
+   * checked for a request that cannot apply, so they could be any padding.
+   */
+  void chargeObsoleteBytes(Batch batch, int answeredBytes, long nowNanos) {
+    Source source = sources[batch.proposer()];
+    source.obsoleteByteCredit += answeredBytes;
+    for (SignedRequest signed : batch.requests()) {
+      source.obsoleteByteCredit -= signed.body().length;
+    }
+    if (source.obsoleteByteCredit < 0) {
+      peers.chargeUnproductiveFrame(batch.proposer(), (int) -source.obsoleteByteCredit, nowNanos);
+      source.obsoleteByteCredit = 0;
+    }
   }
 
   /** Returns when the proposer is within the allowances that {@code batch} needs. */

@@ -13,6 +13,7 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Serves nodes by digest to the keys of the current view, under its lease. Each endpoint has one
  * link, a bounded number of requests and reads, and its own rate limit, so no peer can delay
  * another or ordering.
+ *
+ * <p>A link replaces its endpoint's earlier one only at its first request. A handshake alone proves
+ * nothing, since a hostile source can forward a joiner's connection to another source.
  *
  * <p>A new link waits for a lease that began after it opened. This thread can run while the
  * ordering thread is seconds behind the log, so its view may still name a removed key.
@@ -38,6 +42,8 @@ final class NodeServer implements LinkListener {
 
   private static final int LEASE_BURST = 4;
 
+  private static final int MAX_IDLE_LINKS = 8;
+
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final TransferContext context;
@@ -51,6 +57,7 @@ final class NodeServer implements LinkListener {
     final TokenBucket byteBudget;
     final TokenBucket leaseBudget;
     final Deque<NodeRequest> requests = new ArrayDeque<>();
+    final Deque<Link> idleLinks = new ArrayDeque<>();
     final FrameBuffers buffers;
     @Nullable Link link;
     long openedNanos;
@@ -81,10 +88,17 @@ final class NodeServer implements LinkListener {
   void updateView(View newView) {
     view = newView;
     for (Peer peer : peers) {
-      if (peer != null
-          && peer.link != null
-          && !hasKey(peer.addressIndex, peer.link.getRemoteKey())) {
+      if (peer == null) {
+        continue;
+      }
+      if (peer.link != null && !hasKey(peer.addressIndex, peer.link.getRemoteKey())) {
         peer.closeLink();
+      }
+      for (Link link : List.copyOf(peer.idleLinks)) {
+        if (!hasKey(peer.addressIndex, link.getRemoteKey())) {
+          peer.idleLinks.remove(link);
+          link.close();
+        }
       }
     }
   }
@@ -98,9 +112,10 @@ final class NodeServer implements LinkListener {
     for (int addressIndex = 0; addressIndex < peers.length; addressIndex++) {
       if (hasKey(addressIndex, link.getRemoteKey())) {
         Peer peer = getOrCreatePeer(addressIndex, nowNanos);
-        peer.closeLink();
-        peer.link = link;
-        peer.openedNanos = nowNanos;
+        if (peer.idleLinks.size() == MAX_IDLE_LINKS) {
+          peer.idleLinks.remove().close();
+        }
+        peer.idleLinks.add(link);
         link.setMaxFrameBytes(NodeRequest.MAX_FRAME_BYTES);
         return;
       }
@@ -113,6 +128,11 @@ final class NodeServer implements LinkListener {
     Peer peer = findPeer(link);
     if (peer == null) {
       return;
+    }
+    if (peer.idleLinks.remove(link)) {
+      peer.closeLink();
+      peer.link = link;
+      peer.openedNanos = nowNanos;
     }
     try {
       peer.requests.add(Decoder.decode(frame, NodeRequest::readFrom));
@@ -127,7 +147,7 @@ final class NodeServer implements LinkListener {
   @Override
   public void onClose(Link link, long nowNanos) {
     Peer peer = findPeer(link);
-    if (peer != null) {
+    if (peer != null && !peer.idleLinks.remove(link)) {
       peer.closeLink();
     }
   }
@@ -262,7 +282,7 @@ final class NodeServer implements LinkListener {
 
   private @Nullable Peer findPeer(Link link) {
     for (Peer peer : peers) {
-      if (peer != null && link.equals(peer.link)) {
+      if (peer != null && (link.equals(peer.link) || peer.idleLinks.contains(link))) {
         return peer;
       }
     }

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,9 +113,28 @@ class NodeServerTest {
   @Test
   void keepsOneLinkPerSlot() {
     Requester first = new Requester(peerKey);
+    first.requestNodes(1);
     Requester second = new Requester(peerKey);
+    second.requestNodes(1);
     cluster.runFor(SECOND);
     assertThat(List.of(first.closed, second.closed)).containsExactly(true, false);
+  }
+
+  @Test
+  void forwardedConnectionsReplaceNoWorkingLinkAndAreBounded() {
+    Requester working = new Requester(peerKey);
+    working.requestNodes(1);
+    cluster.runUntil(() -> working.responseCount == 1);
+
+    List<Requester> forwarded = Stream.generate(() -> new Requester(peerKey)).limit(100).toList();
+    working.requestNodes(1);
+    cluster.runFor(SECOND);
+
+    assertThat(working.responseCount).isEqualTo(2);
+    assertThat(forwarded).filteredOn(requester -> !requester.closed).hasSizeLessThanOrEqualTo(16);
+    cluster.changeView(PEER_SLOT, Member.State.DOWN, VerificationKey.NONE);
+    cluster.runFor(SECOND);
+    assertThat(forwarded).allMatch(requester -> requester.closed);
   }
 
   @Test
