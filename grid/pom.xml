@@ -24,6 +24,10 @@
       <groupId>org.openmuc</groupId>
       <artifactId>j60870</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

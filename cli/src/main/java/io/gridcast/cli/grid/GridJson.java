@@ -35,6 +35,9 @@ final class GridJson {
   static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {
     if (event instanceof GridEvent.Alarm alarm) {
       putUpdate(json, alarm.update());
+      if (alarm.possibleRepeat()) {
+        json.put("possible_repeat", true);
+      }
       return json.put("type", "alarm")
           .put("substation", alarm.substation())
           .put("version", alarm.version());

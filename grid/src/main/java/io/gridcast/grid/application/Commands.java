@@ -72,7 +72,7 @@ final class Commands {
     CommandClaim.Status status = decideClaim(state, message);
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
-      new GatewayLease(transaction, substation, message).checkNoOtherHolder(claim.leaseId());
+      new GatewayLease(transaction, substation, message).admitClaim(claim.leaseId(), transaction);
     }
     if (status != CommandClaim.Status.GRANTED) {
       throw new RejectedMessageException(status.getRejectionReason());

@@ -16,9 +16,6 @@ import io.gridcast.wormhole.api.Encoder;
 
 /** The lease of a substation's active gateway, at the agreed time of one message. */
 final class GatewayLease {
-  /** How long a probed holder has to answer: well within a command's default lifetime. */
-  private static final long PROBE_TIMEOUT_MICROS = 3_000_000;
-
   private final int substation;
   private final long timestampMicros;
   private long leaseId;
@@ -27,6 +24,7 @@ final class GatewayLease {
   private boolean hasStandby;
   private long reportCount;
   private long acknowledgedReportCount;
+  private long maxAcknowledgedReportCount;
 
   GatewayLease(StateReader state, int substation, Message message) {
     this.substation = substation;
@@ -41,22 +39,36 @@ final class GatewayLease {
       hasStandby = decoder.getBoolean();
       reportCount = decoder.getCounter();
       acknowledgedReportCount = decoder.getCounter();
+      maxAcknowledgedReportCount =
+          decoder.getRemaining() > 0 ? decoder.getCounter() : GatewayLeaseState.UNKNOWN_COUNT;
     }
   }
 
   GatewayLeaseState getState() {
     return new GatewayLeaseState(
-        leaseId, Math.max(0, expiryMicros - timestampMicros), reportCount, acknowledgedReportCount);
+        leaseId,
+        Math.max(0, expiryMicros - timestampMicros),
+        reportCount,
+        acknowledgedReportCount,
+        maxAcknowledgedReportCount);
   }
 
   boolean isHeldBy(long candidateId) {
     return leaseId == candidateId && expiryMicros > timestampMicros;
   }
 
+  /** Returns whether {@code candidateId} can no longer be renewed. */
+  boolean hasEnded(long candidateId) {
+    return leaseId != candidateId;
+  }
+
   GatewayLeaseState applyUpdate(GatewayLeaseUpdate update, Transaction transaction) {
     switch (update.action()) {
       case ACQUIRE -> {
         checkNoOtherHolder(update.leaseId());
+        if (leaseId != update.leaseId()) {
+          endExpiredLease();
+        }
         hasStandby &= leaseId == update.leaseId();
         leaseId = update.leaseId();
         extendLease(leaseId);
@@ -66,14 +78,18 @@ final class GatewayLease {
         checkCurrent(update.leaseId());
         leaseId = 0;
         expiryMicros = 0;
+        maxAcknowledgedReportCount = update.maxAcknowledgedReportCount();
         if (hasStandby) {
           notifyGateways(transaction);
         }
       }
       case PROBE -> {
         hasStandby = true;
-        long deadlineMicros = timestampMicros + PROBE_TIMEOUT_MICROS;
-        if (expiryMicros > deadlineMicros && notifyGateways(transaction)) {
+        endExpiredLease();
+        long deadlineMicros = timestampMicros + GatewayLeaseState.PROBE_TIMEOUT_MICROS;
+        if (expiryMicros > deadlineMicros) {
+          // A full outbox drops the notice, but a holder with waiting commands renews each second.
+          notifyGateways(transaction);
           expiryMicros = deadlineMicros;
         }
       }
@@ -90,8 +106,11 @@ final class GatewayLease {
     if (origin.reportNumber() != 0) {
       // After a gap, the outstation's replay would put the missing alarm behind its successors.
       if (origin.reportNumber() != ++reportCount) {
-        throw createRejection(
-            "reportNumber=" + origin.reportNumber() + ", expected " + reportCount);
+        throw new RejectedMessageException(
+            GatewayLeaseState.SEQUENCE_REJECTION_PREFIX
+                + origin.reportNumber()
+                + ", expected "
+                + reportCount);
       }
       Table.GATEWAY_REPORTS.putRetained(
           transaction,
@@ -103,7 +122,28 @@ final class GatewayLease {
     save(transaction);
   }
 
-  void checkNoOtherHolder(long candidateId) {
+  /**
+   * Admits the holder's claim, which extends the lease, or that of a gateway without a lease. The
+   * latter only reports a result, which must not precede a holder's write.
+   */
+  void admitClaim(long claimantId, Transaction transaction) {
+    checkNoOtherHolder(claimantId);
+    if (claimantId != GatewayLeaseState.NO_LEASE_ID) {
+      extendLease(claimantId);
+      save(transaction);
+    } else if (leaseId != 0) {
+      throw createRejection("leaseId=" + leaseId + " has expired, but can still be renewed");
+    }
+  }
+
+  private void endExpiredLease() {
+    if (leaseId != 0 && !isHeldBy(leaseId)) {
+      leaseId = 0;
+      maxAcknowledgedReportCount = GatewayLeaseState.UNKNOWN_COUNT;
+    }
+  }
+
+  private void checkNoOtherHolder(long candidateId) {
     if (leaseId != candidateId && isHeldBy(leaseId)) {
       throw createRejection("another gateway of substation-" + substation + " is active");
     }
@@ -116,27 +156,28 @@ final class GatewayLease {
   }
 
   private void checkCurrent(long candidateId) {
-    if (leaseId != candidateId) {
+    if (hasEnded(candidateId)) {
       throw createRejection("leaseId=" + candidateId + " has been released or replaced");
     }
   }
 
-  private boolean notifyGateways(Transaction transaction) {
-    return transaction.sendEvent(
+  private void notifyGateways(Transaction transaction) {
+    transaction.sendEvent(
         ClientId.ofSubstation(substation),
         GridEvent.TOPIC,
         new GridEvent.GatewayNotice().encode(),
-        timestampMicros + PROBE_TIMEOUT_MICROS);
+        timestampMicros + GatewayLeaseState.PROBE_TIMEOUT_MICROS);
   }
 
   private void save(Transaction transaction) {
     Encoder encoder =
-        GridFormat.putVersion(new Encoder(42)).putLong(leaseId).putLong(renewalMicros);
+        GridFormat.putVersion(new Encoder(50)).putLong(leaseId).putLong(renewalMicros);
     encoder
         .putLong(expiryMicros)
         .putBoolean(hasStandby)
         .putLong(reportCount)
-        .putLong(acknowledgedReportCount);
+        .putLong(acknowledgedReportCount)
+        .putLong(maxAcknowledgedReportCount);
     transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
   }
 

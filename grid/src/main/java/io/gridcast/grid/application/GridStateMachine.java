@@ -76,6 +76,12 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ListPoints list) {
       return GridResults.encodeList(Telemetry.listPoints(list, message, state));
     }
+    if (query instanceof GridQuery.ReadStoredReadings read) {
+      return GridResults.encodeList(Telemetry.readStoredReadings(read, message, state));
+    }
+    if (query instanceof GridQuery.ListStalePoints list) {
+      return Telemetry.listStalePoints(list, message, state).encode();
+    }
     if (query instanceof GridQuery.ReadGatewayLease) {
       return new GatewayLease(state, substation, message).getState().encode();
     }

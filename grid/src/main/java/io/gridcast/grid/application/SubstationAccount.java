@@ -55,7 +55,9 @@ final class SubstationAccount {
 
   void appendAlarm(long timestampMicros, GridEvent.Alarm alarm) {
     PointUpdate update = alarm.update().withAttachment(NO_ATTACHMENT);
-    appendHistory(timestampMicros, new GridEvent.Alarm(substation, alarm.version(), update));
+    appendHistory(
+        timestampMicros,
+        new GridEvent.Alarm(substation, alarm.version(), update, alarm.possibleRepeat()));
   }
 
   /** Appends {@code event}, which has no attachment, and drops the oldest entry when full. */

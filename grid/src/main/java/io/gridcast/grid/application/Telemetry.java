@@ -1,40 +1,52 @@
 package io.gridcast.grid.application;
 
 import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.GatewayOrigin;
+import io.gridcast.grid.message.GatewayOrigin.Kind;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.grid.message.StoredReading;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Applies point updates and raises their alarms. A point's row is its {@link PointState}, followed
- * by the lease's identifier if a gateway published it.
- */
+/** Applies point updates and raises their alarms. */
 final class Telemetry {
+  /** How long an inferred alarm awaits its report across connections. */
+  private static final long REPORT_TIMEOUT_MICROS = 600_000_000;
+
   private Telemetry() {}
 
   /** Costs one get and one put, except for a new point, an alarm or a gateway's update. */
   static PointUpdate.Receipt applyUpdate(
       int substation, Message message, PointUpdate update, Transaction transaction) {
     GatewayOrigin origin = update.origin();
-    if (origin != null) {
-      new GatewayLease(transaction, substation, message).admitPointUpdate(origin, transaction);
-    }
+    Kind kind = origin == null ? Kind.VALUE : origin.kind();
     byte[] key = Table.POINTS.createKey(substation, update.point());
     byte[] stored = transaction.get(key);
-    PointState previous = stored == null ? null : PointState.readFrom(new Decoder(stored));
-    if (previous != null || update.alarm()) {
+    PointRow row = stored == null ? null : PointRow.decode(stored);
+    long leaseId = 0;
+    if (origin != null) {
+      GatewayLease lease = new GatewayLease(transaction, substation, message);
+      if (kind == Kind.INVALIDATION) {
+        leaseId = checkInvalidation(row, update, lease).leaseId();
+      } else {
+        lease.admitPointUpdate(origin, transaction);
+        leaseId = origin.leaseId();
+      }
+    }
+    PointState previous = row == null ? null : row.state();
+    if (previous != null || update.alarm() || kind == Kind.ALARM_BASELINE) {
       transaction.markEssential();
     }
     long version = previous == null ? 1 : previous.version() + 1;
@@ -47,18 +59,22 @@ final class Telemetry {
             message.timestampMicros(),
             version,
             update.type());
-    transaction.put(
-        key,
-        origin == null
-            ? next.encode()
-            : new Encoder(47).put(next).putLong(origin.leaseId()).toBytes());
+    long inferredAlarmMicros = 0;
+    if (kind == Kind.INFERRED_ALARM) {
+      inferredAlarmMicros = message.timestampMicros();
+    } else if (row != null && !kind.isNumbered() && row.hasReading(update)) {
+      inferredAlarmMicros = row.inferredAlarmMicros();
+    }
+    transaction.put(key, new PointRow(next, leaseId, inferredAlarmMicros).encode());
     if (previous == null || update.alarm()) {
       SubstationAccount account = new SubstationAccount(transaction, substation);
       if (previous == null) {
         account.addPoint();
       }
       if (update.alarm()) {
-        GridEvent.Alarm alarm = new GridEvent.Alarm(substation, version, update.withOrigin(null));
+        GridEvent.Alarm alarm =
+            new GridEvent.Alarm(
+                substation, version, update.withOrigin(null), kind == Kind.POSSIBLE_REPEAT);
         transaction.broadcastEvent(
             Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
         account.appendAlarm(message.timestampMicros(), alarm);
@@ -79,14 +95,71 @@ final class Telemetry {
 
   static List<byte[]> listPoints(GridQuery.ListPoints query, Message message, StateReader state) {
     int substation = query.substation();
+    return encodeStates(
+        scanRows(substation, query.afterPoint(), state), substation, message, state);
+  }
+
+  static List<byte[]> readStoredReadings(
+      GridQuery.ReadStoredReadings query, Message message, StateReader state) {
+    List<byte[]> readings = new ArrayList<>();
+    for (PointId point : query.points()) {
+      byte[] stored = state.get(Table.POINTS.createKey(query.substation(), point));
+      if (stored != null) {
+        PointRow row = PointRow.decode(stored);
+        boolean awaitsReport =
+            row.inferredAlarmMicros() != 0
+                && message.timestampMicros() - row.inferredAlarmMicros() < REPORT_TIMEOUT_MICROS;
+        readings.add(StoredReading.fromState(row.state(), awaitsReport).encode());
+      }
+    }
+    return readings;
+  }
+
+  static GridQuery.ListStalePoints.Page listStalePoints(
+      GridQuery.ListStalePoints query, Message message, StateReader state) {
+    GatewayLease lease = new GatewayLease(state, query.substation(), message);
+    List<StoredReading> readings = new ArrayList<>();
+    int scannedCount = 0;
+    for (byte[] stored : scanRows(query.substation(), query.afterPoint(), state)) {
+      PointRow row = PointRow.decode(stored);
+      if (isStale(row, lease)) {
+        readings.add(StoredReading.fromState(row.state(), false));
+      }
+      if (++scannedCount == GridQuery.ListPoints.PAGE_SIZE
+          || readings.size() == GridQuery.ListStalePoints.MAX_COUNT) {
+        return new GridQuery.ListStalePoints.Page(readings, row.state().point());
+      }
+    }
+    return new GridQuery.ListStalePoints.Page(readings, null);
+  }
+
+  private static List<byte[]> scanRows(
+      int substation, @Nullable PointId afterPoint, StateReader state) {
     byte[] fromKey = Table.POINTS.createKey(substation);
-    if (query.afterPoint() != null) {
-      byte[] afterKey = Table.POINTS.createKey(substation, query.afterPoint());
+    if (afterPoint != null) {
+      byte[] afterKey = Table.POINTS.createKey(substation, afterPoint);
       fromKey = Arrays.copyOf(afterKey, afterKey.length + 1); // The smallest greater key.
     }
-    List<byte[]> rows =
-        Table.POINTS.scanValues(state, substation, fromKey, GridQuery.ListPoints.PAGE_SIZE);
-    return encodeStates(rows, substation, message, state);
+    return Table.POINTS.scanValues(state, substation, fromKey, GridQuery.ListPoints.PAGE_SIZE);
+  }
+
+  private static boolean isStale(PointRow row, GatewayLease lease) {
+    return row.leaseId() != 0
+        && lease.hasEnded(row.leaseId())
+        && !row.state().quality().hasFlag(Quality.Flag.NOT_TOPICAL);
+  }
+
+  /** Returns {@code row}, unless the point has been updated since the sender read it. */
+  private static PointRow checkInvalidation(
+      @Nullable PointRow row, PointUpdate update, GatewayLease lease) {
+    if (row == null
+        || !isStale(row, lease)
+        || !row.hasReading(update)
+        || row.state().sourceTimeMicros() != update.sourceTimeMicros()) {
+      throw new RejectedMessageException(
+          "point=" + update.point() + " does not have this value from an ended gateway lease");
+    }
+    return row;
   }
 
   /** A gateway that was killed cannot mark its points, so the read derives that from the lease. */
@@ -94,17 +167,17 @@ final class Telemetry {
       List<byte[]> rows, int substation, Message message, StateReader state) {
     List<byte[]> states = new ArrayList<>(rows.size());
     GatewayLease lease = null;
-    for (byte[] row : rows) {
-      Decoder decoder = new Decoder(row);
-      PointState point = PointState.readFrom(decoder);
-      if (decoder.getRemaining() == 0) {
-        states.add(row);
+    for (byte[] stored : rows) {
+      PointRow row = PointRow.decode(stored);
+      if (row.leaseId() == 0) {
+        states.add(stored);
         continue;
       }
       if (lease == null) {
         lease = new GatewayLease(state, substation, message);
       }
-      if (!lease.isHeldBy(decoder.getCounter())) {
+      PointState point = row.state();
+      if (!lease.isHeldBy(row.leaseId())) {
         point = point.withQuality(point.quality().withFlag(Quality.Flag.NOT_TOPICAL));
       }
       states.add(point.encode());

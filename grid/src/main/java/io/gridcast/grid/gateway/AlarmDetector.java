@@ -1,98 +1,122 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.application.Quotas;
+import io.gridcast.grid.gateway.ChangeReport.Verdict;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.StoredReading;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which values at alarm addresses raise an alarm. It has no clock, and outlives a
- * connection, since a report may follow its inferred alarm on the next one.
+ * Decides which values at alarm addresses raise an alarm, on one connection. One change can arrive
+ * as a polled value, as a report without a time tag and as a report with one. Times are on a {@link
+ * BacklogClock}.
  */
 final class AlarmDetector {
-  /** How long after an interrogated value the buffered report of the same change may arrive. */
+  /** How long after the first notice of a change another notice of it may arrive. */
   static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** A value and its quality, apart from the flag that the end of a connection sets. */
-  private record Reading(double value, Quality quality) {
-    Reading {
-      quality = quality.withFlag(Quality.Flag.NOT_TOPICAL);
+  private static final int MAX_UNTAGGED_ALARMS = 16;
+
+  private record RaisedAlarm(Reading reading, long raisedAtNanos) {
+    boolean isRepeatedBy(Reading other, long nowNanos) {
+      return reading.equals(other) && nowNanos - raisedAtNanos <= REPORT_DELAY_NANOS;
     }
   }
 
-  private final Map<PointId, Reading> lastReadings = new HashMap<>();
+  private static final class PointHistory {
+    /** The alarms of reports without a time tag, whose double transmission may follow. */
+    final Deque<RaisedAlarm> untaggedAlarms = new ArrayDeque<>(1);
 
-  /** The points of which no change report can have been missed since their last reading. */
-  private final Set<PointId> monitoredPoints = new HashSet<>();
+    @Nullable Reading lastReading;
+    @Nullable RaisedAlarm inferredAlarm;
 
-  /** The times exclude {@code backlogNanos}. */
-  private final Map<PointId, Long> inferredAlarmTimes = new HashMap<>();
-
-  private long backlogNanos;
-
-  /** Forgets the readings, which {@link #addStoredPoint} then replaces with the group's. */
-  void beginConnection() {
-    lastReadings.clear();
-    monitoredPoints.clear();
+    /** Whether no change report can have been missed since {@code lastReading}. */
+    boolean isMonitored;
   }
 
-  /**
-   * Records a period in which unacknowledged frames may have kept the outstation from reporting.
-   */
-  void addBacklog(long durationNanos) {
-    backlogNanos += durationNanos;
-  }
+  private final Map<PointId, PointHistory> histories = new HashMap<>();
 
-  /**
-   * Records that the alarm of the next report of {@code point} is raised, unless its value is new.
-   */
-  void expectReport(PointId point, long nowNanos) {
-    inferredAlarmTimes.put(point, nowNanos - backlogNanos);
-  }
-
-  void addStoredPoint(PointState state) {
-    lastReadings.put(state.point(), new Reading(state.value(), state.quality()));
+  void addStoredPoint(StoredReading stored, long nowNanos) {
+    PointHistory history = getHistory(stored.update().point());
+    Reading reading = new Reading(stored.update());
+    history.lastReading = reading;
+    history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, nowNanos) : null;
   }
 
   /** Records that change reports may have been missed. */
   void recordDataLoss() {
-    monitoredPoints.clear();
+    histories.values().forEach(history -> history.isMonitored = false);
   }
 
-  /** Returns false if an interrogation overtook this report and has raised its alarm. */
-  boolean evaluateChangeReport(PointUpdate update, long nowNanos) {
-    boolean changed = recordReading(update);
-    Long inferredNanos = inferredAlarmTimes.remove(update.point());
-    return changed
-        || inferredNanos == null
-        || nowNanos - backlogNanos - inferredNanos > REPORT_DELAY_NANOS;
+  /** Records that a change report of {@code point} may have been taken for a replay. */
+  void recordDataLoss(PointId point) {
+    getHistory(point).isMonitored = false;
+  }
+
+  /** Returns whether the point has another reading than {@code update}. */
+  boolean isChange(PointUpdate update) {
+    Reading lastReading = getHistory(update.point()).lastReading;
+    return lastReading != null && !lastReading.equals(new Reading(update));
+  }
+
+  /**
+   * Returns whether a polled value or the first of two transmissions has raised this alarm.
+   *
+   * @param isOutdated whether its time tag precedes that of the point's last report
+   */
+  Verdict evaluateChangeReport(ChangeReport report, boolean isOutdated, long nowNanos) {
+    PointHistory history = getHistory(report.update().point());
+    Reading reading = new Reading(report.update());
+    Verdict verdict = Verdict.NEW;
+    if (history.inferredAlarm != null && history.inferredAlarm.isRepeatedBy(reading, nowNanos)) {
+      history.inferredAlarm = null;
+      // After other reports, the point may also have returned to this value.
+      verdict = isOutdated || !isChange(report.update()) ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT;
+    }
+    Deque<RaisedAlarm> untaggedAlarms = history.untaggedAlarms;
+    untaggedAlarms.removeIf(alarm -> nowNanos - alarm.raisedAtNanos() > REPORT_DELAY_NANOS);
+    if (!report.hasTimeTag()) {
+      if (untaggedAlarms.size() < MAX_UNTAGGED_ALARMS) {
+        untaggedAlarms.add(new RaisedAlarm(reading, nowNanos));
+      }
+    } else if (!untaggedAlarms.isEmpty()
+        && untaggedAlarms.remove().isRepeatedBy(reading, nowNanos)) {
+      verdict = Verdict.REPEAT;
+    } else {
+      untaggedAlarms.clear();
+    }
+    if (!isOutdated || verdict != Verdict.REPEAT) {
+      history.lastReading = reading;
+      history.isMonitored = true;
+    }
+    return verdict;
   }
 
   /** Returns whether an interrogated or cyclic value reveals a change that was not reported. */
   boolean evaluatePolledValue(PointUpdate update, long nowNanos) {
+    PointHistory history = getHistory(update.point());
     // A monitored measurement drifts within its deadband without a report.
-    boolean mayDrift = update.type().isMeasurement() && monitoredPoints.contains(update.point());
-    boolean alarm = recordReading(update) && !mayDrift;
+    boolean mayDrift = update.type().isMeasurement() && history.isMonitored;
+    boolean alarm = isChange(update) && !mayDrift;
+    Reading reading = new Reading(update);
+    history.lastReading = reading;
+    history.isMonitored = true;
     if (alarm) {
-      expectReport(update.point(), nowNanos);
+      history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
+      history.untaggedAlarms.clear();
     }
     return alarm;
   }
 
-  /** Returns whether the point had another reading. */
-  private boolean recordReading(PointUpdate update) {
-    Reading reading = new Reading(update.value(), update.quality());
-    Reading previous = lastReadings.get(update.point());
-    if (previous != null || lastReadings.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
-      lastReadings.put(update.point(), reading);
-      monitoredPoints.add(update.point());
-    }
-    return previous != null && !previous.equals(reading);
+  private PointHistory getHistory(PointId point) {
+    return histories.size() < Quotas.MAX_POINTS_PER_SUBSTATION
+        ? histories.computeIfAbsent(point, unused -> new PointHistory())
+        : histories.getOrDefault(point, new PointHistory());
   }
 }

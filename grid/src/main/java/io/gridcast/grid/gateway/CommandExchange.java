@@ -10,6 +10,7 @@ import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** One claimed command on its way to the outstation, and the outstation's responses to it. */
 final class CommandExchange {
   /** How long a response that may be a copy of an earlier one waits for a contradiction. */
-  private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The lease must be exclusive for this long after the write, to verify the frame's delivery. */
+  private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The longest interrogation, of 65,536 points at 64 kbit/s, takes less. */
+  private static final long MAX_BLOCKED_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private static final String CONTRADICTION_DETAIL =
       "the outstation both confirmed and refused the command";
@@ -32,13 +39,27 @@ final class CommandExchange {
   private boolean confirmed;
   private @Nullable Asdu lastConfirmation;
   private @Nullable Asdu repeatedConfirmation;
-  private long repeatedConfirmationNanos;
+  private long repeatDeadlineNanos;
+  private boolean expectsTermination;
+  private long confirmationNanos;
+  private long polledAtNanos;
+
+  /** The time since the write in which unacknowledged frames may have held back a response. */
+  private long blockedNanos;
 
   /** {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry. */
   CommandExchange(GridEvent.CommandIssued issued, long expiryNanos, GatewaySettings settings) {
     this.issued = issued;
     this.expiryNanos = expiryNanos;
     this.settings = settings;
+  }
+
+  GridEvent.CommandIssued getIssued() {
+    return issued;
+  }
+
+  boolean isSent() {
+    return sentRequest != null;
   }
 
   Command getCommand() {
@@ -49,30 +70,41 @@ final class CommandExchange {
     return result;
   }
 
-  /** Returns the last positive or negative confirmation, or null. */
-  @Nullable Asdu getLastConfirmation() {
-    return lastConfirmation;
+  /** Adds the last positive or negative confirmation, if any, to {@code history}. */
+  void recordConfirmation(ConfirmationHistory history) {
+    if (lastConfirmation != null && sentRequest != null) {
+      history.addConfirmation(lastConfirmation, sentRequest, confirmationNanos);
+    }
   }
 
   /** Sends the command if it can, and throws when only a reset of the connection is safe. */
-  void advanceTime(LinkLayer link) throws IOException {
+  void advanceTime(LinkLayer link, LeaseHolder lease) throws IOException {
     if (sentRequest == null) {
-      sendCommand(link);
+      sendCommand(link, lease);
       return;
     }
     long nowNanos = BootClock.getNanos();
+    if (link.isReceiveWindowFull()) {
+      blockedNanos = Math.min(MAX_BLOCKED_NANOS, blockedNanos + nowNanos - polledAtNanos);
+    }
+    polledAtNanos = nowNanos;
     if (repeatedConfirmation != null) {
-      if (nowNanos - repeatedConfirmationNanos >= REPEAT_TIMEOUT_NANOS) {
+      if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0) {
         acceptRepeatedConfirmation();
       }
       return;
+    }
+    if (!link.isDelivered(frameNumber) && !lease.isExclusiveUntil(nowNanos)) {
+      // The reset stops TCP from retransmitting the command after a successor's commands.
+      throw new SocketTimeoutException(
+          "the outstation did not receive a command while the lease was exclusive");
     }
     if (nowNanos - expiryNanos >= 0 && !link.isAcknowledged(frameNumber)) {
       // The reset stops TCP from retransmitting the command after its expiry.
       throw new SocketTimeoutException(
           "the outstation did not acknowledge a command before its expiry");
     }
-    if (nowNanos - sendNanos >= settings.confirmationTimeout().toNanos()) {
+    if (nowNanos - blockedNanos - sendNanos >= settings.confirmationTimeout().toNanos()) {
       // The reset keeps a late response from being taken for that of the next command.
       throw new SocketTimeoutException(
           "no "
@@ -102,27 +134,32 @@ final class CommandExchange {
         || response.hasUnknownFieldCause();
   }
 
-  /**
-   * Handles a response that answers this command.
-   *
-   * @param repeated whether an earlier command of the connection got one with the same objects
-   */
-  void handleResponse(Asdu response, boolean repeated) {
-    if (repeated && sentRequest != null && !response.hasSameObjects(sentRequest)) {
-      return; // It has the time tag of the earlier response.
+  /** Handles a response that answers this command. */
+  void handleResponse(Asdu response, ConfirmationHistory history) {
+    ConfirmationHistory.Match match =
+        history.findMatch(response, Objects.requireNonNull(sentRequest));
+    if (match == ConfirmationHistory.Match.COPY) {
+      return;
     }
     if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
       handleTermination(response);
       return;
     }
     lastConfirmation = response;
+    confirmationNanos = BootClock.getNanos();
     if (repeatedConfirmation != null) {
       if (response.causeOctet() != repeatedConfirmation.causeOctet()) {
         completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
       }
-    } else if (repeated && !confirmed) {
+    } else if (match != ConfirmationHistory.Match.NONE && !confirmed) {
       repeatedConfirmation = response;
-      repeatedConfirmationNanos = BootClock.getNanos();
+      expectsTermination =
+          match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED
+              && response.describeRefusal() == null;
+      repeatDeadlineNanos =
+          expectsTermination
+              ? sendNanos + settings.confirmationTimeout().toNanos()
+              : confirmationNanos - blockedNanos + REPEAT_TIMEOUT_NANOS;
     } else {
       handleConfirmation(response);
     }
@@ -165,7 +202,7 @@ final class CommandExchange {
 
   /** A termination before the confirmation belongs to an earlier command to the same point. */
   private void handleTermination(Asdu response) {
-    if (awaitsTermination()) {
+    if (awaitsTermination() || expectsTermination) {
       acceptRepeatedConfirmation();
     }
     if (confirmed && response.describeRefusal() != null) {
@@ -182,7 +219,7 @@ final class CommandExchange {
         && (action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE);
   }
 
-  private void sendCommand(LinkLayer link) throws IOException {
+  private void sendCommand(LinkLayer link, LeaseHolder lease) throws IOException {
     Asdu request;
     try {
       request = settings.encoder().encodeCommand(getCommand(), Instant.now());
@@ -193,9 +230,11 @@ final class CommandExchange {
     sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
     if (sendNanos - expiryNanos >= 0) {
       completeWith(Status.EXPIRED, "");
-    } else if (link.canSendAsdu()) {
+    } else if (link.canSendAsdu() && lease.isExclusiveUntil(sendNanos + DELIVERY_TIMEOUT_NANOS)) {
+      polledAtNanos = sendNanos;
       sentRequest = request; // Set first: a write that fails may still have reached the outstation.
       frameNumber = link.sendAsdu(request, sendNanos);
+      link.verifyDelivery();
     }
   }
 }

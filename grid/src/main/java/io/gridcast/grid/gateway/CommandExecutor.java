@@ -53,6 +53,11 @@ final class CommandExecutor {
             + " from console-"
             + issued.console()
             + "): ";
+    OutstationConnection connection = role.getConnection();
+    if (connection != null && command.action() != Command.Action.OPERATE) {
+      connection.discardSelection(issued); // Also if this command ends at its claim.
+    }
+    role.setWaitingCommand(true);
     try {
       CommandResult result = obtainResult(issued, arrivalNanos);
       if (result != null) {
@@ -64,6 +69,8 @@ final class CommandExecutor {
       }
     } catch (RejectedException e) {
       log.accept(label + e.getMessage());
+    } finally {
+      role.setWaitingCommand(false);
     }
     return false;
   }
@@ -78,13 +85,13 @@ final class CommandExecutor {
       long claimNanos = BootClock.getNanos();
       long takeoverNanos = claimNanos - TAKEOVER_TIMEOUT_NANOS;
       if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
+        long leaseId = role.getLeaseId();
         CommandClaim.Receipt claim =
-            group.callFencedUpdate(
-                new CommandClaim(number, role.getLeaseId(), issued.expiryMicros()));
+            group.callFencedUpdate(new CommandClaim(number, leaseId, issued.expiryMicros()));
         if (claim != null) {
-          return handleClaim(issued, claim, claimNanos);
+          return handleClaim(issued, claim, leaseId, claimNanos);
         }
-        role.handleNotice(); // If this gateway has lost the lease unawares, the renewal fails.
+        role.requestLeaseCheck(); // If this gateway has lost the lease unawares, the renewal fails.
         TimeUnit.NANOSECONDS.sleep(PROBE_DELAY_NANOS);
       } else if (hasResult(number)) {
         return null;
@@ -103,7 +110,7 @@ final class CommandExecutor {
   }
 
   private @Nullable CommandResult handleClaim(
-      GridEvent.CommandIssued issued, CommandClaim.Receipt claim, long claimNanos)
+      GridEvent.CommandIssued issued, CommandClaim.Receipt claim, long leaseId, long claimNanos)
       throws InterruptedException {
     long number = issued.commandNumber();
     return switch (claim.status()) {
@@ -125,10 +132,11 @@ final class CommandExecutor {
                 + TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.timestampMicros());
         CommandExchange exchange = new CommandExchange(issued, expiryNanos, settings);
         OutstationConnection connection = role.getConnection();
-        if (connection == null) {
+        // Between two leases, another gateway may have reported this command and sent the next.
+        if (connection == null || connection.getLeaseId() != leaseId) {
           exchange.handleDisconnect("the outstation is not connected");
         } else {
-          connection.submitCommand(exchange);
+          connection.submitCommand(exchange, claimNanos);
         }
         yield group.callUntilAnswered(exchange::getResult);
       }

@@ -2,19 +2,18 @@ package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GridEvent;
-import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,17 @@ public final class Gateway implements AutoCloseable {
   private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000;
   private static final long ACKNOWLEDGE_RETRY_MILLIS = 500;
 
-  /** The limit of each of the three steps of {@link #close}. */
+  /** The outstation may refuse connections until the replaced gateway has closed its own. */
+  private static final long TAKEOVER_RECONNECT_DELAY_MILLIS = 500;
+
+  /** The limit of each step of {@link #close}. */
   private static final long STOP_STEP_TIMEOUT_MILLIS = 1_500;
+
+  /** The limit of all steps, which leaves time for the process to exit within 5 s. */
+  private static final long STOP_TIMEOUT_MILLIS = 4_200;
+
+  /** A name lookup ignores an interrupt. */
+  private static final long INTERRUPT_TIMEOUT_MILLIS = 100;
 
   private record QueuedEvent(long outboxSequence, @Nullable GridEvent event, long arrivalNanos) {}
 
@@ -44,29 +52,31 @@ public final class Gateway implements AutoCloseable {
   private final String address;
   private final BlockingQueue<QueuedEvent> events =
       new ArrayBlockingQueue<>(Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
-  private final AlarmDetector alarms = new AlarmDetector();
-  private final Set<PointId> rejectedPoints = ConcurrentHashMap.newKeySet();
+  private final PointInvalidator invalidator;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread outstationThread =
       new Thread(() -> runTask(this::maintainConnection), "gateway-outstation");
   private final Thread commandThread =
       new Thread(() -> runTask(this::processEvents), "gateway-commands");
+  private final Thread invalidationThread;
   private volatile boolean stopping;
   private volatile boolean disconnecting;
+  private volatile long drainDeadlineNanos = Long.MAX_VALUE;
 
   private Gateway(GatewaySettings settings, GroupPort port, Consumer<String> log) {
     this.settings = settings;
     this.log = log;
     group = new GroupCalls(port, log);
     role = new GatewayRole(group, log);
+    invalidator = new PointInvalidator(group, role::isPublishing);
+    invalidationThread = new Thread(() -> runTask(invalidator::runScans), "gateway-invalidation");
     address = settings.outstation().getHostString() + ":" + settings.outstation().getPort();
   }
 
-  /** Starts the gateway's two threads. {@code log} gets one line for each notable event. */
+  /** Starts the gateway's threads. {@code log} gets one line for each notable event. */
   public static Gateway start(GatewaySettings settings, GroupPort group, Consumer<String> log) {
     Gateway gateway = new Gateway(settings, group, log);
-    gateway.outstationThread.start();
-    gateway.commandThread.start();
+    gateway.listThreads().forEach(Thread::start);
     return gateway;
   }
 
@@ -100,27 +110,44 @@ public final class Gateway implements AutoCloseable {
   /** Finishes the command in progress, acknowledges what is committed, and releases the lease. */
   @Override
   public synchronized void close() {
+    if (stopping) {
+      return;
+    }
     stopping = true;
     events.offer(new QueuedEvent(0, new GridEvent.GatewayNotice(), 0)); // Wakes the idle thread.
     try {
       try {
-        if (role.getConnection() != null) {
-          commandThread.join(STOP_STEP_TIMEOUT_MILLIS);
-        }
-        disconnecting = true;
-        role.waitUntilLeaseIsReleased(
-            BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(STOP_STEP_TIMEOUT_MILLIS));
-        commandThread.join(STOP_STEP_TIMEOUT_MILLIS);
+        stopThreads(computeDeadline(STOP_TIMEOUT_MILLIS));
       } finally {
-        outstationThread.interrupt();
-        commandThread.interrupt();
+        listThreads().forEach(Thread::interrupt);
         termination.complete(null);
       }
-      outstationThread.join();
-      commandThread.join();
+      for (Thread thread : listThreads()) {
+        thread.join(INTERRUPT_TIMEOUT_MILLIS);
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void stopThreads(long deadlineNanos) throws InterruptedException {
+    if (role.getConnection() != null) {
+      commandThread.join(STOP_STEP_TIMEOUT_MILLIS);
+    }
+    drainDeadlineNanos = computeDeadline(STOP_STEP_TIMEOUT_MILLIS);
+    disconnecting = true;
+    role.waitUntilLeaseIsReleased(deadlineNanos);
+    long stepDeadlineNanos = Math.min(deadlineNanos, computeDeadline(STOP_STEP_TIMEOUT_MILLIS));
+    invalidator.waitUntilFinished(stepDeadlineNanos);
+    TimeUnit.NANOSECONDS.timedJoin(commandThread, stepDeadlineNanos - BootClock.getNanos());
+  }
+
+  private List<Thread> listThreads() {
+    return List.of(outstationThread, commandThread, invalidationThread);
+  }
+
+  private static long computeDeadline(long timeoutMillis) {
+    return BootClock.getNanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
   }
 
   private void runTask(Task task) {
@@ -158,16 +185,26 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void maintainConnection() throws InterruptedException {
+    invalidator.requestScan(); // The previous process may have exited during its scan.
     long delayMillis = MIN_RECONNECT_DELAY_MILLIS;
+    long takeoverDeadlineNanos = Long.MIN_VALUE;
     while (!stopping) {
-      role.waitUntilLeaseIsVacant();
+      if (role.waitUntilLeaseIsVacant()) {
+        takeoverDeadlineNanos = computeDeadline(GatewayLeaseState.DURATION_MICROS / 1000);
+        delayMillis = MIN_RECONNECT_DELAY_MILLIS;
+        invalidator.requestScan();
+      }
       long servedNanos = connectAndServe();
       if (servedNanos > TimeUnit.MILLISECONDS.toNanos(delayMillis)) {
         delayMillis = MIN_RECONNECT_DELAY_MILLIS;
       }
       role.markDisconnected();
       Thread.sleep(delayMillis);
-      delayMillis = Math.min(2 * delayMillis, MAX_RECONNECT_DELAY_MILLIS);
+      boolean isTakingOver = BootClock.getNanos() < takeoverDeadlineNanos;
+      delayMillis =
+          Math.min(
+              2 * delayMillis,
+              isTakingOver ? TAKEOVER_RECONNECT_DELAY_MILLIS : MAX_RECONNECT_DELAY_MILLIS);
     }
   }
 
@@ -181,7 +218,6 @@ public final class Gateway implements AutoCloseable {
         new InetSocketAddress(
             settings.outstation().getHostString(), settings.outstation().getPort());
     LeaseHolder lease = null;
-    TelemetryPublisher publisher = null;
     OutstationConnection connection = null;
     try (SocketChannel channel = SocketChannel.open();
         Selector selector = Selector.open()) {
@@ -189,11 +225,11 @@ public final class Gateway implements AutoCloseable {
         throw new IOException("unknown host");
       }
       channel.socket().connect(resolved, (int) settings.link().connectTimeout().toMillis());
-      lease = LeaseHolder.acquireLease(group);
+      role.beginAcquisition();
+      lease = stopping ? null : LeaseHolder.acquireLease(group);
+      role.setLease(lease);
       if (lease != null) {
-        role.setLease(lease);
-        publisher = new TelemetryPublisher(settings, group, lease, alarms, rejectedPoints, log);
-        connection = new OutstationConnection(settings, lease, publisher, log, channel, selector);
+        connection = new OutstationConnection(settings, group, lease, log, channel, selector);
         serveConnection(connection);
       }
     } catch (IOException e) {
@@ -201,14 +237,16 @@ public final class Gateway implements AutoCloseable {
         log.accept("outstation " + address + ": " + Objects.requireNonNullElse(e.getMessage(), e));
       }
     }
-    long servedNanos = connection == null ? 0 : connection.getTransferNanos();
-    if (publisher != null) {
-      publisher.invalidatePoints();
+    if (lease == null || connection == null) {
+      return 0;
     }
-    if (lease != null) {
-      lease.releaseLease();
-      role.setLease(null);
+    long servedNanos = connection.getTransferNanos();
+    connection.getPublisher().drainReports(() -> BootClock.getNanos() >= drainDeadlineNanos);
+    lease.releaseLease(connection.getMaxAcknowledgedReportCount());
+    if (servedNanos > 0) {
+      invalidator.requestScan();
     }
+    role.setLease(null);
     return servedNanos;
   }
 

@@ -16,13 +16,12 @@ final class GatewayRole {
   private final GroupCalls group;
   private final Consumer<String> log;
 
-  /** Stands for this gateway in its messages while it holds no lease. */
-  private final long standbyId = LeaseHolder.createLeaseId();
-
   // Guarded by this.
   private @Nullable LeaseHolder lease;
   private @Nullable OutstationConnection connection;
   private long disconnectedSinceNanos = NEVER;
+  private boolean mayHoldLease;
+  private boolean hasWaitingCommand;
   private boolean noticeReceived;
   private boolean probeRequested;
 
@@ -33,24 +32,28 @@ final class GatewayRole {
 
   /**
    * Stands by while another gateway holds the lease. Each new holder is probed once, so that a
-   * restart does not wait for the whole lease of the process that it replaces.
+   * restart does not wait for the whole lease of the process that it replaces. Returns whether
+   * another lease has ended.
    */
-  void waitUntilLeaseIsVacant() throws InterruptedException {
+  boolean waitUntilLeaseIsVacant() throws InterruptedException {
     long probedLeaseId = 0;
     while (true) {
       boolean probeDue = takeSignals();
       GatewayLeaseState state = group.callQuery(GridQuery.ReadGatewayLease::new);
+      boolean hasExpired = state.remainingMicros() == 0 && state.leaseId() != 0;
+      if (hasExpired) {
+        state = probeLease(); // Keeps the holder from renewing it.
+      }
       if (state.remainingMicros() == 0) {
         markDisconnected();
-        return;
+        return hasExpired || probedLeaseId != 0;
       }
       if (probedLeaseId == 0) {
         log.accept("standing by: another gateway holds the substation's lease");
         setLease(null);
       }
       if (probeDue || state.leaseId() != probedLeaseId) {
-        state =
-            group.callUpdate(new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.PROBE, standbyId, 0));
+        state = probeLease();
         probedLeaseId = state.leaseId();
       }
       waitUntil(
@@ -61,6 +64,14 @@ final class GatewayRole {
 
   /** Handles a {@link io.gridcast.grid.message.GridEvent.GatewayNotice}. */
   synchronized void handleNotice() {
+    if (lease != null) {
+      lease.recordStandby();
+    }
+    requestLeaseCheck();
+  }
+
+  /** Makes a holder renew its lease, and a standby read it again. */
+  synchronized void requestLeaseCheck() {
     if (lease != null) {
       lease.requestRenewal();
     }
@@ -73,18 +84,32 @@ final class GatewayRole {
     notifyAll();
   }
 
+  /** Makes {@link #waitUntilLeaseIsReleased} wait for the next {@link #setLease} with null. */
+  synchronized void beginAcquisition() {
+    mayHoldLease = true;
+  }
+
+  synchronized void setWaitingCommand(boolean isWaiting) {
+    hasWaitingCommand = isWaiting;
+    if (lease != null) {
+      lease.setWaitingCommand(isWaiting);
+    }
+  }
+
   synchronized void setLease(@Nullable LeaseHolder newLease) {
     lease = newLease;
+    mayHoldLease = newLease != null;
+    setWaitingCommand(hasWaitingCommand);
     disconnectedSinceNanos = NEVER;
     notifyAll();
   }
 
   synchronized void waitUntilLeaseIsReleased(long deadlineNanos) throws InterruptedException {
-    waitUntil(() -> lease == null, deadlineNanos);
+    waitUntil(() -> !mayHoldLease, deadlineNanos);
   }
 
   synchronized long getLeaseId() {
-    return lease == null ? standbyId : lease.getLeaseId();
+    return lease == null ? GatewayLeaseState.NO_LEASE_ID : lease.getLeaseId();
   }
 
   synchronized void setConnection(@Nullable OutstationConnection newConnection) {
@@ -96,6 +121,11 @@ final class GatewayRole {
   /** Returns the connection on which data transfer has started, or null. */
   synchronized @Nullable OutstationConnection getConnection() {
     return connection;
+  }
+
+  /** Returns whether a connection needs the link to the group. */
+  synchronized boolean isPublishing() {
+    return connection == null ? mayHoldLease : connection.hasBacklog();
   }
 
   synchronized boolean waitUntilConnected(long deadlineNanos) throws InterruptedException {
@@ -112,6 +142,11 @@ final class GatewayRole {
 
   synchronized boolean isDisconnectedSince(long nanos) {
     return disconnectedSinceNanos <= nanos;
+  }
+
+  private GatewayLeaseState probeLease() throws InterruptedException {
+    return group.callUpdate(
+        new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.PROBE, GatewayLeaseState.NO_LEASE_ID, 0));
   }
 
   /** Returns whether a probe was requested. */

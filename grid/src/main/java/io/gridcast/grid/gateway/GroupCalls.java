@@ -2,6 +2,7 @@ package io.gridcast.grid.gateway;
 
 import io.gridcast.client.ClientClosedException;
 import io.gridcast.client.HistoryChangedException;
+import io.gridcast.client.OverloadedException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.RevokedException;
 import io.gridcast.grid.message.GatewayLeaseState;
@@ -12,16 +13,20 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Blocking calls to the group. Each is repeated until it succeeds or fails for a permanent cause.
+ * Calls to the group. A blocking one is repeated until it succeeds or fails for a permanent cause.
  */
 final class GroupCalls {
-  private static final long RETRY_DELAY_MILLIS = 200;
+  static final long RETRY_DELAY_MILLIS = 200;
+
+  /** The reason of a refusal for the sender's work budget starts with this text. */
+  private static final String TEMPORARY_REFUSAL_PREFIX = "not applied";
 
   private final GroupPort port;
   private final Consumer<String> log;
@@ -31,19 +36,66 @@ final class GroupCalls {
     this.log = log;
   }
 
-  static boolean isLeaseRejection(@Nullable Throwable failure) {
+  static boolean isRejection(Throwable failure, String reasonPrefix) {
     return failure instanceof RejectedException rejection
-        && rejection.getReason().startsWith(GatewayLeaseState.REJECTION_PREFIX);
+        && rejection.getReason().startsWith(reasonPrefix);
   }
 
-  /** Throws if {@code commit}, which is done, has failed. */
-  static void checkCommitted(CompletableFuture<?> commit) throws IOException {
-    try {
-      commit.join();
-    } catch (CompletionException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      throw new IOException("the group did not commit an update: " + cause.getMessage(), e);
+  static boolean isLeaseRejection(Throwable failure) {
+    return isRejection(failure, GatewayLeaseState.REJECTION_PREFIX);
+  }
+
+  /** Returns whether the message was not applied, and may be if it is sent again later. */
+  static boolean isTemporaryRefusal(Throwable failure) {
+    return failure instanceof OverloadedException || isRejection(failure, TEMPORARY_REFUSAL_PREFIX);
+  }
+
+  /** Returns whether the group has refused the message for its content. */
+  static boolean isFinalRejection(Throwable failure) {
+    return failure instanceof RejectedException
+        && !isTemporaryRefusal(failure)
+        && !isLeaseRejection(failure);
+  }
+
+  static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException
+        ? Objects.requireNonNullElse(failure.getCause(), failure)
+        : failure;
+  }
+
+  /** Returns why {@code call}, which is done, has failed, or null if it has not. */
+  static @Nullable Throwable findFailure(CompletableFuture<?> call) {
+    return call.handle((answer, failure) -> failure == null ? null : unwrapFailure(failure)).join();
+  }
+
+  /** Returns the answer of {@code call}, which is done, or throws if it has failed. */
+  static <T> T getAnswer(CompletableFuture<T> call) throws IOException {
+    Throwable failure = findFailure(call);
+    if (failure != null) {
+      throw createCommitException(failure);
     }
+    return call.join();
+  }
+
+  static IOException createCommitException(Throwable cause) {
+    return new IOException("the group did not commit an update: " + cause.getMessage(), cause);
+  }
+
+  /** Repeats {@code call} after each temporary refusal, without blocking. */
+  static <T> CompletableFuture<T> submitUntilAdmitted(Supplier<CompletableFuture<T>> call) {
+    return call.get()
+        .exceptionallyCompose(
+            failure ->
+                isTemporaryRefusal(unwrapFailure(failure))
+                    ? new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS)
+                        .thenCompose(unused -> submitUntilAdmitted(call))
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Does not block. {@code queryFactory} is given the substation's index. */
+  <R> CompletableFuture<R> submitQuery(IntFunction<GridQuery<R>> queryFactory) {
+    return submitUntilAdmitted(() -> port.submitQuery(queryFactory.apply(port.getSubstation())));
   }
 
   GroupPort getPort() {
@@ -81,7 +133,7 @@ final class GroupCalls {
         return call.get().get();
       } catch (ExecutionException e) {
         Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-        if (cause instanceof RejectedException
+        if ((cause instanceof RejectedException && !isTemporaryRefusal(cause))
             || cause instanceof RevokedException
             || cause instanceof HistoryChangedException
             || cause instanceof ClientClosedException) {

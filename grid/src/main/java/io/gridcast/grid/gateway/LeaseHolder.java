@@ -2,6 +2,7 @@ package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The lease of one connection to the outstation, from its acquisition to its release. */
@@ -16,30 +18,44 @@ final class LeaseHolder {
   private static final long RENEWAL_INTERVAL_NANOS =
       TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.DURATION_MICROS) / 2;
 
+  /** While a command waits, a probe's notice may not fit into the outbox. */
+  private static final long COMMAND_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The margin covers the time until the connection is reset. */
+  private static final long EXCLUSION_NANOS =
+      TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.PROBE_TIMEOUT_MICROS - 250_000);
+
   private final GroupCalls group;
   private final GatewayLeaseState initialState;
   private final AtomicBoolean renewalRequested = new AtomicBoolean();
-  private CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
-  private long lastMessageNanos = BootClock.getNanos();
-  private long acknowledgedReportCount;
 
-  private LeaseHolder(GroupCalls group, GatewayLeaseState initialState) {
+  /** When the last message that is known to have extended the lease was submitted. */
+  private final AtomicLong extendedAtNanos;
+
+  private CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
+  private long acknowledgedReportCount;
+  private volatile boolean hasStandby;
+  private volatile long commandWaitingSinceNanos = Long.MAX_VALUE;
+
+  private LeaseHolder(GroupCalls group, GatewayLeaseState initialState, long submittedAtNanos) {
     this.group = group;
     this.initialState = initialState;
+    extendedAtNanos = new AtomicLong(submittedAtNanos);
     acknowledgedReportCount = initialState.acknowledgedReportCount();
   }
 
   /** Returns null if another gateway holds the lease. */
   static @Nullable LeaseHolder acquireLease(GroupCalls group) throws InterruptedException {
+    long submittedAtNanos = BootClock.getNanos();
     GatewayLeaseState state =
         group.callFencedUpdate(
             new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, createLeaseId(), 0));
-    return state == null ? null : new LeaseHolder(group, state);
+    return state == null ? null : new LeaseHolder(group, state, submittedAtNanos);
   }
 
   /** It is random, since a counter in the group would repeat after a restore. */
-  static long createLeaseId() {
-    return new SecureRandom().nextLong(1, 1L << 62);
+  private static long createLeaseId() {
+    return new SecureRandom().nextLong(1, GatewayLeaseState.NO_LEASE_ID);
   }
 
   long getLeaseId() {
@@ -64,30 +80,73 @@ final class LeaseHolder {
     renewalRequested.set(true);
   }
 
-  /** An update extends the lease, so only an idle gateway sends periodic renewals. */
-  CompletableFuture<PointUpdate.Receipt> submitPointUpdate(PointUpdate update) {
-    lastMessageNanos = BootClock.getNanos();
-    return group.getPort().submitUpdate(update);
+  /** Thread-safe. */
+  void recordStandby() {
+    hasStandby = true;
   }
 
-  /** Sends a renewal that is due, without blocking. Throws if the previous one has failed. */
+  /** Thread-safe. */
+  void setWaitingCommand(boolean isWaiting) {
+    commandWaitingSinceNanos = isWaiting ? BootClock.getNanos() : Long.MAX_VALUE;
+  }
+
+  /**
+   * Records that a message which was submitted at that time has extended the lease. Thread-safe.
+   */
+  void recordExtension(long submittedAtNanos) {
+    extendedAtNanos.accumulateAndGet(submittedAtNanos, Math::max);
+  }
+
+  /** Returns whether no other gateway can hold the lease before {@code nanos}, even by a probe. */
+  boolean isExclusiveUntil(long nanos) {
+    return nanos - extendedAtNanos.get() < EXCLUSION_NANOS;
+  }
+
+  /** An update extends the lease, so only an idle gateway sends periodic renewals. */
+  CompletableFuture<PointUpdate.Receipt> submitPointUpdate(PointUpdate update) {
+    return submitExtension(update);
+  }
+
+  /** Sends a renewal that is due, without blocking. Throws if the lease cannot be kept. */
   void renewLease(long nowNanos) throws IOException {
+    // An outstation that accepts one connection refuses the standby until this one is closed.
+    if (hasStandby && !group.getPort().hasClientLease()) {
+      throw new IOException("the group is unreachable, so the connection is left to the standby");
+    }
     if (!renewal.isDone()) {
       return;
     }
-    GroupCalls.checkCommitted(renewal);
-    if (renewalRequested.getAndSet(false)
-        || nowNanos - lastMessageNanos >= RENEWAL_INTERVAL_NANOS) {
-      lastMessageNanos = nowNanos;
-      renewal = group.getPort().submitUpdate(createUpdate(GatewayLeaseUpdate.Action.RENEW));
+    GroupCalls.getAnswer(renewal);
+    boolean isCommandDelayed =
+        commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
+    long intervalNanos = isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
+    if (renewalRequested.getAndSet(false) || nowNanos - extendedAtNanos.get() >= intervalNanos) {
+      GatewayLeaseUpdate update =
+          new GatewayLeaseUpdate(
+              GatewayLeaseUpdate.Action.RENEW, getLeaseId(), acknowledgedReportCount);
+      renewal = GroupCalls.submitUntilAdmitted(() -> submitExtension(update));
     }
   }
 
-  void releaseLease() throws InterruptedException {
-    group.callFencedUpdate(createUpdate(GatewayLeaseUpdate.Action.RELEASE));
+  /** See {@link GatewayLeaseState#maxAcknowledgedReportCount}. */
+  void releaseLease(long maxAcknowledgedReportCount) throws InterruptedException {
+    group.callFencedUpdate(
+        new GatewayLeaseUpdate(
+            GatewayLeaseUpdate.Action.RELEASE,
+            getLeaseId(),
+            acknowledgedReportCount,
+            maxAcknowledgedReportCount));
   }
 
-  private GatewayLeaseUpdate createUpdate(GatewayLeaseUpdate.Action action) {
-    return new GatewayLeaseUpdate(action, getLeaseId(), acknowledgedReportCount);
+  private <R> CompletableFuture<R> submitExtension(GridUpdate<R> update) {
+    long submittedAtNanos = BootClock.getNanos();
+    return group
+        .getPort()
+        .submitUpdate(update)
+        .thenApply(
+            receipt -> {
+              recordExtension(submittedAtNanos);
+              return receipt;
+            });
   }
 }

@@ -1,6 +1,5 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.iec104.Asdu;
 import io.gridcast.grid.iec104.InterrogationSchedule;
 import io.gridcast.grid.iec104.LinkLayer;
@@ -8,22 +7,20 @@ import io.gridcast.grid.iec104.MalformedAsduException;
 import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult.Status;
-import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.HexFormat;
-import java.util.LinkedHashSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -38,7 +35,9 @@ final class OutstationConnection {
   /** Beyond this count, only each power of two is logged. */
   private static final int MAX_LOGGED_MALFORMED = 16;
 
-  private static final int RETAINED_CONFIRMATIONS = 64;
+  /** How long a stop waits for commits and for the outstation to confirm their acknowledgement. */
+  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private static final int TIMER_RESOLUTION_MILLIS = 10;
 
   private final GatewaySettings settings;
@@ -51,42 +50,65 @@ final class OutstationConnection {
   private final ByteBuffer input = ByteBuffer.allocate(16 * LinkLayer.MAX_FRAME_BYTES).flip();
   private final FrameAcknowledger acknowledger;
   private final InterrogationSchedule interrogations;
-  private final Deque<Asdu> recentConfirmations = new ArrayDeque<>();
+  private final ConfirmationHistory confirmations = new ConfirmationHistory();
+  private final ConfirmedSelections selections = new ConfirmedSelections();
   private final BitSet ignoredTypeIds = new BitSet();
-
-  /** The points whose selection the outstation has confirmed on this connection, oldest first. */
-  private final Set<PointId> selectedPoints = new LinkedHashSet<>();
 
   private @Nullable CommandExchange exchange;
   private @Nullable String closeCause;
   private long startNanos;
   private long malformedCount;
+  private long maxAcknowledgedReportCount = GatewayLeaseState.UNKNOWN_COUNT;
+  private volatile boolean hasBacklog = true;
 
   /** The caller owns the connected {@code channel} and the {@code selector}. */
   OutstationConnection(
       GatewaySettings settings,
+      GroupCalls group,
       LeaseHolder lease,
-      TelemetryPublisher publisher,
       Consumer<String> log,
       SocketChannel channel,
       Selector selector) {
     this.settings = settings;
     this.lease = lease;
-    this.publisher = publisher;
     this.log = log;
     this.channel = channel;
     this.selector = selector;
     this.link = new LinkLayer(settings.link(), frame -> writeFrame(channel, frame));
+    interrogations = new InterrogationSchedule(settings.interrogationInterval(), Long.MAX_VALUE);
+    publisher =
+        new TelemetryPublisher(settings, group, lease, interrogations, log, selector::wakeup);
     acknowledger = new FrameAcknowledger(link, publisher);
-    interrogations =
-        new InterrogationSchedule(
-            settings.interrogationInterval(),
-            BootClock.getNanos() + (publisher.isAwaitingReplay() ? REPLAY_DELAY_NANOS : 0));
+  }
+
+  long getLeaseId() {
+    return lease.getLeaseId();
+  }
+
+  TelemetryPublisher getPublisher() {
+    return publisher;
+  }
+
+  /** Returns whether updates are waiting, or the first interrogation is. Thread-safe. */
+  boolean hasBacklog() {
+    return hasBacklog;
   }
 
   /** Returns the time since data transfer started, or 0 if it never did. */
   long getTransferNanos() {
     return link.isStarted() ? BootClock.getNanos() - startNanos : 0;
+  }
+
+  /** Returns {@link GatewayLeaseState#maxAcknowledgedReportCount} once the connection has ended. */
+  long getMaxAcknowledgedReportCount() {
+    GatewayLeaseState initialState = lease.getInitialState();
+    if (!link.isStarted() || publisher.isLateReplayPossible()) {
+      return initialState.maxAcknowledgedReportCount();
+    }
+    long inheritedCount =
+        Math.min(initialState.maxAcknowledgedReportCount(), initialState.reportCount());
+    return Math.max(
+        maxAcknowledgedReportCount, Math.max(inheritedCount, publisher.getSettledReportCount()));
   }
 
   /** Serves the connection until it fails, or has drained after {@code stopRequested}. */
@@ -97,36 +119,32 @@ final class OutstationConnection {
       // Closing then resets the connection, which discards a command that is still unsent.
       channel.setOption(StandardSocketOptions.SO_LINGER, 0);
       SelectionKey key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
-      link.startDataTransfer(BootClock.getNanos());
-      while (!Thread.currentThread().isInterrupted()) {
-        selector.select(unused -> {}, TIMER_RESOLUTION_MILLIS);
-        boolean wasStarted = link.isStarted();
-        boolean stopping = stopRequested.getAsBoolean();
-        pollConnection(stopping);
-        if (stopping && acknowledger.drainFrames()) {
-          return;
-        }
-        key.interestOps(acknowledger.hasCapacity() ? SelectionKey.OP_READ : 0);
-        if (link.isStarted() && !wasStarted) {
-          startNanos = BootClock.getNanos();
-          startListener.run();
-        }
+      if (loadPublishedState(stopRequested)) {
+        transferData(key, startListener, stopRequested);
       }
     } catch (IOException e) {
       cause = Objects.requireNonNullElse(e.getMessage(), cause);
+      if (!(e instanceof SocketTimeoutException)) {
+        maxAcknowledgedReportCount =
+            acknowledger.getMaxAcknowledgedCount(e instanceof EOFException, BootClock.getNanos());
+      }
       throw e;
     } finally {
       markClosed(cause);
     }
   }
 
-  /** Hands over a command. The caller waits for its result before it submits the next. */
-  synchronized void submitCommand(CommandExchange next) {
-    Command command = next.getCommand();
-    boolean selected = selectedPoints.remove(command.point());
+  /**
+   * Hands over a command. The caller waits for its result before it submits the next.
+   *
+   * @param claimNanos when the claim, which has extended this connection's lease, was submitted
+   */
+  synchronized void submitCommand(CommandExchange next, long claimNanos) {
+    boolean selected = selections.takeSelect(next.getIssued());
+    lease.recordExtension(claimNanos);
     if (closeCause != null) {
       next.handleDisconnect(closeCause);
-    } else if (command.action() == Command.Action.OPERATE && !selected) {
+    } else if (next.getCommand().action() == Command.Action.OPERATE && !selected) {
       next.completeWith(
           Status.FAILED, "not sent: the outstation has not confirmed a select on this connection");
     } else {
@@ -135,37 +153,103 @@ final class OutstationConnection {
     }
   }
 
-  private synchronized void pollConnection(boolean stopping) throws IOException {
-    acknowledger.releaseCommittedFrames();
-    int byteCount = channel.read(input.compact());
-    input.flip();
-    receiveFrames(stopping);
-    publisher.submitUpdates(acknowledger.hasPendingCommits(), BootClock.getNanos());
-    if (byteCount < 0) {
-      acknowledger.releaseCommittedFrames(); // Takes a last confirmation of a test frame.
-      throw new EOFException("the outstation closed the connection");
+  /** Records that {@code issued} replaces any selection of its point. */
+  void discardSelection(GridEvent.CommandIssued issued) {
+    selections.takeSelect(issued);
+  }
+
+  /** Answers test frames and renews the lease meanwhile. Returns false if the gateway stops. */
+  private boolean loadPublishedState(BooleanSupplier stopRequested) throws IOException {
+    while (!publisher.loadPublishedState()) {
+      if (stopRequested.getAsBoolean() || Thread.currentThread().isInterrupted()) {
+        return false;
+      }
+      selector.select(unused -> {}, TIMER_RESOLUTION_MILLIS);
+      checkOpen(readFrames(false));
+      lease.renewLease(BootClock.getNanos());
     }
+    return true;
+  }
+
+  private void transferData(SelectionKey key, Runnable startListener, BooleanSupplier stopRequested)
+      throws IOException {
+    long drainDeadlineNanos = Long.MAX_VALUE;
+    link.startDataTransfer(BootClock.getNanos());
+    while (!Thread.currentThread().isInterrupted()) {
+      selector.select(unused -> {}, TIMER_RESOLUTION_MILLIS);
+      boolean wasStarted = link.isStarted();
+      boolean stopping = stopRequested.getAsBoolean();
+      pollConnection(stopping);
+      long nowNanos = BootClock.getNanos();
+      if (stopping) {
+        drainDeadlineNanos = Math.min(drainDeadlineNanos, nowNanos + DRAIN_TIMEOUT_NANOS);
+        if (acknowledger.drainFrames() || nowNanos >= drainDeadlineNanos) {
+          if (!link.isVerificationPending()) {
+            maxAcknowledgedReportCount = acknowledger.getMaxAcknowledgedCount(false, nowNanos);
+          }
+          return;
+        }
+      }
+      key.interestOps(acknowledger.hasCapacity() ? SelectionKey.OP_READ : 0);
+      if (link.isStarted() && !wasStarted) {
+        startNanos = nowNanos;
+        interrogations.scheduleInterrogation(
+            nowNanos
+                + (publisher.isAwaitingReplay()
+                    ? REPLAY_DELAY_NANOS
+                    : InterrogationSchedule.BACKLOG_END_TIMEOUT_NANOS));
+        startListener.run();
+      }
+    }
+  }
+
+  private synchronized void pollConnection(boolean stopping) throws IOException {
+    int byteCount = readFrames(stopping);
+    if (link.isReceiveWindowFull()) {
+      interrogations.recordBacklog(BootClock.getNanos());
+    }
+    if (byteCount < 0) {
+      acknowledger.recordVerification(); // Takes a last confirmation of a test frame.
+    } else {
+      advanceExchange();
+    }
+    // A command that is still unsent may wait for a renewal, which further updates would delay.
+    publisher.submitUpdates(BootClock.getNanos(), exchange != null && !exchange.isSent());
+    checkOpen(byteCount);
+    long nowNanos = BootClock.getNanos();
+    acknowledger.releaseCommittedFrames(nowNanos);
+    publisher.advanceTime(nowNanos, link.isReceiveWindowFull());
     // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
     if (link.isStarted()) {
-      long nowNanos = BootClock.getNanos();
       lease.renewLease(nowNanos);
-      CompletableFuture<?> commit = stopping ? null : publisher.expireReplay(nowNanos);
-      if (commit != null) {
-        addCommit(FrameAcknowledger.Source.TIMEOUT, commit);
-      }
-      advanceExchange();
       if (link.canSendAsdu() && interrogations.pollInterrogation(nowNanos)) {
         link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
+        publisher.recordInterrogationRequest();
       }
     }
     link.advanceTime(BootClock.getNanos());
+    hasBacklog = publisher.hasBacklog() || !publisher.hasSentInterrogation();
+  }
+
+  /** Returns the number of bytes read, or -1 at the end of the stream. */
+  private int readFrames(boolean stopping) throws IOException {
+    int byteCount = channel.read(input.compact());
+    input.flip();
+    receiveFrames(stopping);
+    return byteCount;
+  }
+
+  private static void checkOpen(int byteCount) throws EOFException {
+    if (byteCount < 0) {
+      throw new EOFException("the outstation closed the connection");
+    }
   }
 
   /** While stopping, I frames are neither handled nor acknowledged: the successor gets them. */
   private void receiveFrames(boolean stopping) throws IOException {
     while (acknowledger.hasCapacity()) {
       FrameAcknowledger.Source source = FrameAcknowledger.Source.CHANGE_FRAME;
-      CompletableFuture<?> commit = CompletableFuture.completedFuture(null);
+      CompletableFuture<Long> commit = TelemetryPublisher.NO_COMMIT;
       try {
         Asdu asdu = link.receiveAsdu(input, BootClock.getNanos());
         if (asdu == null) {
@@ -179,18 +263,12 @@ final class OutstationConnection {
         skipMalformedAsdu(e);
       }
       if (!stopping) {
-        addCommit(source, commit);
+        acknowledger.addCommit(source, commit);
       }
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The acknowledger handles a failure.
-  private void addCommit(FrameAcknowledger.Source source, CompletableFuture<?> commit) {
-    acknowledger.addCommit(source, commit);
-    commit.whenComplete((result, failure) -> selector.wakeup());
-  }
-
-  private CompletableFuture<?> handleAsdu(Asdu asdu) throws MalformedAsduException {
+  private CompletableFuture<Long> handleAsdu(Asdu asdu) throws MalformedAsduException {
     MonitorType type = MonitorType.findType(asdu.typeId());
     if (asdu.isTest() || asdu.commonAddress() != settings.encoder().commonAddress()) {
       logIgnoredAsdu(asdu);
@@ -198,17 +276,17 @@ final class OutstationConnection {
       if (asdu.isInterrogated()) {
         interrogations.recordResponse();
       }
-      return publisher.publishAsdu(type, asdu, BootClock.getNanos());
+      return publisher.publishAsdu(type, asdu);
     } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
       interrogations.scheduleInterrogation(BootClock.getNanos());
       publisher.recordDataLoss();
-      selectedPoints.clear();
+      selections.clearSelections();
     } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
       handleInterrogationResponse(asdu);
     } else if (!asdu.isProcessCommand()) {
       logIgnoredAsdu(asdu);
     } else if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
-      exchange.handleResponse(asdu, recentConfirmations.stream().anyMatch(asdu::hasSameObjects));
+      exchange.handleResponse(asdu, confirmations);
       finishExchange();
     } else if (asdu.getCause() != Asdu.CAUSE_ACTIVATION_TERMINATION) {
       log.accept(
@@ -221,7 +299,10 @@ final class OutstationConnection {
               + ", objects="
               + HexFormat.of().formatHex(asdu.objects()));
     }
-    return CompletableFuture.completedFuture(null);
+    if (asdu.isProcessCommand() && asdu.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      confirmations.recordTermination(asdu, BootClock.getNanos());
+    }
+    return TelemetryPublisher.NO_COMMIT;
   }
 
   /** Its frame is acknowledged, since the outstation would otherwise replay it for ever. */
@@ -235,7 +316,7 @@ final class OutstationConnection {
 
   private void advanceExchange() throws IOException {
     if (exchange != null) {
-      exchange.advanceTime(link);
+      exchange.advanceTime(link, lease);
       finishExchange();
     }
   }
@@ -244,20 +325,10 @@ final class OutstationConnection {
     if (exchange == null || !exchange.getResult().isDone()) {
       return;
     }
-    Asdu confirmation = exchange.getLastConfirmation();
-    if (confirmation != null) {
-      recentConfirmations.add(confirmation);
-      if (recentConfirmations.size() > RETAINED_CONFIRMATIONS) {
-        recentConfirmations.remove();
-      }
-    }
-    Command command = exchange.getCommand();
-    if (command.action() == Command.Action.SELECT
+    exchange.recordConfirmation(confirmations);
+    if (exchange.getCommand().action() == Command.Action.SELECT
         && exchange.getResult().join().status() == Status.SUCCEEDED) {
-      selectedPoints.add(command.point());
-      if (selectedPoints.size() > Quotas.MAX_SELECTIONS_PER_SUBSTATION) {
-        selectedPoints.remove(selectedPoints.iterator().next());
-      }
+      selections.addSelect(exchange.getIssued());
     }
     exchange = null;
   }
@@ -269,6 +340,7 @@ final class OutstationConnection {
       log.accept("the outstation refused the interrogation: " + refusal);
     } else if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
       interrogations.recordResponse();
+      publisher.recordInterrogationEnd();
       log.accept("interrogation complete");
     }
   }

@@ -10,16 +10,21 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Assigns points to information objects. The first type at an address gets the point with that
- * number, and each further type a named point, such as {@code 100/float}.
+ * Assigns points to information objects. One type at an address has the point with that number, and
+ * each further type a named point, such as {@code 100/float}. A buffered event may predate a change
+ * of the outstation's configuration, so before the first interrogation it neither replaces the
+ * stored type nor confirms it.
  */
 final class PointMapper {
   private final Consumer<String> log;
-  private final Map<PointId, PointType> firstTypes = new HashMap<>();
+  private final Map<PointId, PointType> types = new HashMap<>();
+  private final Set<PointId> confirmedAddresses = new HashSet<>();
   private final Set<PointId> storedNames = new HashSet<>();
   private final Set<PointId> loggedNames = new HashSet<>();
+  private boolean hasInterrogationEnded;
 
   PointMapper(Consumer<String> log) {
     this.log = log;
@@ -30,17 +35,38 @@ final class PointMapper {
     storedNames.add(name);
   }
 
+  void addStoredType(PointId point, PointType type) {
+    if (type != PointType.UNSPECIFIED) {
+      types.put(point, type);
+    }
+  }
+
+  void recordInterrogationEnd() {
+    hasInterrogationEnded = true;
+  }
+
+  /** Returns the stored name for the address and type of {@code update}, or null. */
+  @Nullable PointId findStoredName(PointUpdate update) {
+    PointId name = storedNames.isEmpty() ? null : createName(update);
+    return storedNames.contains(name) ? name : null;
+  }
+
   /** Returns {@code update}, whose point is an address, with the point that it is published to. */
-  PointUpdate mapUpdate(PointUpdate update) {
+  PointUpdate mapUpdate(PointUpdate update, boolean isInterrogated) {
     PointId address = update.point();
-    PointId name = new PointId(-1, address + "/" + update.type().name().toLowerCase(Locale.ROOT));
-    if (!storedNames.contains(name)
-        && firstTypes.getOrDefault(address, update.type()) == update.type()) {
-      if (firstTypes.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
-        firstTypes.put(address, update.type());
+    PointType type = types.get(address);
+    boolean isCurrent = isInterrogated || hasInterrogationEnded;
+    boolean isVacant = type == null || (isCurrent && !confirmedAddresses.contains(address));
+    if (type == update.type() || (isVacant && findStoredName(update) == null)) {
+      if (type != null || types.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
+        types.put(address, update.type());
+        if (isCurrent) {
+          confirmedAddresses.add(address);
+        }
       }
       return update;
     }
+    PointId name = createName(update);
     if (loggedNames.size() < Quotas.MAX_POINTS_PER_SUBSTATION && loggedNames.add(name)) {
       log.accept(
           "address="
@@ -51,5 +77,9 @@ final class PointMapper {
               + name);
     }
     return update.withPoint(name);
+  }
+
+  private static PointId createName(PointUpdate update) {
+    return new PointId(-1, update.point() + "/" + update.type().name().toLowerCase(Locale.ROOT));
   }
 }

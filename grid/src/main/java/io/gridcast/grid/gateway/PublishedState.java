@@ -4,79 +4,68 @@ import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
-import io.gridcast.wormhole.api.BootClock;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
 
-/** Reads what earlier connections have published. The lease keeps them from adding to it. */
-final class PublishedState {
+/**
+ * What a connection needs of earlier ones before its data transfer. The lease keeps them from
+ * adding to it. {@link ReadingLoader} reads the points' values.
+ *
+ * @param names the named points, at least through those that start with a digit
+ */
+record PublishedState(ReplayFilter replayFilter, List<PointId> names) {
   /**
    * An outstation with an event queue for each gateway also replays what the other acknowledged.
    */
   private static final int MIN_REPORT_COUNT = 1024;
 
-  private final GroupCalls group;
-  private final LeaseHolder lease;
-
-  PublishedState(GroupCalls group, LeaseHolder lease) {
-    this.group = group;
-    this.lease = lease;
-  }
-
-  ReplayFilter loadReplayFilter() throws IOException, InterruptedException {
-    GatewayLeaseState state = lease.getInitialState();
-    long unacknowledgedCount = state.reportCount() - state.acknowledgedReportCount();
+  static CompletableFuture<PublishedState> loadState(GroupCalls group, GatewayLeaseState lease) {
+    long reportCount = lease.reportCount();
+    long unverifiedCount = reportCount - lease.acknowledgedReportCount();
+    long unacknowledgedCount = Math.max(0, reportCount - lease.maxAcknowledgedReportCount());
     long count =
         Math.min(
-            Math.max(unacknowledgedCount, MIN_REPORT_COUNT),
+            Math.max(unverifiedCount, MIN_REPORT_COUNT),
             GridQuery.ListGatewayReports.RETAINED_COUNT);
-    List<Long> fingerprints = new ArrayList<>();
-    for (long number = Math.max(1, state.reportCount() - count + 1);
-        number <= state.reportCount();
-        number += GridQuery.ListGatewayReports.PAGE_SIZE) {
-      long fromNumber = number;
-      lease.renewLease(BootClock.getNanos());
-      fingerprints.addAll(
-          group.callQuery(substation -> new GridQuery.ListGatewayReports(substation, fromNumber)));
-    }
-    return new ReplayFilter(fingerprints, unacknowledgedCount);
+    return loadFingerprints(
+            group, Math.max(1, reportCount - count + 1), reportCount, new ArrayList<>())
+        .thenCombine(
+            loadNames(group, PointId.ofNumber(Integer.MAX_VALUE), new ArrayList<>()),
+            (fingerprints, names) ->
+                new PublishedState(
+                    new ReplayFilter(fingerprints, unverifiedCount, unacknowledgedCount), names));
   }
 
-  /** Reads the points at {@code addresses}, and skips the pages between them. */
-  List<PointState> loadNumberedPoints(BitSet addresses) throws IOException, InterruptedException {
-    List<PointState> states = new ArrayList<>();
-    int address = addresses.nextSetBit(0);
-    while (address >= 0) {
-      PointId last = loadPage(address == 0 ? null : PointId.ofNumber(address - 1), states);
-      address =
-          last != null && last.hasNumber() && last.number() < addresses.length()
-              ? addresses.nextSetBit(last.number() + 1)
-              : -1;
+  private static CompletableFuture<List<Long>> loadFingerprints(
+      GroupCalls group, long fromNumber, long lastNumber, List<Long> fingerprints) {
+    if (fromNumber > lastNumber) {
+      return CompletableFuture.completedFuture(fingerprints);
     }
-    states.removeIf(state -> !state.point().hasNumber() || !addresses.get(state.point().number()));
-    return states;
+    return group
+        .submitQuery(substation -> new GridQuery.ListGatewayReports(substation, fromNumber))
+        .thenCompose(
+            page -> {
+              fingerprints.addAll(page);
+              long nextNumber = fromNumber + GridQuery.ListGatewayReports.PAGE_SIZE;
+              return loadFingerprints(group, nextNumber, lastNumber, fingerprints);
+            });
   }
 
-  /** Reads the named points at least through those that start with a digit. */
-  List<PointState> loadNamedPoints() throws IOException, InterruptedException {
-    List<PointState> states = new ArrayList<>();
-    PointId last = loadPage(PointId.ofNumber(Integer.MAX_VALUE), states);
-    while (last != null && last.name().charAt(0) <= '9') {
-      last = loadPage(last, states);
-    }
-    return states;
-  }
-
-  /** Appends a page to {@code states}, and returns its last point, or null if no page follows. */
-  private @Nullable PointId loadPage(@Nullable PointId afterPoint, List<PointState> states)
-      throws IOException, InterruptedException {
-    lease.renewLease(BootClock.getNanos());
-    List<PointState> page =
-        group.callQuery(substation -> new GridQuery.ListPoints(substation, afterPoint));
-    states.addAll(page);
-    return page.size() < GridQuery.ListPoints.PAGE_SIZE ? null : page.get(page.size() - 1).point();
+  private static CompletableFuture<List<PointId>> loadNames(
+      GroupCalls group, PointId afterPoint, List<PointId> names) {
+    return group
+        .submitQuery(substation -> new GridQuery.ListPoints(substation, afterPoint))
+        .thenCompose(
+            page -> {
+              page.stream().map(PointState::point).forEach(names::add);
+              if (page.size() < GridQuery.ListPoints.PAGE_SIZE) {
+                return CompletableFuture.completedFuture(names);
+              }
+              PointId last = names.get(names.size() - 1);
+              return last.name().charAt(0) > '9'
+                  ? CompletableFuture.completedFuture(names)
+                  : loadNames(group, last, names);
+            });
   }
 }

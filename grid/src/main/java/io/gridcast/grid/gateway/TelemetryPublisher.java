@@ -1,236 +1,308 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.client.RejectedException;
-import io.gridcast.grid.application.Quotas;
+import io.gridcast.grid.gateway.ChangeReport.Verdict;
 import io.gridcast.grid.iec104.Asdu;
+import io.gridcast.grid.iec104.InterrogationSchedule;
 import io.gridcast.grid.iec104.MalformedAsduException;
 import io.gridcast.grid.iec104.MonitorObject;
 import io.gridcast.grid.iec104.MonitorType;
-import io.gridcast.grid.message.GatewayOrigin;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayOrigin.Kind;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointState;
-import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.StoredReading;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
-/** Publishes the points of one connection, and marks them not topical when it ends. */
+/**
+ * Publishes the points of one connection. A frame waits for the stored values that it needs, gets
+ * its points and alarms, and then waits in the {@link UpdateQueue}. A commit is a future of the
+ * highest report number that it covers.
+ */
 final class TelemetryPublisher {
+  static final CompletableFuture<Long> NO_COMMIT = CompletableFuture.completedFuture(0L);
+  private static final long DRAIN_POLL_MILLIS = 2;
 
   private final GatewaySettings settings;
+  private final GroupCalls group;
   private final LeaseHolder lease;
-  private final Set<PointId> rejectedPoints;
-  private final Consumer<String> log;
-  private final ReplayFilter replayFilter;
+  private final InterrogationSchedule interrogations;
+  private final CompletableFuture<PublishedState> publishedState;
   private final PointMapper mapper;
-  private final AlarmDetector alarms;
-  private final UpdateQueue queue = new UpdateQueue(this::submitUpdate);
-
-  /** The commit of each point's last report whose alarm an interrogated value had raised. */
-  private final Map<PointId, CompletableFuture<?>> overtakenReports = new HashMap<>();
+  private final ReadingLoader loader;
+  private final UpdateQueue queue;
+  private final AlarmDetector alarms = new AlarmDetector();
+  private final StaleValueDetector staleValues = new StaleValueDetector();
+  private final BacklogClock clock = new BacklogClock();
+  private final long startNanos = BootClock.getNanos();
 
   /** Completes when the reports that the filter held are committed or known to be replays. */
-  private final CompletableFuture<CompletableFuture<Void>> heldReportsCommit =
+  private final CompletableFuture<CompletableFuture<Long>> heldReportsCommit =
       new CompletableFuture<>();
 
-  private long reportCount;
+  private ReplayFilter replayFilter = new ReplayFilter(List.of(), 0, 0);
   private long lastAmbiguousReportNumber;
-  private long polledAtNanos = BootClock.getNanos();
+  private boolean hasReceivedAsdu;
+  private boolean hasSentInterrogation;
 
-  /**
-   * Reads what earlier connections have published.
-   *
-   * @param rejectedPoints thread-safe, and kept across connections. Their reports get no number,
-   *     since each rejection would leave a gap in the numbers and end another connection.
-   */
+  /** {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress. */
   TelemetryPublisher(
       GatewaySettings settings,
       GroupCalls group,
       LeaseHolder lease,
-      AlarmDetector alarms,
-      Set<PointId> rejectedPoints,
-      Consumer<String> log)
-      throws IOException, InterruptedException {
+      InterrogationSchedule interrogations,
+      Consumer<String> log,
+      Runnable wakeup) {
     this.settings = settings;
+    this.group = group;
     this.lease = lease;
-    this.alarms = alarms;
-    this.rejectedPoints = rejectedPoints;
-    this.log = log;
+    this.interrogations = interrogations;
     mapper = new PointMapper(log);
-    alarms.beginConnection();
-    PublishedState published = new PublishedState(group, lease);
-    replayFilter = published.loadReplayFilter();
-    published.loadNumberedPoints(settings.alarmAddresses()).forEach(alarms::addStoredPoint);
-    for (PointState state : published.loadNamedPoints()) {
-      mapper.addStoredName(state.point());
-      alarms.addStoredPoint(state);
-    }
-    reportCount = lease.getInitialState().reportCount();
-    lastAmbiguousReportNumber = replayFilter.isMatching() ? reportCount : 0;
+    loader = new ReadingLoader(group, this::addStoredReading, wakeup);
+    queue = new UpdateQueue(lease, log, wakeup);
+    publishedState = PublishedState.loadState(group, lease.getInitialState());
   }
 
-  /** Returns a future that completes when the group has decided on each point of {@code asdu}. */
-  CompletableFuture<Void> publishAsdu(MonitorType type, Asdu asdu, long nowNanos)
-      throws MalformedAsduException {
-    List<CompletableFuture<?>> commits = new ArrayList<>();
-    for (MonitorObject object : type.decodeObjects(asdu, settings.encoder().zone())) {
-      PointUpdate update = mapper.mapUpdate(object.update());
-      if (!settings.alarmAddresses().get(object.update().point().number())) {
-        commits.add(publishUpdate(update, 0, 0));
-      } else if (asdu.isChangeReport()) {
-        ChangeReport report = ChangeReport.createReport(update, object.digest());
-        commits.add(publishReports(replayFilter.filterReport(report, nowNanos), nowNanos));
-      } else {
-        commits.add(
-            publishUpdate(update.withAlarm(alarms.evaluatePolledValue(update, nowNanos)), 0, 0));
+  /** Returns whether frames can be published. It does not block, and is called until they can. */
+  boolean loadPublishedState() throws IOException {
+    if (!publishedState.isDone()) {
+      return false;
+    }
+    PublishedState published = GroupCalls.getAnswer(publishedState);
+    published.names().forEach(mapper::addStoredName);
+    replayFilter = published.replayFilter();
+    lastAmbiguousReportNumber =
+        replayFilter.hasAmbiguousReports() ? lease.getInitialState().reportCount() : 0;
+    return true;
+  }
+
+  /** Returns a commit that completes when the group has decided on each point of {@code asdu}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // No commit fails.
+  CompletableFuture<Long> publishAsdu(MonitorType type, Asdu asdu) throws MalformedAsduException {
+    List<MonitorObject> objects = type.decodeObjects(asdu, settings.encoder().zone());
+    for (MonitorObject object : objects) {
+      PointId name = mapper.findStoredName(object.update());
+      loader.addPoint(
+          object.update().point(), name != null || isAlarm(object) || !asdu.isInterrogated());
+      if (name != null) {
+        loader.addPoint(name, true);
       }
     }
-    return combineCommits(commits);
+    hasReceivedAsdu = true;
+    boolean followsInterrogation = hasSentInterrogation;
+    CompletableFuture<Long> commit = new CompletableFuture<>();
+    loader.addTask(
+        () ->
+            publishObjects(objects, asdu, type.hasTimeTag(asdu), followsInterrogation)
+                .thenAccept(commit::complete));
+    return commit;
   }
 
-  /** Submits waiting updates. {@code hasBacklog} is whether a received frame awaits its commit. */
-  void submitUpdates(boolean hasBacklog, long nowNanos) {
-    alarms.addBacklog(hasBacklog ? nowNanos - polledAtNanos : 0);
-    polledAtNanos = nowNanos;
-    queue.submitUpdates(nowNanos);
+  /** Advances the frames. Throws if the group has failed to answer. */
+  @SuppressWarnings("FutureReturnValueIgnored") // No commit fails.
+  void submitUpdates(long nowNanos, boolean isPaused) throws IOException {
+    loader.runTasks();
+    publishReports(replayFilter.advanceTime(clock.getNanos()));
+    for (PointUpdate update : staleValues.takeContradictedUpdates(nowNanos)) {
+      alarms.recordDataLoss(update.point());
+      queue.addUpdate(markNotTopical(update.withAlarm(false)), Kind.VALUE, 0);
+    }
+    queue.submitUpdates(nowNanos, isPaused);
+  }
+
+  /** Advances the timeouts. Frames that only the replay filter holds are no backlog. */
+  void advanceTime(long nowNanos, boolean isReceiveWindowFull) {
+    clock.advanceTime(nowNanos, (isReceiveWindowFull && hasBacklog()) || !hasReceivedAsdu);
+  }
+
+  boolean hasBacklog() {
+    return loader.hasTasks() || !queue.isEmpty();
+  }
+
+  boolean hasSentInterrogation() {
+    return hasSentInterrogation;
   }
 
   boolean isAwaitingReplay() {
     return replayFilter.isMatching();
   }
 
-  /** Returns a commit if the wait for a replay ends now by its timeout, and otherwise null. */
-  @Nullable CompletableFuture<Void> expireReplay(long nowNanos) {
-    if (!replayFilter.isMatching()) {
-      return null;
-    }
-    List<ChangeReport> reports = replayFilter.advanceTime(nowNanos);
-    return replayFilter.isMatching() ? null : publishReports(reports, nowNanos);
+  /** Returns whether a connection that the outstation still takes for open may be replayed. */
+  boolean isLateReplayPossible() {
+    return lease.getInitialState().maxAcknowledgedReportCount() == GatewayLeaseState.UNKNOWN_COUNT
+        && BootClock.getNanos() - startNanos < ReplayFilter.LATE_REPLAY_TIMEOUT_NANOS;
   }
 
-  /** Returns the number of reports that are settled once the frames so far are acknowledged. */
-  long getReportCount() {
-    return replayFilter.isMatching() ? 0 : reportCount;
+  /**
+   * Returns the number of earlier connections' reports that no replayed sequence can still match.
+   */
+  long getSettledReportCount() {
+    return replayFilter.isMatching() ? 0 : lease.getInitialState().reportCount();
   }
 
   /** Records that the outstation will not replay the first {@code count} reports. */
   void recordAcknowledgement(long count) {
-    // Until the group knows, a successor could take new reports with equal content for a replay.
-    if (lastAmbiguousReportNumber > lease.getAcknowledgedReportCount()) {
-      lease.requestRenewal();
+    // The count would also cover the reports of earlier connections that may still be replayed.
+    if (count > lease.getAcknowledgedReportCount() && !replayFilter.hasAmbiguousReports()) {
+      // Until the group knows, a successor takes new reports with equal content for possible
+      // repeats.
+      if (lastAmbiguousReportNumber > lease.getAcknowledgedReportCount()) {
+        lease.requestRenewal();
+      }
+      lease.setAcknowledgedReportCount(count);
     }
-    lease.setAcknowledgedReportCount(count);
+  }
+
+  void recordInterrogationRequest() {
+    hasSentInterrogation = true;
+    loader.addTask(staleValues::recordInterrogation);
+  }
+
+  void recordInterrogationEnd() {
+    hasReceivedAsdu = true;
+    loader.addTask(mapper::recordInterrogationEnd);
   }
 
   /** Records that change reports may have been missed. */
   void recordDataLoss() {
-    alarms.recordDataLoss();
+    loader.addTask(alarms::recordDataLoss);
   }
 
   /**
-   * Publishes each point's committed value as not topical, for the followers of the group stream.
-   * Reads derive the same from the lease, so this gives up at the first failure.
+   * Commits the received reports after the connection has ended, since not every outstation replays
+   * them. It gives up when {@code isCancelled}, or when the lease has been replaced.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // drainUpdates reports a failure.
-  void invalidatePoints() throws InterruptedException {
-    queue.drainUpdates();
-    overtakenReports.forEach(
-        (point, commit) -> {
-          if (!commit.isDone() || commit.isCompletedExceptionally()) {
-            alarms.expectReport(point, BootClock.getNanos()); // The outstation will replay it.
+  void drainReports(BooleanSupplier isCancelled) throws InterruptedException {
+    queue.limitToReports();
+    while (hasBacklog() && !isCancelled.getAsBoolean()) {
+      try {
+        submitUpdates(BootClock.getNanos(), false);
+      } catch (IOException e) {
+        if (!queue.hasUpdatesInFlight()) {
+          Thread.sleep(GroupCalls.RETRY_DELAY_MILLIS);
+          GatewayLeaseState state = group.callQuery(GridQuery.ReadGatewayLease::new);
+          if (state.leaseId() != lease.getLeaseId()) {
+            return;
           }
-        });
-    UpdateQueue invalidations = new UpdateQueue(this::submitUpdate);
-    GatewayOrigin origin = new GatewayOrigin(lease.getLeaseId());
-    for (PointUpdate update : queue.getCommittedUpdates()) {
-      Quality quality = update.quality().withFlag(Quality.Flag.NOT_TOPICAL);
-
-      invalidations.addUpdate(update.withAlarm(false).withQuality(quality).withOrigin(origin));
-    }
-    if (!invalidations.drainUpdates()) {
-      log.accept("cannot publish points as not topical: the group did not commit an update");
+          queue.resolveFailure(state.reportCount());
+        }
+      }
+      Thread.sleep(DRAIN_POLL_MILLIS);
     }
   }
 
-  private CompletableFuture<Void> publishReports(List<ChangeReport> reports, long nowNanos) {
-    if (replayFilter.hasHeldReports()) {
-      return heldReportsCommit.thenCompose(commit -> commit);
-    }
-    List<CompletableFuture<?>> commits = new ArrayList<>();
-    for (ChangeReport report : reports) {
-      PointUpdate update = report.update();
-      long number = rejectedPoints.contains(update.point()) ? 0 : ++reportCount;
-      if (!ChangeReport.isUnique(report.fingerprint())) {
-        lastAmbiguousReportNumber = reportCount;
+  private void addStoredReading(StoredReading stored) {
+    mapper.addStoredType(stored.update().point(), stored.update().type());
+    alarms.addStoredPoint(stored, clock.getNanos());
+    staleValues.recordReportTime(stored.update());
+  }
+
+  private CompletableFuture<Long> publishObjects(
+      List<MonitorObject> objects, Asdu asdu, boolean hasTimeTag, boolean followsInterrogation) {
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    long remainingAlarmCount = objects.stream().filter(this::isAlarm).count();
+    for (MonitorObject object : objects) {
+      PointUpdate update = mapper.mapUpdate(object.update(), asdu.isInterrogated());
+      if (!isAlarm(object)) {
+        commits.add(
+            asdu.isChangeReport()
+                ? publishChange(update, staleValues.recordReportTime(update), Kind.VALUE, 0)
+                : publishValue(update, Kind.VALUE));
+      } else if (asdu.isChangeReport()) {
+        ChangeReport report =
+            ChangeReport.createReport(
+                update, object.digest(), hasTimeTag, --remainingAlarmCount > 0);
+        commits.add(publishReports(replayFilter.filterReport(report, clock.getNanos())));
+      } else if (!asdu.isInterrogated()
+          && alarms.isChange(update)
+          && (!followsInterrogation || replayFilter.isAwaitingReplay(clock.getNanos()))) {
+        // A replayed cyclic value may be older than the stored one, so an interrogation decides.
+        staleValues.recordReplay(update, BootClock.getNanos());
+      } else {
+        boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
+        commits.add(
+            publishValue(
+                update.withAlarm(alarm), alarm ? Kind.INFERRED_ALARM : Kind.ALARM_BASELINE));
       }
-      boolean alarm = alarms.evaluateChangeReport(update, nowNanos);
-      CompletableFuture<?> commit =
-          publishUpdate(update.withAlarm(alarm), number, report.fingerprint());
-      commits.add(commit);
-      if (!alarm) {
-        overtakenReports.put(update.point(), commit);
-      }
     }
-    CompletableFuture<Void> commit = combineCommits(commits);
+    return combineCommits(commits);
+  }
+
+  private CompletableFuture<Long> publishReports(List<ReplayFilter.Decision> decisions) {
+    List<CompletableFuture<Long>> commits = new ArrayList<>();
+    for (ReplayFilter.Decision decision : decisions) {
+      commits.add(publishReport(decision.report(), decision.verdict()));
+    }
+    CompletableFuture<Long> commit = combineCommits(commits);
     if (!replayFilter.isMatching()) {
       heldReportsCommit.complete(commit);
     }
-    return commit;
+    return replayFilter.hasHeldReports() ? heldReportsCommit.thenCompose(held -> held) : commit;
   }
 
-  private CompletableFuture<?> publishUpdate(
-      PointUpdate update, long reportNumber, long fingerprint) {
-    return queue.addUpdate(
-        update.withOrigin(new GatewayOrigin(lease.getLeaseId(), reportNumber, fingerprint)));
-  }
-
-  /** A rejection of the point itself is final, so it is logged and does not fail the connection. */
-  private CompletableFuture<Void> submitUpdate(PointUpdate update) {
-    PointId point = update.point();
-    long reportNumber = Objects.requireNonNull(update.origin()).reportNumber();
-    return lease
-        .submitPointUpdate(update)
-        .thenAccept(receipt -> handleReceipt(update, receipt))
-        .exceptionally(
-            failure -> {
-              Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-              if (!(cause instanceof RejectedException) || GroupCalls.isLeaseRejection(cause)) {
-                throw new CompletionException(cause);
-              }
-              log.accept("point=" + point + " was rejected: " + cause.getMessage());
-              if (reportNumber != 0 && rejectedPoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
-                rejectedPoints.add(point);
-              }
-              return null;
-            });
-  }
-
-  private void handleReceipt(PointUpdate update, PointUpdate.Receipt receipt) {
-    rejectedPoints.remove(update.point());
-    PointType previousType = receipt.previousType();
-    if (previousType != PointType.UNSPECIFIED && previousType != update.type()) {
-      log.accept(
-          "address="
-              + update.point()
-              + " changed from type="
-              + previousType
-              + " to type="
-              + update.type());
+  private CompletableFuture<Long> publishReport(ChangeReport report, Verdict replayVerdict) {
+    PointUpdate update = report.update();
+    if (replayVerdict == Verdict.REPEAT) {
+      staleValues.recordReplay(update, BootClock.getNanos());
+      return NO_COMMIT;
     }
+    boolean isOutdated = staleValues.recordReportTime(update);
+    Verdict verdict = alarms.evaluateChangeReport(report, isOutdated, clock.getNanos());
+    if (verdict == Verdict.REPEAT && isOutdated) {
+      staleValues.recordReplay(update, BootClock.getNanos());
+      return NO_COMMIT;
+    }
+    boolean mayRepeat = isOutdated || verdict != Verdict.NEW || replayVerdict != Verdict.NEW;
+    boolean alarm = verdict != Verdict.REPEAT;
+    CompletableFuture<Long> commit =
+        publishChange(
+            update.withAlarm(alarm),
+            isOutdated,
+            alarm && mayRepeat ? Kind.POSSIBLE_REPEAT : Kind.REPORT,
+            report.fingerprint());
+    return ChangeReport.isUnique(report.fingerprint())
+        ? commit
+        : commit.thenApply(this::recordAmbiguousReport);
   }
 
-  private static CompletableFuture<Void> combineCommits(List<CompletableFuture<?>> commits) {
-    return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new));
+  private long recordAmbiguousReport(long reportNumber) {
+    lastAmbiguousReportNumber = Math.max(lastAmbiguousReportNumber, reportNumber);
+    return reportNumber;
+  }
+
+  private CompletableFuture<Long> publishChange(
+      PointUpdate update, boolean isOutdated, Kind kind, long fingerprint) {
+    boolean isChange = staleValues.recordPublication(update);
+    if (isChange && (kind == Kind.POSSIBLE_REPEAT || isLateReplayPossible())) {
+      interrogations.recordDataLoss(); // It may be older than the value that it replaces.
+    }
+    return queue.addUpdate(isOutdated ? markNotTopical(update) : update, kind, fingerprint);
+  }
+
+  private CompletableFuture<Long> publishValue(PointUpdate update, Kind kind) {
+    staleValues.recordPublication(update);
+    return queue.addUpdate(update, kind, 0);
+  }
+
+  /** Also requests the interrogation that replaces the value. */
+  private PointUpdate markNotTopical(PointUpdate update) {
+    interrogations.recordDataLoss();
+    return update.withQuality(update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
+  }
+
+  private boolean isAlarm(MonitorObject object) {
+    return settings.alarmAddresses().get(object.update().point().number());
+  }
+
+  private static CompletableFuture<Long> combineCommits(List<CompletableFuture<Long>> commits) {
+    return CompletableFuture.allOf(commits.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> commits.stream().mapToLong(CompletableFuture::join).max().orElse(0));
   }
 }

@@ -1,26 +1,29 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.grid.application.Quotas;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.wormhole.api.BootClock;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The point updates of one connection, in order. It submits about as many as the group commits in a
- * second, so that none expires behind the others, and claims and renewals overtake the rest.
- * Nothing is submitted after a failure. See journal/thin-links.md.
+ * second, so that none expires behind the others, and claims and renewals overtake the rest. See
+ * journal/thin-links.md.
+ *
+ * <p>After a refusal it waits for the updates in flight, and then submits again those that the
+ * group may still apply. Reports get their numbers at submission, so a final refusal leaves no gap.
  */
 final class UpdateQueue {
   /** Takes about {@code TARGET_LATENCY_NANOS} at 64 kbit/s. */
@@ -32,111 +35,214 @@ final class UpdateQueue {
   /** A few updates may pass within a traffic shaper's burst, which overstates the rate. */
   private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private record Entry(PointUpdate update, CompletableFuture<Void> commit) {}
+  /** The link may have slowed since the last measurement that supports the window. */
+  private static final long WINDOW_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Entry(
+      PointUpdate update,
+      GatewayOrigin.Kind kind,
+      long fingerprint,
+      CompletableFuture<Long> commit) {}
 
   /** {@code inFlightCount} includes this update. */
-  private record Submission(Entry entry, long submittedAtNanos, int inFlightCount) {}
+  private record Submission(
+      Entry entry,
+      long reportNumber,
+      CompletableFuture<PointUpdate.Receipt> result,
+      long submittedAtNanos,
+      int inFlightCount) {}
 
-  private final Function<PointUpdate, CompletableFuture<Void>> submitter;
+  private final LeaseHolder lease;
+  private final Consumer<String> log;
+  private final Runnable wakeup;
   private final Deque<Entry> waiting = new ArrayDeque<>();
   private final Deque<Submission> inFlight = new ArrayDeque<>();
-
-  /**
-   * Their updates wait: if the alarm expired and a later update stored its value, no later
-   * connection could infer it again. The group itself keeps numbered reports in sequence.
-   */
-  private final Set<PointId> pointsWithInferredAlarm = new HashSet<>();
-
-  private final Map<PointId, PointUpdate> committedUpdates = new LinkedHashMap<>();
+  private final Map<PointId, Submission> lastInFlight = new HashMap<>();
+  private final Deque<Submission> retries = new ArrayDeque<>();
+  private final Set<PointId> retriedPoints = new HashSet<>();
+  private long committedReportCount;
+  private long submittedReportCount;
   private int window = MIN_WINDOW;
-  private boolean hasFailed;
+  private long windowMeasuredAtNanos;
 
-  UpdateQueue(Function<PointUpdate, CompletableFuture<Void>> submitter) {
-    this.submitter = submitter;
+  /** Bounds the updates in flight after a refused report, whose successors are all sent again. */
+  private int recoveryWindow = MAX_WINDOW;
+
+  private boolean isRecovering;
+  private boolean hasReportGap;
+  private long retryAtNanos;
+  private @Nullable Throwable failure;
+
+  /** The updates other than reports that may still be submitted. */
+  private long remainingValueCount = Long.MAX_VALUE;
+
+  /** {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress. */
+  UpdateQueue(LeaseHolder lease, Consumer<String> log, Runnable wakeup) {
+    this.lease = lease;
+    this.log = log;
+    this.wakeup = wakeup;
+    committedReportCount = lease.getInitialState().reportCount();
+    submittedReportCount = committedReportCount;
   }
 
-  /** Returns the update's commit, which stays incomplete if an earlier failure keeps it unsent. */
-  CompletableFuture<Void> addUpdate(PointUpdate update) {
-    Entry entry = new Entry(update, new CompletableFuture<>());
+  /** Returns a future of the report's number, or of 0, once it is committed or finally refused. */
+  CompletableFuture<Long> addUpdate(PointUpdate update, GatewayOrigin.Kind kind, long fingerprint) {
+    Entry entry = new Entry(update, kind, fingerprint, new CompletableFuture<>());
     waiting.add(entry);
     return entry.commit();
   }
 
-  /** Submits the updates that the window admits. */
-  void submitUpdates(long nowNanos) {
-    retireSubmissions(nowNanos);
-    while (!hasFailed
+  boolean isEmpty() {
+    return waiting.isEmpty() && inFlight.isEmpty() && retries.isEmpty();
+  }
+
+  /**
+   * Handles the results, and submits the updates that the window admits unless {@code isPaused}.
+   * Throws after an update has failed without a refusal, until {@link #resolveFailure}.
+   */
+  void submitUpdates(long nowNanos, boolean isPaused) throws IOException {
+    while (!inFlight.isEmpty() && inFlight.element().result().isDone()) {
+      retireSubmission(inFlight.remove(), nowNanos);
+    }
+    if (failure != null) {
+      throw GroupCalls.createCommitException(failure);
+    }
+    if (isRecovering && inFlight.isEmpty() && nowNanos >= retryAtNanos) {
+      requeueRetries();
+    }
+    if (inFlight.size() < MIN_WINDOW && nowNanos - windowMeasuredAtNanos > WINDOW_LIFETIME_NANOS) {
+      window = MIN_WINDOW;
+    }
+    while (!isRecovering
+        && !isPaused
         && !waiting.isEmpty()
-        && inFlight.size() < window
-        && !pointsWithInferredAlarm.contains(waiting.element().update().point())) {
-      submitEntry(waiting.remove(), nowNanos);
-    }
-  }
-
-  /** Waits until no update is in flight, and returns whether all have committed. */
-  boolean drainUpdates() throws InterruptedException {
-    submitUpdates(BootClock.getNanos());
-    while (!inFlight.isEmpty()) {
-      try {
-        inFlight.element().entry().commit().get();
-      } catch (ExecutionException e) {
-        hasFailed = true;
+        && inFlight.size() < Math.min(window, recoveryWindow)
+        && isOrderedByGroup(waiting.element())) {
+      Entry entry = waiting.remove();
+      if (entry.kind().isNumbered() || remainingValueCount-- > 0) {
+        submitEntry(entry, nowNanos);
       }
-      submitUpdates(BootClock.getNanos());
     }
-    return !hasFailed;
   }
 
-  /** Returns the last update of each point whose stored value is known. */
-  List<PointUpdate> getCommittedUpdates() {
-    return List.copyOf(committedUpdates.values());
+  /**
+   * Limits the other updates to one window, since the next connection interrogates their points.
+   */
+  void limitToReports() {
+    remainingValueCount = MIN_WINDOW;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The entry's commit gets the failure.
+  boolean hasUpdatesInFlight() {
+    return !inFlight.isEmpty();
+  }
+
+  /**
+   * Resumes with the reports after {@code reportCount}, which was read with no update in flight.
+   * Other updates are dropped, since they may have been applied.
+   */
+  void resolveFailure(long reportCount) {
+    retries.removeIf(submission -> submission.reportNumber() <= reportCount);
+    committedReportCount = reportCount;
+    failure = null;
+    requeueRetries();
+  }
+
+  /**
+   * The group keeps only reports in sequence. A value that overtook a failed report would hide its
+   * change from the next interrogation, and the retry of a value could overwrite a later report.
+   */
+  private boolean isOrderedByGroup(Entry entry) {
+    Submission previous = lastInFlight.get(entry.update().point());
+    return previous == null || previous.entry().kind().isNumbered() == entry.kind().isNumbered();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // retireSubmission handles a failure.
   private void submitEntry(Entry entry, long nowNanos) {
-    if (isInferredAlarm(entry.update())) {
-      pointsWithInferredAlarm.add(entry.update().point());
-    }
-    inFlight.add(new Submission(entry, nowNanos, inFlight.size() + 1));
-    submitter
-        .apply(entry.update())
-        .whenComplete(
-            (unused, failure) -> {
-              if (failure == null) {
-                entry.commit().complete(null);
-              } else {
-                entry.commit().completeExceptionally(failure);
-              }
-            });
+    long number = entry.kind().isNumbered() ? ++submittedReportCount : 0;
+    GatewayOrigin origin =
+        new GatewayOrigin(lease.getLeaseId(), entry.kind(), number, entry.fingerprint());
+    CompletableFuture<PointUpdate.Receipt> result =
+        lease.submitPointUpdate(entry.update().withOrigin(origin));
+    Submission submission = new Submission(entry, number, result, nowNanos, inFlight.size() + 1);
+    inFlight.add(submission);
+    lastInFlight.put(entry.update().point(), submission);
+    result
+        .thenAccept(receipt -> logTypeChange(entry.update(), receipt.previousType()))
+        .whenComplete((unused, cause) -> wakeup.run());
   }
 
-  private void retireSubmissions(long nowNanos) {
-    while (!inFlight.isEmpty() && inFlight.element().entry().commit().isDone()) {
-      Submission submission = inFlight.remove();
-      PointUpdate update = submission.entry().update();
-      if (isInferredAlarm(update)) {
-        pointsWithInferredAlarm.remove(update.point());
+  private void retireSubmission(Submission submission, long nowNanos) {
+    Entry entry = submission.entry();
+    PointId point = entry.update().point();
+    lastInFlight.remove(point, submission);
+    resizeWindow(submission, nowNanos);
+    Throwable cause = GroupCalls.findFailure(submission.result());
+    if (cause == null) {
+      committedReportCount = Math.max(committedReportCount, submission.reportNumber());
+      recoveryWindow = Math.min(MAX_WINDOW, recoveryWindow + 1);
+      if (submission.reportNumber() == 0 && retriedPoints.contains(point)) {
+        retries.add(submission); // The retry of an older value will overwrite it.
+      } else {
+        entry.commit().complete(submission.reportNumber());
       }
-      if (submission.entry().commit().isCompletedExceptionally()) {
-        hasFailed = true;
-        committedUpdates.remove(update.point()); // It may or may not have been applied.
-      } else if (committedUpdates.size() < Quotas.MAX_POINTS_PER_SUBSTATION
-          || committedUpdates.containsKey(update.point())) {
-        committedUpdates.put(update.point(), update);
-      }
-      resizeWindow(submission.inFlightCount(), nowNanos - submission.submittedAtNanos());
+      return;
     }
+    if (GroupCalls.isFinalRejection(cause)) {
+      log.accept("point=" + point + " was rejected: " + cause.getMessage());
+      entry.commit().complete(0L);
+    } else {
+      retries.add(submission);
+      retriedPoints.add(point);
+      isRecovering = true;
+      if (GroupCalls.isTemporaryRefusal(cause)) {
+        retryAtNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(GroupCalls.RETRY_DELAY_MILLIS);
+      } else if (failure == null && !(hasReportGap && isSequenceRejection(cause))) {
+        failure = cause;
+      }
+    }
+    if (submission.reportNumber() != 0) {
+      hasReportGap = true;
+      isRecovering = true;
+      recoveryWindow = 1;
+    }
+  }
+
+  private void requeueRetries() {
+    while (!retries.isEmpty()) {
+      waiting.addFirst(retries.removeLast().entry());
+    }
+    retriedPoints.clear();
+    submittedReportCount = committedReportCount;
+    isRecovering = false;
+    hasReportGap = false;
   }
 
   /** A timely commit gives only a lower bound on the throughput, so it never shrinks the window. */
-  private void resizeWindow(int inFlightCount, long latencyNanos) {
+  private void resizeWindow(Submission submission, long nowNanos) {
+    long latencyNanos = nowNanos - submission.submittedAtNanos();
     long capacity =
-        inFlightCount * TARGET_LATENCY_NANOS / Math.max(MIN_LATENCY_NANOS, latencyNanos);
-    int floor = latencyNanos > TARGET_LATENCY_NANOS ? MIN_WINDOW : window;
-    window = (int) Math.min(MAX_WINDOW, Math.max(floor, capacity));
+        submission.inFlightCount()
+            * TARGET_LATENCY_NANOS
+            / Math.max(MIN_LATENCY_NANOS, latencyNanos);
+    if (capacity >= window || latencyNanos > TARGET_LATENCY_NANOS) {
+      window = (int) Math.min(MAX_WINDOW, Math.max(MIN_WINDOW, capacity));
+      windowMeasuredAtNanos = nowNanos;
+    }
   }
 
-  private static boolean isInferredAlarm(PointUpdate update) {
-    return update.alarm() && Objects.requireNonNull(update.origin()).reportNumber() == 0;
+  private void logTypeChange(PointUpdate update, PointType previousType) {
+    if (previousType != PointType.UNSPECIFIED && previousType != update.type()) {
+      log.accept(
+          "address="
+              + update.point()
+              + " changed from type="
+              + previousType
+              + " to type="
+              + update.type());
+    }
+  }
+
+  private static boolean isSequenceRejection(Throwable cause) {
+    return GroupCalls.isRejection(cause, GatewayLeaseState.SEQUENCE_REJECTION_PREFIX);
   }
 }

@@ -9,6 +9,11 @@ public final class InterrogationSchedule {
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MAX_RECOVERY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  /** An interrogation overtakes the outstation's buffered events, so it waits for them to end. */
+  public static final long BACKLOG_END_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MAX_POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final long intervalNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private long recoveryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -16,6 +21,9 @@ public final class InterrogationSchedule {
   private long sendNanos;
   private boolean awaitingResponse;
   private boolean dataLost;
+  private boolean isFirst = true;
+  private long backlogEndNanos = Long.MIN_VALUE;
+  private long postponedAtNanos = Long.MAX_VALUE;
 
   /** An {@code interval} of zero disables periodic interrogations. */
   public InterrogationSchedule(Duration interval, long firstDueNanos) {
@@ -29,6 +37,15 @@ public final class InterrogationSchedule {
     if (nowNanos < dueNanos && !(dataLost && nowNanos - sendNanos >= recoveryDelayNanos)) {
       return false;
     }
+    postponedAtNanos = Math.min(postponedAtNanos, nowNanos);
+    boolean mayWait = isFirst || nowNanos < dueNanos; // A retry keeps its deadline.
+    if (mayWait
+        && nowNanos < backlogEndNanos
+        && nowNanos - postponedAtNanos < MAX_POSTPONEMENT_NANOS) {
+      return false;
+    }
+    postponedAtNanos = Long.MAX_VALUE;
+    isFirst = false;
     // The malformed ASDU may be part of every response, so recoveries in a row back off.
     recoveryDelayNanos =
         dataLost
@@ -59,7 +76,12 @@ public final class InterrogationSchedule {
     retryDelayNanos = Math.min(2 * retryDelayNanos, RESPONSE_TIMEOUT_NANOS);
   }
 
-  /** Records that an ASDU was skipped, so that some point may have an old value. */
+  /** Records that the outstation's window is full. */
+  public void recordBacklog(long nowNanos) {
+    backlogEndNanos = nowNanos + BACKLOG_END_TIMEOUT_NANOS;
+  }
+
+  /** Records that an ASDU was skipped or out of order, so that some point may have an old value. */
   public void recordDataLoss() {
     dataLost = true;
   }

@@ -58,6 +58,12 @@ public final class LinkLayer {
   private long testedCount;
   private long verifiedCount;
 
+  // Counts of sent frames: to verify, sent before the outstanding test frame, and sent before the
+  // last confirmed one.
+  private long deliveryTargetCount;
+  private long testedSentCount;
+  private long deliveredCount;
+
   public LinkLayer(LinkParameters parameters, FrameWriter writer) {
     this.parameters = parameters;
     this.writer = writer;
@@ -91,6 +97,25 @@ public final class LinkLayer {
   /** Returns whether the outstation has acknowledged the I frame {@code frameNumber}. */
   public boolean isAcknowledged(long frameNumber) {
     return frameNumber < sentCount - unacknowledgedSendTimes.size();
+  }
+
+  /** Returns whether the I frame {@code frameNumber} is known to have left the network. */
+  public boolean isDelivered(long frameNumber) {
+    return frameNumber < deliveredCount || isAcknowledged(frameNumber);
+  }
+
+  /** Follows the sent I frames with a test frame, which is confirmed without the delay of t2. */
+  public void verifyDelivery() {
+    deliveryTargetCount = sentCount;
+  }
+
+  /**
+   * Returns whether the outstation may be unable to send until frames are released. Its k is at
+   * least 1.5 times w, so over half of w are then unreleased.
+   */
+  public boolean isReceiveWindowFull() {
+    return receivedCount - acknowledgedReceivedCount >= parameters.receiveWindow()
+        && receivedCount - releasedCount > parameters.receiveWindow() / 2;
   }
 
   /**
@@ -174,8 +199,10 @@ public final class LinkLayer {
     }
     if (awaitedConfirmation == 0
         && (isVerificationPending()
+            || !isDelivered(deliveryTargetCount - 1)
             || nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos())) {
       testedCount = acknowledgedReceivedCount;
+      testedSentCount = sentCount;
       sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos);
     }
   }
@@ -210,6 +237,7 @@ public final class LinkLayer {
     } else if (control == awaitedConfirmation) {
       started = true;
       verifiedCount = testedCount;
+      deliveredCount = testedSentCount;
       awaitedConfirmation = 0;
     } else if (control != TESTFR_CON) {
       throw new ProtocolException("unexpected U frame: control=0x" + Integer.toHexString(control));

@@ -62,6 +62,11 @@ public enum MonitorType {
     return null;
   }
 
+  /** Returns whether {@code asdu}, which is of this type, has a time tag of either length. */
+  public boolean hasTimeTag(Asdu asdu) {
+    return asdu.typeId() != plainTypeId;
+  }
+
   /** Decodes all objects of {@code asdu}, or none: after a wrong length, no offset is certain. */
   public List<MonitorObject> decodeObjects(Asdu asdu, ZoneId zone) throws MalformedAsduException {
     boolean timeTagged = asdu.typeId() == timeTaggedTypeId;

@@ -2,11 +2,14 @@ package io.gridcast.grid.iec104;
 
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 
 /** The CP56Time2a format: a local time from 1969 to 2068, in milliseconds. */
 final class TimeTag {
@@ -20,6 +23,11 @@ final class TimeTag {
 
   /** A clock that was never set starts at the Unix epoch, which is in 1969 west of Greenwich. */
   private static final int FIRST_YEAR = 1969;
+
+  /** Half of the usual difference between summer time and standard time. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(30);
+
+  private static final Duration MAX_WINTER_DURATION = Duration.ofDays(366);
 
   private TimeTag() {}
 
@@ -38,25 +46,46 @@ final class TimeTag {
       return 0;
     }
     try {
-      ZonedDateTime time =
+      LocalDateTime time =
           LocalDateTime.of(
-                  FIRST_YEAR + Math.floorMod(year - FIRST_YEAR, 100),
-                  month,
-                  day,
-                  hour & 0x1f,
-                  minute & 0x3f,
-                  millis / 1000,
-                  millis % 1000 * 1_000_000)
-              .atZone(zone);
-      // The summer time bit tells the two occurrences of the hour at the end of summer time apart.
-      time =
+              FIRST_YEAR + Math.floorMod(year - FIRST_YEAR, 100),
+              month,
+              day,
+              hour & 0x1f,
+              minute & 0x3f,
+              millis / 1000,
+              millis % 1000 * 1_000_000);
+      Instant instant =
           (hour & SUMMER_TIME_BIT) != 0
-              ? time.withEarlierOffsetAtOverlap()
-              : time.withLaterOffsetAtOverlap();
-      return Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, time.toInstant()));
+              ? resolveSummerTime(time, zone)
+              : resolveStandardTime(time, zone);
+      return Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, instant));
     } catch (DateTimeException e) {
       return 0;
     }
+  }
+
+  /** The bit decides, since an outstation may change its offset later than {@code zone} does. */
+  private static Instant resolveSummerTime(LocalDateTime time, ZoneId zone) {
+    ZonedDateTime zoned = time.atZone(zone).withEarlierOffsetAtOverlap();
+    Instant instant = zoned.toInstant();
+    ZoneRules rules = zone.getRules();
+    ZoneOffsetTransition transition = rules.previousTransition(instant);
+    boolean followsSummer =
+        transition != null
+            && !rules.isDaylightSavings(instant)
+            && rules.isDaylightSavings(transition.getInstant().minusSeconds(1))
+            && transition.getInstant().plus(MAX_WINTER_DURATION).isAfter(instant);
+    return time.toInstant(followsSummer ? transition.getOffsetBefore() : zoned.getOffset());
+  }
+
+  /**
+   * An outstation that never sets the bit would report from the future, so the zone then decides.
+   */
+  private static Instant resolveStandardTime(LocalDateTime time, ZoneId zone) {
+    Instant zoned = time.atZone(zone).withLaterOffsetAtOverlap().toInstant();
+    Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
+    return standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD)) ? zoned : standard;
   }
 
   static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {

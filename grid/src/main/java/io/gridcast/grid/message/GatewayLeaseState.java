@@ -11,26 +11,50 @@ import io.gridcast.wormhole.api.Encoder;
  * @param remainingMicros the agreed time until the lease expires; 0 if it is vacant
  * @param reportCount the number of the last committed report; see {@link GatewayOrigin}
  * @param acknowledgedReportCount the outstation has received acknowledgements through this report
+ * @param maxAcknowledgedReportCount the last connection that has ended acknowledged no later
+ *     report; {@link #UNKNOWN_COUNT} if the outstation may not have seen that connection end
  */
 public record GatewayLeaseState(
-    long leaseId, long remainingMicros, long reportCount, long acknowledgedReportCount)
+    long leaseId,
+    long remainingMicros,
+    long reportCount,
+    long acknowledgedReportCount,
+    long maxAcknowledgedReportCount)
     implements Encodable {
   /** Any message of the holder extends the lease to this duration. */
   public static final long DURATION_MICROS = 20_000_000;
 
+  /** No other gateway can hold the lease for this long after a message of its holder. */
+  public static final long PROBE_TIMEOUT_MICROS = 3_000_000;
+
+  /** The identifier in the messages of a gateway that holds no lease. */
+  public static final long NO_LEASE_ID = 1L << 62;
+
+  public static final long UNKNOWN_COUNT = 1L << 62;
+
   /** The reason of each rejection that the lease causes starts with this text. */
   public static final String REJECTION_PREFIX = "gateway lease: ";
+
+  /** The reason of the rejection of a report that is out of sequence starts with this text. */
+  public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
 
   @Override
   public void writeTo(Encoder encoder) {
     GridFormat.putVersion(encoder).putLong(leaseId).putLong(remainingMicros);
-    encoder.putLong(reportCount).putLong(acknowledgedReportCount);
+    encoder
+        .putLong(reportCount)
+        .putLong(acknowledgedReportCount)
+        .putLong(maxAcknowledgedReportCount);
   }
 
   static GatewayLeaseState readFrom(Decoder decoder) {
     GridFormat.checkVersion(decoder);
     return new GatewayLeaseState(
-        decoder.getCounter(), decoder.getCounter(), decoder.getCounter(), decoder.getCounter());
+        decoder.getCounter(),
+        decoder.getCounter(),
+        decoder.getCounter(),
+        decoder.getCounter(),
+        decoder.getCounter());
   }
 
   static void checkLeaseId(long leaseId) {

@@ -7,8 +7,11 @@ import io.gridcast.wormhole.api.Encoder;
  * A gateway's operation on its substation's lease.
  *
  * @param acknowledgedReportCount raises {@link GatewayLeaseState#acknowledgedReportCount}
+ * @param maxAcknowledgedReportCount a release sets {@link
+ *     GatewayLeaseState#maxAcknowledgedReportCount}
  */
-public record GatewayLeaseUpdate(Action action, long leaseId, long acknowledgedReportCount)
+public record GatewayLeaseUpdate(
+    Action action, long leaseId, long acknowledgedReportCount, long maxAcknowledgedReportCount)
     implements GridUpdate<GatewayLeaseState> {
   /** The operation. The ordinal is the wire code. */
   public enum Action {
@@ -17,13 +20,21 @@ public record GatewayLeaseUpdate(Action action, long leaseId, long acknowledgedR
     /** Extends the lease, also after its expiry. It is refused once the lease has been replaced. */
     RENEW,
     RELEASE,
-    /** Announces a standby gateway, and ends the lease early unless its holder answers. */
+    /**
+     * Announces a standby gateway, and shortens the lease unless its holder answers. An expired
+     * lease ends, and cannot be renewed.
+     */
     PROBE
   }
 
   public GatewayLeaseUpdate {
     GatewayLeaseState.checkLeaseId(leaseId);
     GridFormat.checkCounter("acknowledgedReportCount", acknowledgedReportCount);
+    GridFormat.checkCounter("maxAcknowledgedReportCount", maxAcknowledgedReportCount);
+  }
+
+  public GatewayLeaseUpdate(Action action, long leaseId, long acknowledgedReportCount) {
+    this(action, leaseId, acknowledgedReportCount, GatewayLeaseState.UNKNOWN_COUNT);
   }
 
   @Override
@@ -35,10 +46,21 @@ public record GatewayLeaseUpdate(Action action, long leaseId, long acknowledgedR
   public void writeTo(Encoder encoder) {
     RequestType.GATEWAY_LEASE_UPDATE.writeHeader(encoder).putEnum(action);
     encoder.putLong(leaseId).putLong(acknowledgedReportCount);
+    if (maxAcknowledgedReportCount != GatewayLeaseState.UNKNOWN_COUNT) {
+      encoder.putLong(maxAcknowledgedReportCount);
+    }
   }
 
   static GatewayLeaseUpdate readBody(Decoder decoder) {
-    return new GatewayLeaseUpdate(
-        decoder.getEnum(Action.values()), decoder.getCounter(), decoder.getCounter());
+    Action action = decoder.getEnum(Action.values());
+    long leaseId = decoder.getCounter();
+    long acknowledgedCount = decoder.getCounter();
+    if (decoder.getRemaining() == 0) {
+      return new GatewayLeaseUpdate(action, leaseId, acknowledgedCount);
+    }
+    long maxCount = decoder.getCounter();
+    GridFormat.checkRange(
+        "maxAcknowledgedReportCount", maxCount, 0, GatewayLeaseState.UNKNOWN_COUNT - 1);
+    return new GatewayLeaseUpdate(action, leaseId, acknowledgedCount, maxCount);
   }
 }

@@ -8,15 +8,42 @@ import io.gridcast.wormhole.api.Encoder;
  * Binds a point update to a gateway's lease. The group refuses the update once the lease has been
  * replaced, and the point reads as not topical once the lease has ended.
  *
- * @param reportNumber counts the substation's change reports at alarm addresses, from 1; 0 if the
- *     update is not one. The group accepts them only in sequence.
- * @param fingerprint identifies the report if the outstation sends it again
+ * @param reportNumber counts the substation's updates of a numbered {@link Kind}, from 1; 0 for any
+ *     other. The group accepts them only in sequence.
+ * @param fingerprint identifies a change report if the outstation sends it again; otherwise 0
  */
-public record GatewayOrigin(long leaseId, long reportNumber, long fingerprint)
+public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fingerprint)
     implements Encodable {
+  public static final GatewayOrigin INVALIDATION =
+      new GatewayOrigin(GatewayLeaseState.NO_LEASE_ID, Kind.INVALIDATION, 0, 0);
+
+  /** What the update is. The ordinal is the wire code. */
+  public enum Kind {
+    VALUE,
+    /** A change report at an alarm address. */
+    REPORT,
+    /** A change report whose alarm may have been raised before. */
+    POSSIBLE_REPEAT,
+    /** A polled value that raises the alarm of an unreported change. */
+    INFERRED_ALARM,
+    /** Any other value at an alarm address. A full group stores it, for later comparisons. */
+    ALARM_BASELINE,
+    /** Flags the stored value of an ended lease as not topical. It needs no lease. */
+    INVALIDATION;
+
+    public boolean isNumbered() {
+      return this == REPORT || this == POSSIBLE_REPEAT || this == INFERRED_ALARM;
+    }
+  }
+
   public GatewayOrigin {
     GatewayLeaseState.checkLeaseId(leaseId);
-    GridFormat.checkCounter("reportNumber", reportNumber);
+    GridFormat.checkRange(
+        "reportNumber", reportNumber, kind.isNumbered() ? 1 : 0, kind.isNumbered() ? 1L << 62 : 0);
+  }
+
+  public GatewayOrigin(long leaseId, long reportNumber, long fingerprint) {
+    this(leaseId, reportNumber == 0 ? Kind.VALUE : Kind.REPORT, reportNumber, fingerprint);
   }
 
   public GatewayOrigin(long leaseId) {
@@ -25,17 +52,17 @@ public record GatewayOrigin(long leaseId, long reportNumber, long fingerprint)
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putLong(leaseId).putBoolean(reportNumber != 0);
-    if (reportNumber != 0) {
+    encoder.putLong(leaseId).putEnum(kind);
+    if (kind.isNumbered()) {
       encoder.putLong(reportNumber).putLong(fingerprint);
     }
   }
 
   static GatewayOrigin readFrom(Decoder decoder) {
     long leaseId = decoder.getCounter();
-    return decoder.getBoolean()
-        ? new GatewayOrigin(
-            leaseId, GridFormat.getFlaggedCounter(decoder, "reportNumber"), decoder.getLong())
-        : new GatewayOrigin(leaseId);
+    Kind kind = decoder.getEnum(Kind.values());
+    return kind.isNumbered()
+        ? new GatewayOrigin(leaseId, kind, decoder.getCounter(), decoder.getLong())
+        : new GatewayOrigin(leaseId, kind, 0, 0);
   }
 }

@@ -16,18 +16,27 @@ public sealed interface GridEvent extends Encodable {
     ALARM,
     COMMAND_ISSUED,
     COMMAND_COMPLETED,
-    GATEWAY_NOTICE
+    GATEWAY_NOTICE,
+    POSSIBLE_REPEAT_ALARM
   }
 
   /**
    * An alarm, in the {@code ROLE} stream of consoles.
    *
    * @param version the point's version after the update
+   * @param possibleRepeat whether a gateway could not tell the change from one that it has raised
    */
-  record Alarm(int substation, long version, PointUpdate update) implements GridEvent {
+  record Alarm(int substation, long version, PointUpdate update, boolean possibleRepeat)
+      implements GridEvent {
+    public Alarm(int substation, long version, PointUpdate update) {
+      this(substation, version, update, false);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
-      GridFormat.putVersion(encoder).putEnum(Type.ALARM).putInt(substation).putLong(version);
+      GridFormat.putVersion(encoder)
+          .putEnum(possibleRepeat ? Type.POSSIBLE_REPEAT_ALARM : Type.ALARM);
+      encoder.putInt(substation).putLong(version);
       NestedUpdates.write(encoder, update);
     }
   }
@@ -94,12 +103,14 @@ public sealed interface GridEvent extends Encodable {
   }
 
   static GridEvent readFrom(Decoder decoder) {
-    return switch (GridFormat.checkVersion(decoder).getEnum(Type.values())) {
-      case ALARM ->
+    Type type = GridFormat.checkVersion(decoder).getEnum(Type.values());
+    return switch (type) {
+      case ALARM, POSSIBLE_REPEAT_ALARM ->
           new Alarm(
               GridFormat.getIndex(decoder),
               decoder.getCounter(),
-              NestedUpdates.read(decoder, PointUpdate.class));
+              NestedUpdates.read(decoder, PointUpdate.class),
+              type == Type.POSSIBLE_REPEAT_ALARM);
       case COMMAND_ISSUED -> CommandIssued.readBody(decoder);
       case COMMAND_COMPLETED ->
           new CommandCompleted(

@@ -44,13 +44,8 @@ public sealed interface GridQuery<R> extends Encodable {
 
     @Override
     public void writeTo(Encoder encoder) {
-      RequestType.LIST_POINTS
-          .writeHeader(encoder)
-          .putInt(substation)
-          .putBoolean(afterPoint != null);
-      if (afterPoint != null) {
-        encoder.put(afterPoint);
-      }
+      writeOptionalPoint(
+          RequestType.LIST_POINTS.writeHeader(encoder).putInt(substation), afterPoint);
     }
   }
 
@@ -146,8 +141,70 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Reads those of {@code points} that are stored. */
+  record ReadStoredReadings(int substation, List<PointId> points)
+      implements GridQuery<List<StoredReading>> {
+    public static final int MAX_COUNT = 128;
+
+    @Override
+    public List<StoredReading> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(bytes, MAX_COUNT, StoredReading::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_STORED_READINGS.writeHeader(encoder).putInt(substation).putList(points);
+    }
+  }
+
+  /**
+   * Lists the points after {@code afterPoint} whose gateway lease has ended, and whose last update
+   * lacks the flag {@code NOT_TOPICAL}.
+   */
+  record ListStalePoints(int substation, @Nullable PointId afterPoint)
+      implements GridQuery<ListStalePoints.Page> {
+    /** Their invalidation takes half a second at 64 kbit/s. */
+    public static final int MAX_COUNT = 64;
+
+    /** {@code lastScannedPoint} is the next query's {@code afterPoint}, or null at the end. */
+    public record Page(List<StoredReading> readings, @Nullable PointId lastScannedPoint)
+        implements Encodable {
+      @Override
+      public void writeTo(Encoder encoder) {
+        writeOptionalPoint(GridFormat.putVersion(encoder).putList(readings), lastScannedPoint);
+      }
+    }
+
+    @Override
+    public Page decodeResult(byte[] bytes) {
+      return GridFormat.decode(
+          bytes,
+          decoder ->
+              new Page(
+                  GridFormat.checkVersion(decoder).getList(MAX_COUNT, StoredReading::readFrom),
+                  readOptionalPoint(decoder)));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      writeOptionalPoint(
+          RequestType.LIST_STALE_POINTS.writeHeader(encoder).putInt(substation), afterPoint);
+    }
+  }
+
   static GridQuery<?> decode(byte[] bytes) {
     return GridFormat.decode(bytes, GridQuery::readFrom);
+  }
+
+  private static void writeOptionalPoint(Encoder encoder, @Nullable PointId point) {
+    encoder.putBoolean(point != null);
+    if (point != null) {
+      encoder.put(point);
+    }
+  }
+
+  private static @Nullable PointId readOptionalPoint(Decoder decoder) {
+    return decoder.getBoolean() ? PointId.readFrom(decoder) : null;
   }
 
   private static GridQuery<?> readFrom(Decoder decoder) {
@@ -155,14 +212,17 @@ public sealed interface GridQuery<R> extends Encodable {
     int substation = GridFormat.getIndex(decoder);
     return switch (type) {
       case READ_POINT -> new ReadPoint(substation, PointId.readFrom(decoder));
-      case LIST_POINTS ->
-          new ListPoints(substation, decoder.getBoolean() ? PointId.readFrom(decoder) : null);
+      case LIST_POINTS -> new ListPoints(substation, readOptionalPoint(decoder));
       case READ_COMMAND -> new ReadCommand(substation, decoder.getCounter());
       case READ_HISTORY -> new ReadHistory(substation, decoder.getCounter());
       case READ_RECORD -> new ReadRecord(substation, decoder.getCounter());
       case LIST_RECORDS -> new ListRecords(substation, decoder.getCounter());
       case READ_GATEWAY_LEASE -> new ReadGatewayLease(substation);
       case LIST_GATEWAY_REPORTS -> new ListGatewayReports(substation, decoder.getCounter());
+      case READ_STORED_READINGS ->
+          new ReadStoredReadings(
+              substation, decoder.getList(ReadStoredReadings.MAX_COUNT, PointId::readFrom));
+      case LIST_STALE_POINTS -> new ListStalePoints(substation, readOptionalPoint(decoder));
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }

@@ -37,7 +37,11 @@ public record Quality(int bits) {
     return new Quality(bits | flag.mask);
   }
 
+  public boolean hasFlag(Flag flag) {
+    return (bits & flag.mask) != 0;
+  }
+
   public List<Flag> getFlags() {
-    return Arrays.stream(Flag.values()).filter(flag -> (bits & flag.mask) != 0).toList();
+    return Arrays.stream(Flag.values()).filter(this::hasFlag).toList();
   }
 }

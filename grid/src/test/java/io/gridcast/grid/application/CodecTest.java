@@ -49,6 +49,8 @@ class CodecTest {
           new CommandClaim(1, 5),
           new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5, 1),
           new PointUpdate(NUMBER, SwitchState.OFF).withOrigin(new GatewayOrigin(5, 1, -1)),
+          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5, 1, 2),
+          new PointUpdate(NUMBER, 0.1).withOrigin(GatewayOrigin.INVALIDATION),
           new CommandResult(1, CommandResult.Status.UNKNOWN, "détail"),
           new RecordWrite(4, new byte[] {3}),
           new RecordDeletion(4));
@@ -61,6 +63,8 @@ class CodecTest {
           new GridQuery.ReadHistory(3, 1),
           new GridQuery.ReadGatewayLease(3),
           new GridQuery.ListGatewayReports(3, 1),
+          new GridQuery.ReadStoredReadings(3, List.of(NUMBER, NAME)),
+          new GridQuery.ListStalePoints(3, NUMBER),
           new GridQuery.ReadRecord(3, 4),
           new GridQuery.ListRecords(3, 4));
 

@@ -107,6 +107,74 @@ class GatewayLeaseTest {
   }
 
   @Test
+  void refusesAcquisitionUntilLeaseExpires() {
+    group.advanceTime(DURATION_MICROS - 1);
+    assertThatThrownBy(() -> updateLease(Action.ACQUIRE, STANDBY)).hasMessageContaining("active");
+    group.advanceTime(1);
+    assertThat(updateLease(Action.ACQUIRE, STANDBY).leaseId()).isEqualTo(STANDBY);
+  }
+
+  @Test
+  void refusesClaimOfReplacedGatewayWhileLeaseIsVacant() {
+    group.advanceTime(DURATION_MICROS);
+    updateLease(Action.ACQUIRE, STANDBY);
+    updateLease(Action.RELEASE, STANDBY);
+    assertThatThrownBy(() -> claimNewCommand(HOLDER)).hasMessageContaining("replaced");
+  }
+
+  @Test
+  void claimExtendsProbedLease() {
+    group.advanceTime(updateLease(Action.PROBE, STANDBY).remainingMicros() - 1);
+    claimNewCommand(HOLDER);
+    group.advanceTime(1);
+    assertThatThrownBy(() -> updateLease(Action.ACQUIRE, STANDBY)).hasMessageContaining("active");
+  }
+
+  @Test
+  void refusesClaimWithoutLeaseWhileHolderCanRenew() {
+    assertThatThrownBy(() -> claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
+        .hasMessageContaining("active");
+    group.advanceTime(DURATION_MICROS);
+    assertThatThrownBy(() -> claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
+        .hasMessageContaining("renewed");
+
+    updateLease(Action.PROBE, STANDBY);
+    assertThat(claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
+        .isEqualTo(CommandClaim.Status.GRANTED);
+    assertThatThrownBy(() -> updateLease(Action.RENEW, HOLDER)).hasMessageContaining("replaced");
+  }
+
+  @Test
+  void probeShortensLeaseWithFullOutbox() {
+    group.outboxCapacity = 0;
+    assertThat(updateLease(Action.PROBE, STANDBY).remainingMicros()).isEqualTo(3_000_000);
+  }
+
+  @Test
+  void invalidatesOnlyUnchangedPointOfEndedLease() {
+    PointUpdate invalidation =
+        new PointUpdate(PointId.ofNumber(1), 1)
+            .withQuality(NOT_TOPICAL)
+            .withOrigin(GatewayOrigin.INVALIDATION);
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, invalidation))
+        .hasMessageContaining("ended");
+    publishPoint(2, new GatewayOrigin(HOLDER));
+    publishPoint(3, null);
+    updateLease(Action.RELEASE, HOLDER);
+    updateLease(Action.ACQUIRE, STANDBY);
+    publishPoint(2, new GatewayOrigin(STANDBY));
+    GridQuery.ListStalePoints query = new GridQuery.ListStalePoints(3, null);
+    assertThat(group.answerQuery(SUBSTATION, query).readings()).hasSize(1);
+
+    group.applyUpdate(SUBSTATION, invalidation);
+    assertThatThrownBy(
+            () -> group.applyUpdate(SUBSTATION, invalidation.withPoint(PointId.ofNumber(2))))
+        .hasMessageContaining("ended");
+    assertThat(group.answerQuery(SUBSTATION, query).readings()).isEmpty();
+    assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD, Quality.GOOD);
+  }
+
+  @Test
   void acceptsReportsOnlyInSequenceAndRetainsBoundedNumber() {
     assertThatThrownBy(() -> publishPoint(1, new GatewayOrigin(HOLDER, 2, 0)))
         .hasMessageContaining("expected 1");
@@ -117,6 +185,13 @@ class GatewayLeaseTest {
     assertThat(group.answerQuery(SUBSTATION, new GridQuery.ListGatewayReports(3, 0)))
         .hasSize(GridQuery.ListGatewayReports.PAGE_SIZE)
         .startsWith(-2L);
+  }
+
+  private CommandClaim.Status claimNewCommand(long leaseId) {
+    Command command =
+        new Command(3, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
+    long number = group.applyUpdate(CONSOLE, command).commandNumber();
+    return group.applyUpdate(SUBSTATION, new CommandClaim(number, leaseId)).status();
   }
 
   private GatewayLeaseState updateLease(Action action, long leaseId) {

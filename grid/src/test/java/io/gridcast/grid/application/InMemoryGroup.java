@@ -35,7 +35,7 @@ public final class InMemoryGroup implements Transaction {
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
   int putCount;
-  int essentialCount;
+  public int essentialCount;
 
   public synchronized <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
     try {

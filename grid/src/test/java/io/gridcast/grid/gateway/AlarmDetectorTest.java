@@ -2,11 +2,12 @@ package io.gridcast.grid.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.grid.gateway.ChangeReport.Verdict;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.StoredReading;
 import io.gridcast.grid.message.SwitchState;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,28 +22,38 @@ class AlarmDetectorTest {
   @BeforeEach
   void addStoredPoint() {
     Quality quality = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
-    detector.addStoredPoint(new PointState(POINT, OFF.value(), quality, 0, 0, 1));
+    detector.addStoredPoint(new StoredReading(OFF.withQuality(quality), false), 0);
   }
 
   @Test
   void raisesOneAlarmWhenInterrogationOvertakesBufferedReport() {
     assertThat(detector.evaluatePolledValue(OFF, 0)).isFalse();
     assertThat(detector.evaluatePolledValue(ON, 0)).isTrue();
-    assertThat(detector.evaluateChangeReport(ON, 1)).isFalse();
-    assertThat(detector.evaluateChangeReport(ON, 2)).isTrue();
+    assertThat(evaluateReport(ON, 1)).isEqualTo(Verdict.REPEAT);
+    assertThat(evaluateReport(ON, 2)).isEqualTo(Verdict.NEW);
   }
 
   @Test
   void raisesAlarmForEqualReportLongAfterInterrogation() {
     detector.evaluatePolledValue(ON, 0);
-    assertThat(detector.evaluateChangeReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isTrue();
+    assertThat(evaluateReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isEqualTo(Verdict.NEW);
   }
 
   @Test
   void raisesOneAlarmWhenBacklogDelaysReport() {
     detector.evaluatePolledValue(ON, 0);
-    detector.addBacklog(AlarmDetector.REPORT_DELAY_NANOS);
-    assertThat(detector.evaluateChangeReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isFalse();
+    BacklogClock clock = new BacklogClock();
+    clock.advanceTime(0, true);
+    clock.advanceTime(AlarmDetector.REPORT_DELAY_NANOS, false);
+    clock.advanceTime(AlarmDetector.REPORT_DELAY_NANOS + 1, false);
+    assertThat(evaluateReport(ON, clock.getNanos())).isEqualTo(Verdict.REPEAT);
+  }
+
+  @Test
+  void flagsReturnToInferredReading() {
+    detector.evaluatePolledValue(ON, 0);
+    assertThat(evaluateReport(OFF, 1)).isEqualTo(Verdict.NEW);
+    assertThat(evaluateReport(ON, 2)).isEqualTo(Verdict.POSSIBLE_REPEAT);
   }
 
   @Test
@@ -51,6 +62,10 @@ class AlarmDetectorTest {
     assertThat(evaluateMeasurement(5.1)).isFalse();
     detector.recordDataLoss();
     assertThat(evaluateMeasurement(9)).isTrue();
+  }
+
+  private Verdict evaluateReport(PointUpdate update, long nowNanos) {
+    return detector.evaluateChangeReport(new ChangeReport(update, 0, true), false, nowNanos);
   }
 
   private boolean evaluateMeasurement(double value) {

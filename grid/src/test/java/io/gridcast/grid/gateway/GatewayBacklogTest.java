@@ -63,10 +63,7 @@ class GatewayBacklogTest extends ScriptedGatewayFixture {
   void commandOvertakesBacklogOfUpdates() throws Exception {
     int initialCount = process.pointUpdateCount.get();
     process.pointResultGate = new CompletableFuture<>();
-    for (int index = 0; index < 10; index++) {
-      String sequence = createAsdu(1, 20, 1000 + 100 * index, "01".repeat(100));
-      outstation.sendEvents(ScriptedOutstation.replaceOctet(sequence, 1, 0x80 | 100));
-    }
+    sendPoints(1000);
 
     assertThat(awaitStatus(issueCommand(2000, Command.Action.DIRECT_OPERATE)))
         .isEqualTo(CommandResult.Status.SUCCEEDED);

@@ -3,13 +3,18 @@ package io.gridcast.grid.gateway;
 import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
 import static io.gridcast.grid.gateway.ScriptedOutstation.CONFIRMATION;
 import static io.gridcast.grid.gateway.ScriptedOutstation.NEGATIVE_CONFIRMATION;
+import static io.gridcast.grid.gateway.ScriptedOutstation.TERMINATION;
 import static io.gridcast.grid.gateway.ScriptedOutstation.replaceCause;
 import static io.gridcast.grid.gateway.ScriptedOutstation.replaceOctet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.testing.ExpectedFailure;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +69,73 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     waitUntilPublished();
     outstation.closeConnection();
     assertThat(awaitStatus(number)).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void awaitsTerminationOfPossibleCopyIfEarlierCommandHadOne() throws Exception {
+    startActiveGateway();
+    outstation.responder =
+        command -> List.of(replaceCause(command, CONFIRMATION), replaceCause(command, TERMINATION));
+    for (int count = 0; count < 2; count++) {
+      assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+    }
+    outstation.responder = command -> List.of(replaceCause(command, CONFIRMATION));
+    assertThat(runCommandWithLateRefusal()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  @ExpectedFailure("b12-copy-of-confirmation")
+  void doesNotReportSuccessForCopyFromOutstationWithoutTerminations() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    Status status = awaitStatus(number);
+    outstation.sendEvents(replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION));
+    assertThat(status).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void acceptsConfirmationsWithConstantTimeTag() throws Exception {
+    timeTaggedCommands = true;
+    confirmationTimeout = Duration.ofSeconds(10);
+    startActiveGateway();
+    outstation.responder =
+        command ->
+            List.of(
+                replaceCause(
+                    command.substring(0, command.length() - 14) + "00008000000000", CONFIRMATION));
+    for (int count = 0; count < 2; count++) {
+      assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void confirmationTimeoutExcludesWaitForReceiveWindow() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    GatewayProcess process = startActiveGateway();
+    outstation.sendWindow = 12;
+    process.pointResultGate = new CompletableFuture<>();
+    outstation.sendEvents(
+        IntStream.range(1, 30)
+            .mapToObj(address -> ScriptedOutstation.createAsdu(1, 20, address, "01"))
+            .toArray(String[]::new));
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    GatewayFixture.waitUntil(() -> !outstation.commands.isEmpty());
+    Thread.sleep(2_500);
+    process.pointResultGate.complete(null);
+
+    assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  private Status runCommandWithLateRefusal() throws InterruptedException {
+    int previousCount = outstation.commands.size();
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    GatewayFixture.waitUntil(() -> outstation.commands.size() > previousCount);
+    Thread.sleep(1_000);
+    outstation.sendEvents(
+        replaceCause(outstation.commands.get(previousCount), NEGATIVE_CONFIRMATION));
+    return awaitStatus(number);
   }
 
   @Test

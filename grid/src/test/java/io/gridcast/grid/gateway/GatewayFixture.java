@@ -3,6 +3,8 @@ package io.gridcast.grid.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.client.Rejections;
 import io.gridcast.grid.application.InMemoryGroup;
 import io.gridcast.grid.iec104.CommandEncoder;
 import io.gridcast.grid.iec104.LinkParameters;
@@ -88,15 +90,24 @@ abstract class GatewayFixture implements GroupPort {
   }
 
   @Override
+  public boolean hasClientLease() {
+    return true;
+  }
+
+  @Override
   public <R> CompletableFuture<R> submitQuery(GridQuery<R> query) {
     return CompletableFuture.completedFuture(group.answerQuery(SUBSTATION, query));
   }
 
   @Override
   public <R> CompletableFuture<R> submitUpdate(GridUpdate<R> update) {
-    return failingUpdates.test(update)
-        ? CompletableFuture.failedFuture(new IOException("injected failure"))
-        : CompletableFuture.completedFuture(group.applyUpdate(SUBSTATION, update));
+    try {
+      return failingUpdates.test(update)
+          ? CompletableFuture.failedFuture(new IOException("injected failure"))
+          : CompletableFuture.completedFuture(group.applyUpdate(SUBSTATION, update));
+    } catch (RejectedMessageException e) {
+      return CompletableFuture.failedFuture(Rejections.createRejection(e.getMessage()));
+    }
   }
 
   @Override

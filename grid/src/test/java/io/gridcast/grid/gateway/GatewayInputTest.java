@@ -61,7 +61,7 @@ class GatewayInputTest extends ScriptedGatewayFixture {
       throws Exception {
     String[] asdus =
         Stream.of(
-                createAsdu(plainTypeId, 3, 500, element),
+                createAsdu(plainTypeId, 3, 501, element), // Not a double transmission.
                 createAsdu(shortTagTypeId, 3, 500, element + "e8031e"),
                 createAsdu(longTagTypeId, 3, 500, element + "e8031e0a06011b"))
             .filter(asdu -> !asdu.startsWith("00"))
@@ -70,9 +70,10 @@ class GatewayInputTest extends ScriptedGatewayFixture {
     outstation.sendEvents(asdus);
     waitUntilPublished();
 
-    assertThat(listAlarms()).hasSameSizeAs(asdus).containsOnly("500=" + value);
-    assertThat(readPoint("500").quality().getFlags()).containsExactly(Quality.Flag.INVALID);
-    assertThat(Instant.ofEpochMilli(readPoint("500").sourceTimeMicros() / 1000))
+    assertThat(listAlarms()).hasSameSizeAs(asdus).allMatch(alarm -> alarm.endsWith("=" + value));
+    String point = longTagTypeId == 0 ? "501" : "500";
+    assertThat(readPoint(point).quality().getFlags()).containsExactly(Quality.Flag.INVALID);
+    assertThat(Instant.ofEpochMilli(readPoint(point).sourceTimeMicros() / 1000))
         .isEqualTo(longTagTypeId == 0 ? Instant.EPOCH : Instant.parse("2027-01-06T10:30:01Z"));
   }
 
@@ -100,6 +101,33 @@ class GatewayInputTest extends ScriptedGatewayFixture {
     outstation.sendEvents(FLOAT_AT_100);
     waitUntilPublished();
     assertThat(logLines).contains("address=100 changed from type=SINGLE to type=FLOAT");
+  }
+
+  @Test
+  void bufferedEventOfSecondTypeDoesNotTakeNumber() throws Exception {
+    outstation.interrogatedAsdus = List.of(ScriptedOutstation.replaceCause(FLOAT_AT_100, 20));
+    startActiveGateway().gateway.close();
+    outstation.sendEvents(SINGLE_AT_100);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      GatewayProcess process = startActiveGateway();
+      assertThat(hasGoodValue(100, 2.5)).isTrue();
+      assertThat(readPoint("100/single").value()).isEqualTo(1);
+      process.gateway.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interrogatedTypeGetsNumberBesideBufferedEvent(boolean hasNewType) throws Exception {
+    outstation.interrogatedAsdus = List.of(ScriptedOutstation.replaceCause(SINGLE_AT_100, 20));
+    startActiveGateway().gateway.close();
+    outstation.interrogatedAsdus = List.of(ScriptedOutstation.replaceCause(FLOAT_AT_100, 20));
+    outstation.sendEvents(hasNewType ? FLOAT_AT_100 : SINGLE_AT_100);
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      GatewayProcess process = startActiveGateway();
+      assertThat(hasGoodValue(100, 2.5)).isTrue();
+      process.gateway.close();
+    }
   }
 
   @Test

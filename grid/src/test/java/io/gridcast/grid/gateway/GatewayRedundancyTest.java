@@ -2,12 +2,14 @@ package io.gridcast.grid.gateway;
 
 import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GatewayLeaseState;
-import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Two gateways with one identity carry out each command once, and report its true result. */
@@ -16,7 +18,28 @@ class GatewayRedundancyTest extends ScriptedGatewayFixture {
   void standbyLeavesCommandsToActiveGateway() throws Exception {
     startActiveAndStandby();
     assertCommandsSucceedOnce();
+    assertLeaseIsExclusive();
     assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  /** Both find the lease vacant, so only the group's exclusion separates them. */
+  @Test
+  void gatewayThatLosesRaceForLeaseStartsNoDataTransfer() throws Exception {
+    CompletableFuture<Void> acquisitionGate = new CompletableFuture<>();
+    new GatewayProcess(
+        outstation.getPort(),
+        process ->
+            process.failingUpdates =
+                update -> update instanceof GatewayLeaseUpdate && !acquisitionGate.isDone());
+    waitUntilLogged("retrying");
+    startActiveGateway();
+    long leaseId = readLease().leaseId();
+    acquisitionGate.complete(null);
+    waitUntil(() -> countLogLines("standing by") > 0 || outstation.connectionCount.get() > 1);
+
+    assertThat(outstation.connectionCount).hasValue(1);
+    assertThat(readLease().leaseId()).isEqualTo(leaseId);
+    assertCommandsSucceedOnce();
   }
 
   @Test
@@ -33,6 +56,7 @@ class GatewayRedundancyTest extends ScriptedGatewayFixture {
     long secondLeaseId = readLease().leaseId();
     assertThat(secondLeaseId).isNotIn(0L, firstLeaseId);
     waitUntil(() -> logLines.stream().anyMatch(line -> line.contains("standing by")));
+    assertLeaseIsExclusive();
 
     assertCommandsSucceedOnce();
     assertThat(readLease().leaseId()).isEqualTo(secondLeaseId);
@@ -75,8 +99,11 @@ class GatewayRedundancyTest extends ScriptedGatewayFixture {
     return active;
   }
 
-  private GatewayLeaseState readLease() {
-    return group.answerQuery(GatewayFixture.CONSOLE, new GridQuery.ReadGatewayLease(3));
+  private void assertLeaseIsExclusive() {
+    GatewayLeaseUpdate acquisition =
+        new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 1, 0);
+    assertThatThrownBy(() -> group.applyUpdate(GatewayFixture.SUBSTATION, acquisition))
+        .hasMessageContaining("active");
   }
 
   private void assertCommandsSucceedOnce() throws InterruptedException {

@@ -8,7 +8,6 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,19 +20,19 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
   private static final List<String> EXPECTED_ALARMS = List.of("500=1.0", "500=0.0", "501=1.0");
 
   @ParameterizedTest
-  @CsvSource({"1,0", "1,1", "1,3", "2,2", "30,1", "30,2", "30,3"})
+  @CsvSource({"1,0", "1,1", "2,2", "30,1", "30,2", "30,3"})
   void raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(int typeId, int committedCount)
       throws Exception {
-    GatewayProcess first = startActiveGateway();
-    first.failingUpdates = update -> group.getAlarms().size() == committedCount;
-    outstation.discardInput();
-    sendAlarms(typeId);
-    waitUntil(() -> group.getAlarms().size() == committedCount);
-    first.killProcess();
-    group.advanceTime(45_000_000);
-
-    startActiveGateway();
+    killBeforeAcknowledgement(typeId, committedCount);
     assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
+  }
+
+  /** The group and the successor see the same as if the acknowledgement had arrived. */
+  @Test
+  void flagsReplayOfCommittedFrameWithoutTimeTagsAfterKill() throws Exception {
+    killBeforeAcknowledgement(1, 3);
+    assertThat(listAlarms())
+        .containsExactly("500=1.0", "500=0.0", "501=1.0", "500=1.0?", "500=0.0?", "501=1.0?");
   }
 
   @Test
@@ -71,7 +70,7 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
     startActiveGateway();
     outstation.sendEvents(createAsdu(1, 3, 500, "01"));
     waitUntil(outstation::isAcknowledged);
-    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "501=1.0", "500=1.0");
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "501=1.0", "500=1.0?");
   }
 
   @Test
@@ -121,7 +120,18 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("756=1.0", "999=1.0");
   }
 
-  private void sendAlarms(int typeId) throws IOException {
+  private void killBeforeAcknowledgement(int typeId, int committedCount) throws Exception {
+    GatewayProcess first = startActiveGateway();
+    first.failingUpdates = update -> group.getAlarms().size() == committedCount;
+    outstation.discardInput();
+    sendAlarms(typeId);
+    waitUntil(() -> group.getAlarms().size() == committedCount);
+    first.killProcess();
+    group.advanceTime(45_000_000);
+    startActiveGateway();
+  }
+
+  private void sendAlarms(int typeId) {
     String timeTag = Map.of(1, "", 2, "e8031e", 30, "e8031e0a06011b").get(typeId);
     outstation.sendEvents(
         "%02x0303000100f4010001%2$sf4010000%2$sf5010001%2$s".formatted(typeId, timeTag));

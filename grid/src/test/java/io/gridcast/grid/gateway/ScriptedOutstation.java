@@ -9,6 +9,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,36 +20,65 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * An outstation on loopback that sends arbitrary ASDUs, which j60870 cannot, and sends its
  * unacknowledged events again on each connection. ASDUs are hexadecimal; the common address is 1.
+ * Responses overtake the events that wait for its window.
  */
 final class ScriptedOutstation implements AutoCloseable {
   static final int CONFIRMATION = 7;
   static final int NEGATIVE_CONFIRMATION = 0x47;
 
-  final List<String> commands = new CopyOnWriteArrayList<>();
+  static final int TERMINATION = 10;
+
+  final List<String> commands;
+  final List<String> acknowledgedEvents = new CopyOnWriteArrayList<>();
+  final AtomicInteger acceptedCount = new AtomicInteger();
+  final AtomicInteger discardedTestFrameCount = new AtomicInteger();
+  final AtomicInteger testConfirmationCount = new AtomicInteger();
   final AtomicInteger connectionCount = new AtomicInteger();
   final AtomicInteger interrogationCount = new AtomicInteger();
   volatile List<String> interrogatedAsdus = List.of();
+  volatile Supplier<List<String>> interrogationResponder = () -> interrogatedAsdus;
   volatile int refusedInterrogationCount;
+  volatile int sendWindow = Integer.MAX_VALUE;
+  volatile boolean buffersEvents = true;
+  volatile boolean acceptsOneConnection;
   volatile Function<String, List<String>> responder =
       command -> List.of(replaceCause(command, CONFIRMATION));
 
   private final ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
 
   // Guarded by this.
-  private final Deque<String> unacknowledgedEvents = new ArrayDeque<>();
+  private final List<String> unacknowledgedEvents = new ArrayList<>();
+  private Session lastSession;
   private Session activeSession;
 
   ScriptedOutstation() throws IOException {
+    this(new CopyOnWriteArrayList<>());
+  }
+
+  /** Outstations that share {@code commands} are one device with an event queue for each port. */
+  ScriptedOutstation(List<String> commands) throws IOException {
+    this.commands = commands;
     new Thread(this::acceptConnections, "scripted-outstation").start();
   }
 
   static String createAsdu(int typeId, int cause, int address, String content) {
     return "%02x01%02x000100%02x%02x00%s"
         .formatted(typeId, cause, address & 0xff, address >> 8, content);
+  }
+
+  /** Returns a 56-bit time tag that is {@code offsetMillis} into the year 2026. */
+  static String createTimeTag(long offsetMillis) {
+    ZonedDateTime time =
+        Instant.parse("2026-01-01T00:00:00Z").plusMillis(offsetMillis).atZone(ZoneOffset.UTC);
+    int millis = (int) (offsetMillis % 60_000);
+    return "%02x%02x%02x%02x%02x011a"
+        .formatted(
+            millis & 0xff, millis >> 8, time.getMinute(), time.getHour(), time.getDayOfMonth());
   }
 
   static String replaceOctet(String asdu, int index, int value) {
@@ -61,14 +93,26 @@ final class ScriptedOutstation implements AutoCloseable {
     return server.getLocalPort();
   }
 
-  synchronized void sendEvents(String... asdus) throws IOException {
-    for (String asdu : asdus) {
-      unacknowledgedEvents.add(asdu);
+  synchronized void sendEvents(String... asdus) {
+    unacknowledgedEvents.addAll(List.of(asdus));
+    try {
       if (activeSession != null) {
-        activeSession.sendEvent(asdu);
+        activeSession.sendPendingFrames();
         activeSession.output.flush();
       }
+    } catch (IOException e) {
+      // The gateway has reset the connection, and the next one gets the events.
     }
+  }
+
+  /** Sends a test frame on the newest connection, also before its data transfer. */
+  synchronized void sendTestFrame() throws IOException {
+    lastSession.writeFrame(0x43, 0, "");
+    lastSession.output.flush();
+  }
+
+  synchronized boolean isConnected() {
+    return activeSession != null;
   }
 
   synchronized boolean isAcknowledged() {
@@ -96,17 +140,29 @@ final class ScriptedOutstation implements AutoCloseable {
   private void acceptConnections() {
     try {
       while (true) {
-        new Thread(new Session(server.accept())::readFrames, "scripted-session").start();
+        acceptConnection(server.accept());
       }
     } catch (IOException e) {
       // The server socket was closed.
     }
   }
 
+  private synchronized void acceptConnection(Socket socket) throws IOException {
+    if (acceptsOneConnection && activeSession != null) {
+      socket.close();
+    } else {
+      lastSession = new Session(socket);
+      new Thread(lastSession::readFrames, "scripted-session").start();
+    }
+    acceptedCount.incrementAndGet();
+  }
+
   private final class Session {
     private final Socket socket;
     private final Deque<Integer> eventFrameNumbers = new ArrayDeque<>();
     private final OutputStream output;
+    private final Deque<String> responses = new ArrayDeque<>();
+    private int acknowledgedCount;
     private int sentCount;
     private int receivedCount;
     private boolean discarding;
@@ -135,9 +191,17 @@ final class ScriptedOutstation implements AutoCloseable {
       }
     }
 
-    void sendEvent(String asdu) throws IOException {
-      eventFrameNumbers.add(sentCount);
-      sendAsdu(asdu);
+    void sendPendingFrames() throws IOException {
+      while (sentCount - acknowledgedCount < sendWindow) {
+        if (!responses.isEmpty()) {
+          sendAsdu(responses.remove());
+        } else if (eventFrameNumbers.size() < unacknowledgedEvents.size()) {
+          eventFrameNumbers.add(sentCount);
+          sendAsdu(unacknowledgedEvents.get(eventFrameNumbers.size() - 1));
+        } else {
+          return;
+        }
+      }
     }
 
     private void handleFrame(byte[] frame) throws IOException {
@@ -146,25 +210,27 @@ final class ScriptedOutstation implements AutoCloseable {
         commands.add(asdu);
       }
       if (discarding) {
+        discardedTestFrameCount.addAndGet(frame[0] == 0x43 ? 1 : 0);
         return;
       }
       if (frame[0] == 0x07) {
         startDataTransfer();
       } else if (frame[0] == 0x43) {
         writeFrame(0x83, 0, "");
+      } else if (frame[0] == (byte) 0x83) {
+        testConfirmationCount.incrementAndGet();
       } else if (equals(activeSession)) {
-        int acknowledgedCount = ((frame[2] & 0xff) | (frame[3] & 0xff) << 8) >> 1;
+        acknowledgedCount = ((frame[2] & 0xff) | (frame[3] & 0xff) << 8) >> 1;
         while (!eventFrameNumbers.isEmpty() && eventFrameNumbers.element() < acknowledgedCount) {
           eventFrameNumbers.remove();
-          unacknowledgedEvents.remove();
+          acknowledgedEvents.add(unacknowledgedEvents.remove(0));
         }
         if (!asdu.isEmpty()) {
           receivedCount++;
-          for (String response :
-              asdu.startsWith("64") ? answerInterrogation(asdu) : responder.apply(asdu)) {
-            sendAsdu(response);
-          }
+          responses.addAll(
+              asdu.startsWith("64") ? answerInterrogation(asdu) : responder.apply(asdu));
         }
+        sendPendingFrames();
       }
     }
 
@@ -172,19 +238,20 @@ final class ScriptedOutstation implements AutoCloseable {
       activeSession = this;
       connectionCount.incrementAndGet();
       writeFrame(0x0b, 0, "");
-      for (String event : unacknowledgedEvents) {
-        sendEvent(event);
+      if (!buffersEvents) {
+        unacknowledgedEvents.clear();
       }
+      sendPendingFrames();
     }
 
     private List<String> answerInterrogation(String request) {
       if (interrogationCount.incrementAndGet() <= refusedInterrogationCount) {
         return List.of(replaceCause(request, NEGATIVE_CONFIRMATION));
       }
-      List<String> responses = new ArrayList<>(interrogatedAsdus);
-      responses.add(0, replaceCause(request, CONFIRMATION));
-      responses.add(replaceCause(request, 10));
-      return responses;
+      List<String> asdus = new ArrayList<>(interrogationResponder.get());
+      asdus.add(0, replaceCause(request, CONFIRMATION));
+      asdus.add(replaceCause(request, TERMINATION));
+      return asdus;
     }
 
     private void sendAsdu(String asdu) throws IOException {

@@ -52,6 +52,12 @@ class InterrogationScheduleTest {
     assertThat(listSendSeconds(200, outstation)).containsExactly(0, 2, 6, 14, 30, 62, 126);
   }
 
+  @Test
+  void backlogPostponesFirstInterrogationForBoundedTimeButNoRetry() {
+    schedule.recordBacklog(TimeUnit.SECONDS.toNanos(100));
+    assertThat(listSendSeconds(80, nowNanos -> {})).containsExactly(10, 40, 70);
+  }
+
   private List<Integer> listSendSeconds(int endSecond, LongConsumer outstation) {
     List<Integer> sendSeconds = new ArrayList<>();
     for (int second = 0; second < endSecond; second++) {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +20,28 @@ class MonitorTypeTest {
   void summerTimeBitSelectsOccurrenceOfRepeatedHour() throws IOException {
     assertThat(decodeSourceTime("00001e82190a1a")).isEqualTo("2026-10-25T00:30:00Z");
     assertThat(decodeSourceTime("00001e02190a1a")).isEqualTo("2026-10-25T01:30:00Z");
+  }
+
+  @Test
+  void summerTimeBitOverridesRulesOfZone() throws IOException {
+    assertThat(decodeSourceTime("00001e031d031a")).isEqualTo("2026-03-29T02:30:00Z");
+    assertThat(decodeSourceTime("00001e83190a1a")).isEqualTo("2026-10-25T01:30:00Z");
+    assertThat(decodeSourceTime("00001e821d031a"))
+        .as("in the gap")
+        .isEqualTo("2026-03-29T00:30:00Z");
+  }
+
+  /** One of the two zones has summer time at any date. */
+  @Test
+  void presentTimeWithoutSummerTimeBitFollowsRulesOfZone() {
+    Instant instant = Instant.now().truncatedTo(ChronoUnit.MILLIS);
+    for (ZoneId zone : new ZoneId[] {ZONE, ZoneId.of("Australia/Sydney")}) {
+      ByteBuffer tag = ByteBuffer.allocate(TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      TimeTag.writeTime(tag, instant, zone);
+      tag.put(3, (byte) (tag.get(3) & 0x7f)).flip();
+      Instant expected = instant.atZone(zone).withLaterOffsetAtOverlap().toInstant();
+      assertThat(TimeTag.readMicros(tag, zone)).isEqualTo(expected.toEpochMilli() * 1000);
+    }
   }
 
   @Test

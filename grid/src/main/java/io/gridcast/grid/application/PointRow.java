@@ -1,0 +1,41 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Encoder;
+
+/**
+ * A stored point. Trailing fields that are 0 are omitted.
+ *
+ * @param leaseId the lease of the gateway that published it, or 0 for any other publisher
+ * @param inferredAlarmMicros when this value raised an alarm that no report has followed, or 0
+ */
+record PointRow(PointState state, long leaseId, long inferredAlarmMicros) {
+  static PointRow decode(byte[] bytes) {
+    Decoder decoder = new Decoder(bytes);
+    return new PointRow(
+        PointState.readFrom(decoder),
+        decoder.getRemaining() > 0 ? decoder.getCounter() : 0,
+        decoder.getRemaining() > 0 ? decoder.getCounter() : 0);
+  }
+
+  byte[] encode() {
+    if (leaseId == 0) {
+      return state.encode();
+    }
+    Encoder encoder = new Encoder(47).put(state).putLong(leaseId);
+    return (inferredAlarmMicros == 0 ? encoder : encoder.putLong(inferredAlarmMicros)).toBytes();
+  }
+
+  /** Returns whether {@code update} differs at most in its source time and {@code NOT_TOPICAL}. */
+  boolean hasReading(PointUpdate update) {
+    return state.value() == update.value()
+        && state.type() == update.type()
+        && state
+            .quality()
+            .withFlag(Quality.Flag.NOT_TOPICAL)
+            .equals(update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
+  }
+}

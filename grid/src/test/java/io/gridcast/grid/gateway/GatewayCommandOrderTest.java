@@ -1,0 +1,133 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.iec104.LinkLayer;
+import io.gridcast.grid.iec104.LinkParameters;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.api.BootClock;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command is written only under an exclusive lease, and an execute only after its own select. */
+class GatewayCommandOrderTest extends ScriptedGatewayFixture {
+  private static final long PROBE_TIMEOUT_MILLIS = 3_000;
+
+  @Test
+  void replacedGatewayDoesNotWriteItsGrant() throws Exception {
+    GatewayProcess active = startActiveGateway();
+    long first = issueCommandWithDelayedGrant(active);
+    new GatewayProcess(outstation.getPort());
+    waitUntil(() -> readLease().remainingMicros() <= PROBE_TIMEOUT_MILLIS * 1000);
+    Thread.sleep(PROBE_TIMEOUT_MILLIS);
+    group.advanceTime(PROBE_TIMEOUT_MILLIS * 1000);
+    assertThat(awaitStatus(first)).isEqualTo(Status.UNKNOWN);
+    assertThat(awaitStatus(issueCommand(2, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+
+    active.uplink.isCut = false;
+    waitUntil(() -> countLogLines("earlier result") > 0 || outstation.commands.size() > 1);
+    assertThat(outstation.commands).containsExactly(createAsdu(45, 6, 2, "01"));
+  }
+
+  @Test
+  void writesLateGrantAfterRenewal() throws Exception {
+    GatewayProcess active = startActiveGateway();
+    long number = issueCommandWithDelayedGrant(active);
+    Thread.sleep(PROBE_TIMEOUT_MILLIS);
+    active.uplink.isCut = false;
+    assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void resetsConnectionWithUndeliveredCommandWhenExclusionEnds() throws Exception {
+    confirmationTimeout = Duration.ofMinutes(10);
+    GatewayProcess active = startActiveGateway();
+    outstation.discardInput();
+    issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> !outstation.commands.isEmpty());
+    active.uplink.isCut = true;
+    waitUntilLogged("UNKNOWN");
+    assertThat(logLines).anyMatch(line -> line.contains("while the lease was exclusive"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void doesNotOperateAfterItsSelectExpiredUnsent(int earlierValue) throws Exception {
+    GatewayProcess active = startActiveGateway();
+    Command earlier =
+        new Command(3, PointId.ofNumber(7), Action.SELECT, Command.Type.SINGLE, earlierValue);
+    assertThat(awaitStatus(issueCommand(earlier.withLifetime(600_000))))
+        .isEqualTo(Status.SUCCEEDED);
+    active.uplink.isCut = true;
+    Command select = new Command(3, PointId.ofNumber(7), Action.SELECT, Command.Type.SINGLE, 1);
+    long selectNumber = issueCommand(select.withLifetime(1_000));
+    long operateNumber = issueCommand(7, Action.OPERATE);
+    group.advanceTime(1_000_000);
+    active.uplink.isCut = false;
+
+    assertThat(awaitStatus(selectNumber)).isEqualTo(Status.EXPIRED);
+    assertThat(awaitStatus(operateNumber)).isEqualTo(Status.FAILED);
+    assertThat(outstation.commands).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure("b5-execute-after-expiry")
+  void doesNotWriteCommandThatExpiresWhileProcessIsSuspended() throws Exception {
+    Command command =
+        new Command(3, PointId.ofNumber(7), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
+    GroupCalls calls = new GroupCalls(createIdlePort(), logLines::add);
+    GatewaySettings settings = createSettings(outstation.getPort());
+    settings.encoder().encodeCommand(command, Instant.EPOCH); // Loads the classes.
+    AtomicLong expiryNanos = new AtomicLong(Long.MIN_VALUE);
+    List<Boolean> isWrittenInTime = new ArrayList<>();
+    LinkLayer link =
+        new LinkLayer(
+            LinkParameters.DEFAULT,
+            frame -> {
+              while (BootClock.getNanos() < expiryNanos.get()) {
+                LockSupport.parkNanos(1_000_000);
+              }
+              isWrittenInTime.add(expiryNanos.get() == Long.MIN_VALUE);
+            });
+    link.startDataTransfer(0);
+    link.receiveAsdu(ByteBuffer.wrap(HexFormat.of().parseHex("68040b000000")), 0);
+
+    LeaseHolder lease = LeaseHolder.acquireLease(calls);
+    expiryNanos.set(BootClock.getNanos() + TimeUnit.SECONDS.toNanos(2));
+    new CommandExchange(new GridEvent.CommandIssued(1, 0, 1, command), expiryNanos.get(), settings)
+        .advanceTime(link, lease);
+    assertThat(isWrittenInTime).containsOnly(true);
+  }
+
+  /** Cuts the link between the claim and its grant. */
+  private long issueCommandWithDelayedGrant(GatewayProcess process) throws InterruptedException {
+    process.failingUpdates =
+        update -> {
+          if (update instanceof CommandClaim) {
+            process.uplink.isCut = true;
+          }
+          return false;
+        };
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> group.getGroupStream().stream().anyMatch(CommandClaim.class::isInstance));
+    return number;
+  }
+}

@@ -1,0 +1,307 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createTimeTag;
+import static io.gridcast.grid.gateway.ScriptedOutstation.replaceCause;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Two gateways serve each kind of outstation under seeded faults. Threads and time are real, so a
+ * seed fixes the faults and the workload, but not their interleaving. {@code -Dgateway.seed=N} and
+ * {@code -Dgateway.steps=N} select other runs.
+ */
+class GatewayModelTest {
+  private static final long SEED = Long.getLong("gateway.seed", 104);
+  private static final int STEP_COUNT = Integer.getInteger("gateway.steps", 500);
+  private static final long STEP_MILLIS = 25;
+
+  /** Each of its alarms has the next number. */
+  private static final int COUNTER = 500;
+
+  private static final int ALARM_SWITCH = 501;
+  private static final int PLAIN_SWITCH = 7;
+
+  private enum EventQueue {
+    NONE,
+    SHARED,
+    PER_CONNECTION
+  }
+
+  @Test
+  @Timeout(600)
+  void keepsAlarmsCommandsAndValuesUnderFaults() throws Exception {
+    System.out.println("seed=" + SEED);
+    List<Callable<Void>> runs = new ArrayList<>();
+    for (EventQueue queue : EventQueue.values()) {
+      for (boolean hasTimeTags : new boolean[] {false, true}) {
+        runs.add(new ModelRun(queue, hasTimeTags, SEED * 6 + runs.size()));
+      }
+    }
+    ExecutorService executor = Executors.newFixedThreadPool(runs.size());
+    try {
+      for (Future<Void> run : executor.invokeAll(runs)) {
+        run.get();
+      }
+    } finally {
+      executor.shutdownNow();
+    }
+  }
+
+  private static final class ModelRun extends ScriptedGatewayFixture implements Callable<Void> {
+    private final EventQueue queue;
+    private final boolean hasTimeTags;
+    private final Random random;
+    private final String label;
+    private final Map<Integer, Integer> image =
+        new ConcurrentHashMap<>(Map.of(COUNTER, 0, ALARM_SWITCH, 0, PLAIN_SWITCH, 0));
+    private final List<ScriptedOutstation> ports = new ArrayList<>();
+    private final GatewayProcess[] gateways = new GatewayProcess[2];
+    private final int[] repairSteps = new int[2];
+    private int commandCount;
+    private long eventCount;
+    private long advancedAtNanos = System.nanoTime();
+
+    ModelRun(EventQueue queue, boolean hasTimeTags, long seed) {
+      this.queue = queue;
+      this.hasTimeTags = hasTimeTags;
+      random = new Random(seed);
+      label = "seed=" + SEED + ", queue=" + queue + ", hasTimeTags=" + hasTimeTags;
+    }
+
+    @Override
+    public Void call() throws Exception {
+      startOutstation();
+      ports.add(outstation);
+      if (queue == EventQueue.PER_CONNECTION) {
+        ports.add(new ScriptedOutstation(outstation.commands));
+      }
+      try {
+        ports.forEach(this::configurePort);
+        startGateway(0);
+        startGateway(1);
+        waitUntilSettled();
+        for (int step = 0; step < STEP_COUNT; step++) {
+          runStep(step);
+          Thread.sleep(STEP_MILLIS);
+        }
+        repairGateway(0);
+        repairGateway(1);
+        waitUntilSettled();
+        issueNextCommand();
+        changePoint(COUNTER);
+        waitUntilSettled();
+        checkAlarms();
+        checkCommands();
+      } finally {
+        stopAll();
+        ports.get(ports.size() - 1).close();
+      }
+      return null;
+    }
+
+    private void configurePort(ScriptedOutstation port) {
+      port.sendWindow = 12;
+      port.buffersEvents = queue != EventQueue.NONE;
+      port.interrogationResponder =
+          () ->
+              image.keySet().stream()
+                  .map(address -> createAsdu(7, 20, address, encodeValue(address)))
+                  .toList();
+      port.responder =
+          command ->
+              List.of(
+                  replaceCause(
+                      command,
+                      isAccepted(decodeAddress(command))
+                          ? ScriptedOutstation.CONFIRMATION
+                          : ScriptedOutstation.NEGATIVE_CONFIRMATION));
+    }
+
+    private void startGateway(int index) {
+      gateways[index] =
+          new GatewayProcess(
+              ports.get(index % ports.size()).getPort(),
+              process -> process.uplink.timeoutMillis = 4_000);
+    }
+
+    private void runStep(int step) throws IOException {
+      advanceAgreedTime();
+      changePoint(List.of(COUNTER, COUNTER, ALARM_SWITCH, PLAIN_SWITCH).get(random.nextInt(4)));
+      if (random.nextInt(8) == 0) {
+        issueNextCommand();
+      }
+      for (int index = 0; index < gateways.length; index++) {
+        if (step == repairSteps[index]) {
+          repairGateway(index);
+        }
+      }
+      int index = random.nextInt(2);
+      if (random.nextInt(20) == 0 && step >= repairSteps[index]) {
+        repairSteps[index] = step + 1 + injectFault(index);
+      }
+    }
+
+    /** Returns the fault's duration in steps. */
+    private int injectFault(int index) throws IOException {
+      GatewayProcess process = gateways[index];
+      Random faults = new Random(random.nextLong());
+      switch (random.nextInt(8)) {
+        case 0 -> {
+          process.killProcess();
+          startGateway(index);
+        }
+        case 1 -> {
+          process.uplink.isCut = true;
+          return random.nextInt(240);
+        }
+        case 2 -> process.uplink.delayMillis = 20L + random.nextInt(200);
+        case 3 -> process.refusedUpdates = update -> faults.nextInt(5) == 0;
+        case 4 -> process.failingUpdates = update -> faults.nextInt(20) == 0;
+        case 5 -> process.unansweredUpdates = update -> faults.nextInt(20) == 0;
+        case 6 -> ports.get(index % ports.size()).closeConnection();
+        default -> {
+          process.gateway.close();
+          startGateway(index);
+        }
+      }
+      return random.nextInt(40);
+    }
+
+    private void repairGateway(int index) {
+      GatewayProcess process = gateways[index];
+      process.uplink.isCut = false;
+      process.uplink.delayMillis = 0;
+      process.refusedUpdates = update -> false;
+      process.failingUpdates = update -> false;
+      process.unansweredUpdates = update -> false;
+    }
+
+    private void changePoint(int address) {
+      synchronized (ports.get(0)) {
+        synchronized (ports.get(ports.size() - 1)) {
+          image.compute(address, (unused, value) -> address == COUNTER ? value + 1 : 1 - value);
+          String timeTag = hasTimeTags ? createTimeTag(++eventCount) : "";
+          String event =
+              createAsdu(hasTimeTags ? 33 : 7, 3, address, encodeValue(address) + timeTag);
+          ports.forEach(port -> port.sendEvents(event));
+        }
+      }
+    }
+
+    /** A command's address is its number. */
+    private void issueNextCommand() {
+      advanceAgreedTime();
+      PointId point = PointId.ofNumber(++commandCount);
+      issueCommand(new Command(3, point, Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
+    }
+
+    private void waitUntilSettled() throws InterruptedException {
+      assertWithinTimeout(
+          label
+              + ": each point is good and equal to the outstation's, and each command has a result",
+          () -> {
+            advanceAgreedTime();
+            return ports.stream().anyMatch(port -> port.isConnected() && port.isAcknowledged())
+                && image.entrySet().stream()
+                    .allMatch(point -> hasGoodValue(point.getKey(), point.getValue()))
+                && IntStream.rangeClosed(1, commandCount)
+                    .allMatch(number -> findResult(number) != null);
+          });
+    }
+
+    private void checkAlarms() {
+      List<GridEvent.Alarm> alarms =
+          group.getAlarms().stream().map(GridEvent.Alarm.class::cast).toList();
+      for (ScriptedOutstation port : ports) {
+        assertThat(listValues(alarms, COUNTER))
+            .as(label)
+            .containsAll(listAcknowledgedValues(port, COUNTER));
+        // Without a queue and time tags, an equal new change can be taken for a replay.
+        if (hasTimeTags || queue != EventQueue.NONE) {
+          assertThat(listValues(alarms, ALARM_SWITCH))
+              .as(label)
+              .hasSizeGreaterThanOrEqualTo(listAcknowledgedValues(port, ALARM_SWITCH).size());
+        }
+      }
+      assertThat(listValues(alarms, COUNTER)).as(label).contains(image.get(COUNTER));
+      assertThat(alarms)
+          .as(label + ": the time tags of alarms that are not flagged")
+          .filteredOn(alarm -> !alarm.possibleRepeat() && alarm.update().sourceTimeMicros() != 0)
+          .map(alarm -> alarm.update().sourceTimeMicros())
+          .doesNotHaveDuplicates();
+    }
+
+    private void checkCommands() {
+      List<Integer> received = outstation.commands.stream().map(ModelRun::decodeAddress).toList();
+      assertThat(received).as(label).isNotEmpty().isSorted().doesNotHaveDuplicates();
+      for (int number = 1; number <= commandCount; number++) {
+        Status status = findResult(number).status();
+        if (status != Status.UNKNOWN) {
+          assertThat(status == Status.SUCCEEDED)
+              .as("%s: command=%d, status=%s", label, number, status)
+              .isEqualTo(received.contains(number) && isAccepted(number));
+        }
+      }
+      System.out.printf(
+          "%s: alarmCount=%d, commandCount=%d, receivedCount=%d, connectionCount=%d%n",
+          label,
+          group.getAlarms().size(),
+          commandCount,
+          received.size(),
+          countLogLines("connected to"));
+    }
+
+    /** The lease's exclusion needs an agreed time that never runs ahead of the real one. */
+    private void advanceAgreedTime() {
+      long elapsedMicros = (System.nanoTime() - advancedAtNanos) / 1000;
+      advancedAtNanos += elapsedMicros * 1000;
+      group.advanceTime(Math.min(elapsedMicros, 4 * STEP_MILLIS * 1000));
+    }
+
+    private String encodeValue(int address) {
+      return "%08x00".formatted(Integer.reverseBytes(image.get(address)));
+    }
+
+    private static List<Integer> listValues(List<GridEvent.Alarm> alarms, int address) {
+      return alarms.stream()
+          .filter(alarm -> alarm.update().point().number() == address)
+          .map(alarm -> (int) alarm.update().value())
+          .toList();
+    }
+
+    private static List<Integer> listAcknowledgedValues(ScriptedOutstation port, int address) {
+      return port.acknowledgedEvents.stream()
+          .filter(event -> decodeAddress(event) == address)
+          .map(event -> Integer.reverseBytes(HexFormat.fromHexDigits(event, 18, 26)))
+          .toList();
+    }
+
+    private static int decodeAddress(String asdu) {
+      return Short.reverseBytes((short) HexFormat.fromHexDigits(asdu, 12, 16));
+    }
+
+    private static boolean isAccepted(int commandNumber) {
+      return commandNumber % 5 != 0;
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createTimeTag;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import io.gridcast.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change raises one alarm or a flagged repeat, and an old value never stays as a good one. */
+class GatewayReplayTest extends ScriptedGatewayFixture {
+  private static final String[] PULSE = {createAsdu(1, 3, 500, "01"), createAsdu(1, 3, 500, "00")};
+
+  @Test
+  void raisesNewPulseThatEqualsUnverifiedOne() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    first.failingUpdates = GatewayLeaseUpdate.class::isInstance;
+    outstation.sendEvents(PULSE);
+    waitUntil(outstation::isAcknowledged);
+    first.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    outstation.closeConnection();
+    outstation.sendEvents(PULSE);
+
+    startActiveGateway();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
+  @Test
+  void dropsReplayThatFollowsLongInterrogation() throws Exception {
+    GatewayProcess process = commitPulseWithoutAcknowledgement();
+    waitUntil(() -> outstation.connectionCount.get() == 2);
+    process.pointResultGate = new CompletableFuture<>();
+    sendPoints(1200);
+    Thread.sleep(TimeUnit.NANOSECONDS.toMillis(ReplayFilter.TIMEOUT_NANOS) + 500);
+    outstation.sendEvents(PULSE);
+    process.pointResultGate.complete(null);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0");
+  }
+
+  @Test
+  void updateInFlightDoesNotExtendWaitForReplay() throws Exception {
+    GatewayProcess process = commitPulseWithoutAcknowledgement();
+    waitUntil(() -> outstation.connectionCount.get() == 2);
+    waitUntilPublished();
+    process.pointResultGate = new CompletableFuture<>();
+    outstation.sendEvents(createAsdu(1, 1, 8, "00"));
+    Thread.sleep(TimeUnit.NANOSECONDS.toMillis(ReplayFilter.TIMEOUT_NANOS) + 500);
+    outstation.sendEvents(PULSE);
+    process.pointResultGate.complete(null);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
+  /** The frames are those of an outstation that buffers events and replays the first pulse. */
+  @Test
+  @ExpectedFailure("b2-new-alarm-taken-for-replay")
+  void raisesEqualNewPulseOfOutstationThatDiscardedUnacknowledgedOne() throws Exception {
+    commitPulseWithoutAcknowledgement();
+    waitUntil(() -> outstation.connectionCount.get() == 2);
+    outstation.sendEvents(PULSE);
+    waitUntilPublished();
+    assertThat(listAlarms()).hasSize(4);
+  }
+
+  @Test
+  void raisesLaterReportWithUnchangedTimeTag() throws Exception {
+    reportChangesWithOneTimeTag();
+    reconnectGateway();
+    Thread.sleep(TimeUnit.NANOSECONDS.toMillis(ReplayFilter.TIMEOUT_NANOS) + 500);
+    reportPosition(1, 0);
+    assertWithinTimeout(
+        "the third change is stored", () -> hasGoodValue(500, 1) && listAlarms().size() == 3);
+  }
+
+  @Test
+  void interrogatesAfterDroppedReportThatDiffersFromStoredValue() throws Exception {
+    reportChangesWithOneTimeTag();
+    reconnectGateway();
+    reportPosition(1, 0);
+    assertWithinTimeout(
+        "the third change is stored", () -> hasGoodValue(500, 1) && listAlarms().size() == 3);
+  }
+
+  @Test
+  void inferredAlarmOfDriftDoesNotSuppressReportOfOtherValue() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(11, 20, 500, "3c0000"));
+    startActiveGateway();
+    outstation.interrogatedAsdus = List.of(createAsdu(11, 20, 500, "3d0000"));
+    reconnectGateway();
+    outstation.sendEvents(createAsdu(11, 1, 500, "8c0000"), createAsdu(11, 3, 500, "8c0000"));
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=61.0", "500=140.0");
+  }
+
+  @Test
+  void inferredAlarmSuppressesItsReportAfterRestart() throws Exception {
+    setPosition(0);
+    startActiveGateway().gateway.close();
+    setPosition(1);
+    startActiveGateway().gateway.close();
+    reportPosition(1, 0);
+    startActiveGateway();
+    assertThat(listAlarms()).containsExactly("500=1.0");
+  }
+
+  @Test
+  void interrogationDoesNotOvertakeBufferedEvents() throws Exception {
+    outstation.sendWindow = 12;
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
+    startActiveGateway().gateway.close();
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "01"));
+    IntStream.range(0, 30).forEach(index -> outstation.sendEvents(createAsdu(1, 3, 7, "01")));
+    outstation.sendEvents(
+        createAsdu(31, 3, 500, "00" + createTimeTag(0)),
+        createAsdu(31, 3, 500, "01" + createTimeTag(60)));
+    startActiveGateway();
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0");
+  }
+
+  @Test
+  void replayedScanRaisesNoAlarm() throws Exception {
+    setPosition(0);
+    startActiveGateway();
+    outstation.discardInput();
+    outstation.sendEvents(createAsdu(1, 2, 500, "00"));
+    reportPosition(1, 0);
+    waitUntilPublished();
+    reconnectGateway();
+    assertThat(listAlarms()).containsExactly("500=1.0");
+  }
+
+  @Test
+  void doubleTransmissionRaisesOneAlarmForEachChange() throws Exception {
+    startActiveGateway();
+    outstation.sendEvents(PULSE);
+    reportPosition(1, 0);
+    reportPosition(0, 100);
+    reportPosition(1, 200);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0");
+  }
+
+  @Test
+  void lateReplayOfInferredAlarmIsNotRaisedOrStored() throws Exception {
+    setPosition(1);
+    startActiveGateway();
+    setPosition(0);
+    reconnectGateway();
+    reportPosition(1, 4_000);
+    outstation.sendEvents(createAsdu(30, 3, 500, "00" + createTimeTag(0)));
+    waitUntilPublished();
+
+    assertThat(readPoint("500").value()).isEqualTo(1);
+    assertWithinTimeout("the position is good", () -> hasGoodValue(500, 1));
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 500})
+  void reportWithOlderTimeTagIsNotStoredAsGood(int address) throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, address, "01"));
+    startActiveGateway();
+    outstation.sendEvents(
+        createAsdu(30, 3, address, "01" + createTimeTag(4_000)),
+        createAsdu(30, 3, address, "00" + createTimeTag(0)));
+    waitUntilPublished();
+
+    assertThat(group.getGroupStream())
+        .noneMatch(
+            update ->
+                update instanceof PointUpdate point
+                    && point.value() == 0
+                    && point.quality().equals(Quality.GOOD));
+    assertWithinTimeout("the position is interrogated", () -> hasGoodValue(address, 1));
+  }
+
+  @Test
+  void interrogatesAfterPossibleLateReplayWithoutTimeTag() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 7, "01"));
+    startActiveGateway().killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 7, "00"));
+    waitUntilPublished();
+    assertWithinTimeout("the position is interrogated", () -> hasGoodValue(7, 1));
+  }
+
+  @Test
+  void oldEventOfSecondQueueDoesNotOutlastRecognizedNewerOne() throws Exception {
+    List<String> events = new ArrayList<>(List.of(createAsdu(30, 3, 500, "00" + createTimeTag(0))));
+    IntStream.range(1, 1100)
+        .forEach(index -> events.add(createAsdu(30, 3, 501, "01" + createTimeTag(index))));
+    events.add(createAsdu(30, 3, 500, "01" + createTimeTag(1100)));
+    setPosition(1);
+    GatewayProcess first = startActiveGateway();
+    outstation.sendEvents(events.toArray(String[]::new));
+    waitUntilPublished();
+    first.gateway.close();
+
+    startActiveGateway();
+    outstation.sendEvents(events.toArray(String[]::new));
+    waitUntilPublished();
+    assertThat(hasGoodValue(500, 0)).isFalse();
+    assertWithinTimeout("the position is interrogated", () -> hasGoodValue(500, 1));
+  }
+
+  /**
+   * The outstation does not replay the pulse. It closes the connection, with a test frame
+   * unanswered.
+   */
+  private GatewayProcess commitPulseWithoutAcknowledgement() throws Exception {
+    outstation.buffersEvents = false;
+    GatewayProcess process = startActiveGateway();
+    waitUntil(outstation::isAcknowledged);
+    outstation.discardInput();
+    outstation.sendEvents(PULSE);
+    waitUntil(() -> listAlarms().size() == 2 && outstation.discardedTestFrameCount.get() > 0);
+    Thread.sleep(250);
+    outstation.closeConnection();
+    return process;
+  }
+
+  private void reportChangesWithOneTimeTag() throws Exception {
+    setPosition(0);
+    GatewayProcess process = startActiveGateway();
+    reportPosition(1, 0);
+    reportPosition(0, 0);
+    waitUntil(outstation::isAcknowledged);
+    process.gateway.close();
+    startActiveGateway();
+  }
+
+  private void setPosition(int value) {
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 500, "0" + value));
+  }
+
+  private void reportPosition(int value, long timeMillis) {
+    setPosition(value);
+    outstation.sendEvents(createAsdu(30, 3, 500, "0" + value + createTimeTag(timeMillis)));
+  }
+}

@@ -1,0 +1,172 @@
+package io.gridcast.grid.gateway;
+
+import static io.gridcast.grid.gateway.GatewayFixture.SUBSTATION;
+import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
+import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No work on all points, and no silent peer, delays the link or the lease. */
+class GatewayTakeoverTest extends ScriptedGatewayFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesLeaseBeforeInvalidatingPoints(boolean isStopped) throws Exception {
+    GatewayProcess process = startActiveGateway();
+    sendPoints(1000);
+    waitUntilPublished();
+    long leaseId = readLease().leaseId();
+    process.pointResultGate = new CompletableFuture<>();
+    if (isStopped) {
+      process.gateway.close();
+    } else {
+      outstation.closeConnection();
+    }
+    assertWithinTimeout("the lease is released", () -> readLease().leaseId() != leaseId);
+  }
+
+  @Test
+  void stopPublishesAllPointsAsNotTopical() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    sendPoints(300);
+    waitUntilPublished();
+    process.gateway.close();
+    assertThat(IntStream.range(1000, 1300)).allMatch(this::isInvalidatedInStream);
+  }
+
+  @Test
+  void stopReleasesLeaseWithSilentOutstation() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    outstation.discardInput();
+    outstation.sendEvents(createAsdu(1, 3, 500, "01"));
+    waitUntilPublished();
+    process.uplink.delayMillis = 10;
+    process.gateway.close();
+    assertThat(readLease().leaseId()).isZero();
+  }
+
+  @Test
+  void stopReleasesLeaseWhileStateLoads() throws Exception {
+    startLoadingGateway().gateway.close();
+    assertThat(readLease().leaseId()).isZero();
+  }
+
+  @Test
+  void stopDoesNotWaitForThreadThatIgnoresInterrupt() throws Exception {
+    CompletableFuture<Void> blocker = new CompletableFuture<>();
+    GatewayProcess process =
+        new GatewayProcess(
+            outstation.getPort(),
+            next -> next.failingUpdates = update -> blocker.thenApply(unused -> true).join());
+    waitUntil(() -> outstation.acceptedCount.get() > 0);
+    try {
+      assertThat(CompletableFuture.runAsync(process.gateway::close))
+          .succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      blocker.complete(null);
+    }
+  }
+
+  @Test
+  void answersTestFrameWhileStateLoads() throws Exception {
+    startLoadingGateway();
+    outstation.sendTestFrame();
+    assertWithinTimeout(
+        "the test frame is confirmed", () -> outstation.testConfirmationCount.get() == 1);
+  }
+
+  @Test
+  void readsOnlyStoredPointsThatFramesNeed() throws Exception {
+    for (int address = 500; address < 1000; address++) {
+      group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(address), 0));
+    }
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 999, "01"));
+    assertThat(startActiveGateway().readPointCount).hasValue(1);
+    assertThat(listAlarms()).containsExactly("999=1.0");
+  }
+
+  @Test
+  void gatewayWithoutGroupLeavesOnlyConnectionToStandby() throws Exception {
+    GatewayProcess active = cutOffActiveGateway();
+    active.hasClientLease = false;
+    assertWithinTimeout("the standby connects", () -> outstation.connectionCount.get() == 2);
+  }
+
+  /** The client's lease lasts for up to 10 s after the link fails. */
+  @Test
+  @ExpectedFailure("late-takeover-with-one-connection")
+  void standbyGetsOnlyConnectionAsSoonAsItHasLease() throws Exception {
+    cutOffActiveGateway();
+    waitUntil(() -> outstation.acceptedCount.get() >= 3 || outstation.connectionCount.get() == 2);
+    assertThat(outstation.connectionCount).hasValue(2);
+  }
+
+  @Test
+  void renewsLeaseWithoutNoticeWhileCommandWaits() throws Exception {
+    startActiveGateway();
+    outstation.responder = command -> List.of();
+    issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> !outstation.commands.isEmpty());
+    // The fixture forwards no notice for this probe, as with a full outbox.
+    group.applyUpdate(SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.PROBE, 1, 0));
+    long probeNanos = System.nanoTime();
+    waitUntil(() -> readLease().remainingMicros() == GatewayLeaseState.DURATION_MICROS);
+    assertThat(Duration.ofNanos(System.nanoTime() - probeNanos)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void successorPublishesPointsOfKilledGatewayAsNotTopical() throws Exception {
+    killOnlyGateway();
+    new GatewayProcess(outstation.getPort());
+    assertWithinTimeout("the point is invalidated", () -> isInvalidatedInStream(7));
+  }
+
+  @Test
+  @ExpectedFailure("b19-good-quality-after-kill")
+  void groupStreamShowsPointsOfOnlyGatewayAsNotTopicalAfterKill() throws Exception {
+    killOnlyGateway();
+    assertThat(isInvalidatedInStream(7)).isTrue();
+  }
+
+  private void killOnlyGateway() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 7, "01"));
+    waitUntil(() -> readPoint("7") != null && outstation.isAcknowledged());
+    process.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+  }
+
+  private GatewayProcess startLoadingGateway() throws InterruptedException {
+    GatewayProcess process =
+        new GatewayProcess(
+            outstation.getPort(), next -> next.pointQueryGate = new CompletableFuture<>());
+    waitUntil(() -> readLease().leaseId() != 0 && outstation.acceptedCount.get() > 0);
+    return process;
+  }
+
+  /** Returns once the standby may take the lease for a waiting command. */
+  private GatewayProcess cutOffActiveGateway() throws Exception {
+    outstation.acceptsOneConnection = true;
+    GatewayProcess active = startActiveGateway();
+    new GatewayProcess(outstation.getPort());
+    waitUntil(() -> !group.getOutbox(SUBSTATION).isEmpty());
+    waitUntil(() -> readLease().remainingMicros() == GatewayLeaseState.DURATION_MICROS);
+    active.uplink.isCut = true;
+    issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> readLease().remainingMicros() <= 3_000_000);
+    group.advanceTime(3_000_000);
+    return active;
+  }
+}
