@@ -28,7 +28,7 @@ class HostUpgradeTest {
 
   @Test
   void leavesTheStateUnchangedIfTheApplicationCannotBeInstrumented() throws Exception {
-    Path cell = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("permits");
+    Path cell = ReleaseFixture.V0_1_0.unpackDirectory(directory, "permits");
     HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
     Path image = bundle.getImageStore().getImageDirectory(bundle.image());
     Path jar = image.resolve(ReleasedImage.APPLICATION_JAR);
@@ -71,8 +71,8 @@ class HostUpgradeTest {
   void convertsTheLiveLogsIfTheReleaseHasServedSinceAnInterruptedUpgrade(ReleaseFixture fixture)
       throws Exception {
     String expectedState =
-        upgradeFirstHost(fixture.unpackInto(directory.resolve("control")).resolve("permits"));
-    Path cell = fixture.unpackInto(directory.resolve("postponed")).resolve("permits");
+        upgradeFirstHost(fixture.unpackDirectory(directory.resolve("control"), "permits"));
+    Path cell = fixture.unpackDirectory(directory.resolve("postponed"), "permits");
     for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
       Path segment = bundle.getWormholeDataDirectory().resolve("segment-0");
       byte[] latest = Files.readAllBytes(segment);
@@ -89,7 +89,7 @@ class HostUpgradeTest {
 
   @Test
   void keepsTheReleasesFilesUntilEveryGroupIsConverted() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("rollout");
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "rollout");
     for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
       Files.delete(bundle.getReplicaDirectory(1, 0).resolve("batches-0"));
     }
@@ -103,7 +103,7 @@ class HostUpgradeTest {
 
   @Test
   void doesNotReturnToTheArchiveOnceTheNewReleaseHasServed() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("permits");
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits");
     upgradeFirstHost(cell);
     Files.write(cell.resolve("hosts/host-0/state/replicas/watermark"), new byte[] {1});
     deleteSegments(cell);
@@ -113,7 +113,7 @@ class HostUpgradeTest {
 
   @Test
   void refusesLogsThatAreOlderThanTheReplicas() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("permits");
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits");
     for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
       Path segment = bundle.getWormholeDataDirectory().resolve("segment-0");
       byte[] content = Files.readAllBytes(segment);

@@ -7,6 +7,8 @@ import io.gridcast.deployment.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The files that a release wrote under its {@code write-fixture}. */
 public enum ReleaseFixture {
@@ -19,18 +21,19 @@ public enum ReleaseFixture {
     return Release.valueOf(name());
   }
 
-  public Path unpackInto(Path directory) throws IOException, InterruptedException {
+  /** Unpacks only the directory {@code name}, and returns it. */
+  Path unpackDirectory(Path directory, String name) throws IOException, InterruptedException {
+    return unpackInto(directory, name).resolve(name);
+  }
+
+  /** Unpacks {@code names}, or everything if there are none. */
+  public Path unpackInto(Path directory, String... names) throws IOException, InterruptedException {
     String archive = "../upgrade/fixtures/" + getRelease() + "/data.tar.xz";
+    List<String> command = new ArrayList<>(List.of("tar", "--extract", "--file", archive));
+    command.addAll(List.of("--directory", Files.createDirectories(directory).toString()));
+    command.addAll(List.of(names));
     Process tar =
-        new ProcessBuilder(
-                "tar",
-                "--extract",
-                "--file",
-                archive,
-                "--directory",
-                Files.createDirectories(directory).toString())
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .start();
+        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
     assertThat(tar.waitFor()).isZero();
     for (Path path : FileTrees.listTree(directory)) {
       if (path.endsWith("gridcast-replica.jar")) {

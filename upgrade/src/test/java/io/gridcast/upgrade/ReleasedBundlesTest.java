@@ -30,7 +30,7 @@ class ReleasedBundlesTest {
   @ParameterizedTest
   @EnumSource
   void opensTheAdministratorsDirectory(ReleaseFixture fixture) throws Exception {
-    Path fleet = fixture.unpackInto(directory).resolve("fleet");
+    Path fleet = fixture.unpackDirectory(directory, "fleet");
 
     Deployment deployment = Deployment.open(fleet);
 
@@ -43,7 +43,7 @@ class ReleasedBundlesTest {
   @ParameterizedTest
   @EnumSource
   void buildsAnImageInTheAdministratorsDirectory(ReleaseFixture fixture) throws Exception {
-    Deployment deployment = Deployment.open(fixture.unpackInto(directory).resolve("fleet"));
+    Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "fleet"));
     Digest image = deployment.buildImage(null, List.of());
     assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
         .isNotEmpty();
@@ -52,7 +52,7 @@ class ReleasedBundlesTest {
   @ParameterizedTest
   @EnumSource
   void derivesRostersFromBundlesAndRevocations(ReleaseFixture fixture) throws Exception {
-    Deployment deployment = Deployment.open(fixture.unpackInto(directory).resolve("grid"));
+    Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "grid"));
     deployment.writeRosters();
     assertThat(RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates())
         .flatExtracting(RosterUpdate::getEntries)
@@ -66,7 +66,7 @@ class ReleasedBundlesTest {
   @EnumSource
   void upgradeGivesTheHostBundlesACurrentImageAndKeepsTheirKeys(ReleaseFixture fixture)
       throws Exception {
-    Path fleet = fixture.unpackInto(directory).resolve("fleet");
+    Path fleet = fixture.unpackDirectory(directory, "fleet");
     HostBundle released = Deployment.open(fleet).getHostBundle("north-7");
 
     assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isTrue();
@@ -80,7 +80,7 @@ class ReleasedBundlesTest {
 
   @Test
   void signedRostersOfTheReleaseStayAuthentic() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("grid");
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "grid");
 
     assertThat(listEntries(cell, "host-3", 0))
         .contains(new RosterEntry(ClientId.ofSubstation(4), 1, false), RosterEntry.AUTHORITY);
@@ -90,7 +90,7 @@ class ReleasedBundlesTest {
   @EnumSource
   void upgradeChangesNoFileThatTheReleaseOfAnotherCellReads(ReleaseFixture fixture)
       throws Exception {
-    Path fleet = fixture.unpackInto(directory).resolve("fleet");
+    Path fleet = fixture.unpackDirectory(directory, "fleet");
     Map<Path, byte[]> expectedContents = new HashMap<>();
     for (Path path : FileTrees.listTree(fleet)) {
       if (Files.isRegularFile(path) && !path.toString().endsWith(".jar")) {
@@ -107,11 +107,11 @@ class ReleasedBundlesTest {
   @EnumSource
   void bundlesGetTheHostsImageWhicheverJarWasBuiltLast(ReleaseFixture fixture) throws Exception {
     Deployment hosts =
-        Deployment.open(fixture.unpackInto(directory.resolve("hosts")).resolve("permits"));
+        Deployment.open(fixture.unpackDirectory(directory.resolve("hosts"), "permits"));
     List<Path> copies = hosts.getHostBundles().stream().map(HostBundle::getStateDirectory).toList();
     Upgrade.upgradeHost(hosts.getHostBundle("host-0"), copies, line -> {});
     Digest expectedImage = HostBundle.open(hosts.getHostBundle("host-0").directory()).image();
-    Path fleet = fixture.unpackInto(directory.resolve("administrator")).resolve("permits");
+    Path fleet = fixture.unpackDirectory(directory.resolve("administrator"), "permits");
     Files.delete(fleet.resolve("development"));
     Files.delete(fleet.resolve("hosts/host-1/images"));
     FileTrees.copyTree(fleet.resolve("images"), fleet.resolve("hosts/host-1/images"));
@@ -130,7 +130,7 @@ class ReleasedBundlesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rostersListClientsWhoseBundlesWereMoved(boolean hasIncompleteRosters) throws Exception {
-    Path fleet = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("fleet");
+    Path fleet = ReleaseFixture.V0_1_0.unpackDirectory(directory, "fleet");
     Files.delete(fleet.resolve("clients/substation-1.bundle"));
     Files.delete(fleet.resolve("clients/console-0.bundle"));
     if (hasIncompleteRosters) {
@@ -152,7 +152,7 @@ class ReleasedBundlesTest {
 
   @Test
   void rostersKeepRevocationsWhoseBundlesWereDeleted() throws Exception {
-    Path fleet = ReleaseFixture.V0_1_0.unpackInto(directory).resolve("fleet");
+    Path fleet = ReleaseFixture.V0_1_0.unpackDirectory(directory, "fleet");
     List<ClientId> clients =
         List.of(ClientId.ofConsole(0), ClientId.ofConsole(7), ClientId.ofSubstation(9));
     for (ClientId client : clients) {
@@ -170,7 +170,7 @@ class ReleasedBundlesTest {
 
   @Test
   void upgradeDoesNotProvisionAClientThatTheRostersRevoke() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackInto(directory).resolve("grid");
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "grid");
     Files.delete(cell.resolve("clients/substation-4.bundle"));
 
     Deployment.open(cell).writeRosters();
