@@ -58,6 +58,10 @@ public final class CallBudget {
     }
   }
 
+  boolean isRejected() {
+    return rejection != null;
+  }
+
   public boolean isInitializing() {
     return isInitializing;
   }

@@ -14,6 +14,11 @@ public interface Metered {
         public int getUsedSteps() {
           return 0;
         }
+
+        @Override
+        public long getReloadNanos() {
+          return 0;
+        }
       };
 
   static Metered getMeter(StateMachine application) {
@@ -25,4 +30,7 @@ public interface Metered {
 
   /** Returns the steps of the last call, at most its limit. */
   int getUsedSteps();
+
+  /** Returns the fixed price of loading the application again if the last call was aborted, or 0. */
+  long getReloadNanos();
 }

@@ -7,11 +7,30 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Runs each call of an instrumented application under a new budget. */
+/**
+ * Runs each call of an instrumented application under a new budget. A call that the budget aborts
+ * runs no {@code finally} block and can leave a library's cache damaged, so its instance is
+ * replaced.
+ */
 public final class MeteredApplication implements StateMachine, Metered {
-  private final StateMachine application;
-  private final CallBudget budget;
+  /** The price of loading and initializing one class. It decides results. */
+  private static final long CLASS_LOAD_NANOS = 100_000;
+
+  /** One copy of an application, with its own classes and static fields. */
+  public record Instance(StateMachine application, CallBudget budget, int classCount) {}
+
+  /** Loads further instances. */
+  public interface Loader {
+    /** Starts to load one in the background. The result waits for it. */
+    Supplier<Instance> startLoading();
+  }
+
+  private final Loader loader;
+  private Instance instance;
+  private @Nullable Supplier<Instance> spare;
   private int stepLimit = CallBudget.MAX_CALL_STEPS;
 
   /** Takes its arguments explicitly, so that no call allocates a capturing lambda. */
@@ -19,9 +38,14 @@ public final class MeteredApplication implements StateMachine, Metered {
     R callMethod(StateMachine target, A first, B second);
   }
 
+  public MeteredApplication(Instance instance, Loader loader) {
+    this.instance = instance;
+    this.loader = loader;
+  }
+
+  /** For an application without fields, which needs no replacement. */
   public MeteredApplication(StateMachine application, CallBudget budget) {
-    this.application = application;
-    this.budget = budget;
+    this(new Instance(application, budget, 1), () -> () -> new Instance(application, budget, 1));
   }
 
   @Override
@@ -31,7 +55,12 @@ public final class MeteredApplication implements StateMachine, Metered {
 
   @Override
   public int getUsedSteps() {
-    return budget.getUsedSteps();
+    return instance.budget.getUsedSteps();
+  }
+
+  @Override
+  public long getReloadNanos() {
+    return instance.budget.isRejected() ? CLASS_LOAD_NANOS * instance.classCount : 0;
   }
 
   @Override
@@ -61,9 +90,14 @@ public final class MeteredApplication implements StateMachine, Metered {
   }
 
   private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
+    if (spare == null || instance.budget.isRejected()) {
+      instance = spare == null ? instance : spare.get();
+      spare = loader.startLoading();
+    }
+    CallBudget budget = instance.budget;
     budget.startCall(stepLimit);
     try {
-      return call.callMethod(application, first, second);
+      return call.callMethod(instance.application, first, second);
     } catch (Throwable e) {
       budget.restoreDepth(0);
       budget.checkException(e);

@@ -37,6 +37,11 @@ public final class ActiveApplication implements StateMachine, Metered {
   }
 
   @Override
+  public long getReloadNanos() {
+    return meter.getReloadNanos();
+  }
+
+  @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     return Objects.requireNonNull(active).applyUpdate(message, transaction);
   }

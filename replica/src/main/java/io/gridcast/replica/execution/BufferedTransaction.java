@@ -7,10 +7,12 @@ import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.replica.storage.EmptyRanges;
 import io.gridcast.replica.storage.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,6 +27,9 @@ final class BufferedTransaction implements Transaction {
   /** A scan reads this many rows at a time, so that its budget also bounds its memory. */
   private static final int ROWS_PER_SCAN = 128;
 
+  /** The leaves of a state up to this size stay cached, so a seek costs nothing. */
+  private static final int MAX_CACHED_STATE_BYTES = 4 << 20;
+
   /** Marks a deletion in {@code writes}; compared by identity. */
   private static final byte[] DELETED = new byte[0];
 
@@ -33,6 +38,7 @@ final class BufferedTransaction implements Transaction {
   private final StateStore store;
   private final Streams streams;
   private final WorkMeter meter;
+  private final StateQuota quota;
   private final Roster roster;
   private final Origin origin;
   private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
@@ -48,43 +54,39 @@ final class BufferedTransaction implements Transaction {
   /** A local failure of the store. It ends the replica even if the application catches it. */
   private @Nullable RuntimeException storeFailure;
 
+  /** The first limit that the call exceeded. It is the outcome even if the application catches it. */
+  private @Nullable RejectedMessageException rejection;
+
+  /** Where scans have found only this call's deletions. */
+  private @Nullable EmptyRanges deletedRanges;
+
   BufferedTransaction(
-      StateStore store, Streams streams, Roster roster, WorkMeter meter, Origin origin) {
+      StateStore store, Streams streams, Roster roster, WorkMeter meter, StateQuota quota, Origin origin) {
     this.store = store;
     this.streams = streams;
     this.meter = meter;
+    this.quota = quota;
     this.roster = roster;
     this.origin = origin;
   }
 
   @Override
   public byte @Nullable [] get(byte[] key) {
-    byte[] value = readValue(StateKeys.getApplicationKey(key));
+    byte[] value = readValue(getStoreKey(key));
     return value == null ? null : value.clone();
   }
 
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
-    byte[] from = StateKeys.getApplicationKey(fromKey);
-    byte[] to = StateKeys.getApplicationKey(toKey);
+    byte[] from = getStoreKey(fromKey);
+    byte[] to = getStoreKey(toKey);
     List<Map.Entry<byte[], byte[]>> entries = new ArrayList<>();
     while (entries.size() < maxCount && Arrays.compareUnsigned(from, to) < 0) {
-      int rowCount = Math.min(maxCount - entries.size(), ROWS_PER_SCAN);
-      List<Map.Entry<byte[], byte[]>> stored = scanStore(from, to, rowCount);
-      byte[] end =
-          stored.size() < rowCount ? to : StateStore.getNextKey(stored.get(rowCount - 1).getKey());
-      Collection<Map.Entry<byte[], byte[]>> rows = overlayWrites(stored, writes.subMap(from, end));
-      long byteCount = 0;
-      for (Map.Entry<byte[], byte[]> row : rows) {
-        byte[] key = row.getKey();
-        byteCount += key.length + row.getValue().length;
-        if (row.getValue() != DELETED && entries.size() < maxCount) {
-          entries.add(Map.entry(Arrays.copyOfRange(key, 1, key.length), row.getValue().clone()));
-        }
-      }
-      meter.chargeScan(rows.size(), byteCount);
-      meter.checkLimit();
-      from = end;
+      byte[] deletedEnd = deletedRanges == null ? null : deletedRanges.findEnd(from);
+      from =
+          deletedEnd != null
+              ? deletedEnd
+              : scanRows(from, to, Math.min(maxCount - entries.size(), ROWS_PER_SCAN), entries);
     }
     return entries;
   }
@@ -93,7 +95,7 @@ final class BufferedTransaction implements Transaction {
   public Enrollment getEnrollment(ClientId client) {
     Objects.requireNonNull(client.role()); // The application's fault, and not the store's.
     meter.chargeRead(0);
-    meter.checkLimit();
+    checkLimits();
     try {
       return roster.getEnrollment(client);
     } catch (RuntimeException e) {
@@ -120,7 +122,11 @@ final class BufferedTransaction implements Transaction {
   @Override
   public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
-    requireKnownClient(recipient);
+    try {
+      requireKnownClient(recipient);
+    } catch (RejectedMessageException e) {
+      throw recordRejection(e);
+    }
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, recipient);
     int eventCount = 1;
     long payloadBytes = payload.length;
@@ -131,7 +137,7 @@ final class BufferedTransaction implements Transaction {
       }
     }
     meter.chargeRead((long) emissions.size() * Long.BYTES); // Also if the outbox is full.
-    meter.checkLimit();
+    checkLimits();
     try {
       if (!streams.makeRoom(outbox, eventCount, payloadBytes, origin)) {
         return false;
@@ -154,6 +160,14 @@ final class BufferedTransaction implements Transaction {
         expiryMicros);
   }
 
+  Origin getOrigin() {
+    return origin;
+  }
+
+  @Nullable RejectedMessageException getRejection() {
+    return rejection;
+  }
+
   void throwStoreFailure() {
     if (storeFailure != null) {
       throw storeFailure;
@@ -163,7 +177,7 @@ final class BufferedTransaction implements Transaction {
   /**
    * Charges the sender for the state's growth, or rejects the call. {@link #commit} must follow.
    */
-  void chargeQuota(StateQuota quota) {
+  void chargeQuota() {
     if (growthBytes != 0) {
       quota.chargeGrowth(origin.sender(), growthBytes, isEssential);
     }
@@ -189,16 +203,24 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  static void checkLength(String name, long length, int maxLength) {
+  void checkLength(String name, long length, int maxLength) {
     if (length > maxLength) {
-      throw new RejectedMessageException(name + "=" + length + " exceeds " + maxLength);
+      throw rejectCall(name + "=" + length + " exceeds " + maxLength);
     }
+  }
+
+  /** Precedes each access to the store, so that a call which catches its rejection makes none. */
+  private byte[] getStoreKey(byte[] key) {
+    checkLength("keyLength", key.length, MAX_KEY_BYTES);
+    checkLimits();
+    return StateKeys.getApplicationKey(key);
   }
 
   private byte @Nullable [] readValue(byte[] storeKey) {
     byte[] value = writes.get(storeKey);
     if (value == null) {
       if (!Arrays.equals(storeKey, lastReadKey)) {
+        chargeSeek(storeKey);
         try {
           lastReadValue = store.get(storeKey);
         } catch (RuntimeException e) {
@@ -209,17 +231,60 @@ final class BufferedTransaction implements Transaction {
       value = lastReadValue;
     }
     meter.chargeRead(value == null ? 0 : value.length);
-    meter.checkLimit();
+    checkLimits();
     return value == DELETED ? null : value;
   }
 
   private void writeValue(byte[] key, byte[] value) {
-    byte[] storeKey = StateKeys.getApplicationKey(key);
+    byte[] storeKey = getStoreKey(key);
     countEffect(key.length + value.length);
     growthBytes +=
         StateQuota.getRowBytes(storeKey, value == DELETED ? null : value)
             - StateQuota.getRowBytes(storeKey, readValue(storeKey));
     writes.put(storeKey, value);
+    if (deletedRanges != null && value != DELETED) {
+      deletedRanges.excludeKey(storeKey);
+    }
+  }
+
+  /** Adds up to {@code rowCount} rows to {@code entries}, and returns the key at which to go on. */
+  private byte[] scanRows(
+      byte[] from, byte[] to, int rowCount, List<Map.Entry<byte[], byte[]>> entries) {
+    chargeSeek(from);
+    List<Map.Entry<byte[], byte[]>> stored = scanStore(from, to, rowCount);
+    byte[] end =
+        stored.size() < rowCount ? to : StateStore.getNextKey(stored.get(rowCount - 1).getKey());
+    int firstIndex = entries.size();
+    int examinedCount = 0;
+    long byteCount = 0;
+    for (Map.Entry<byte[], byte[]> row : overlayWrites(stored, writes.subMap(from, end), rowCount)) {
+      byte[] key = row.getKey();
+      byteCount += key.length + row.getValue().length;
+      if (row.getValue() != DELETED) {
+        entries.add(Map.entry(Arrays.copyOfRange(key, 1, key.length), row.getValue().clone()));
+      }
+      if (++examinedCount == rowCount) {
+        end = StateStore.getNextKey(key);
+        break;
+      }
+    }
+    if (examinedCount > 0 && entries.size() == firstIndex) {
+      deletedRanges = deletedRanges == null ? new EmptyRanges() : deletedRanges;
+      deletedRanges.addRange(from, end);
+    }
+    meter.chargeScan(examinedCount, byteCount);
+    checkLimits();
+    return end;
+  }
+
+  private void chargeSeek(byte[] storeKey) {
+    try {
+      if (meter.recordAccess(storeKey) && quota.getUsedBytes() > MAX_CACHED_STATE_BYTES) {
+        meter.chargeSeek();
+      }
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
   }
 
   private List<Map.Entry<byte[], byte[]>> scanStore(byte[] from, byte[] to, int rowCount) {
@@ -230,14 +295,19 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
+  /** Only the first {@code rowCount} rows of the result are valid. */
   private static Collection<Map.Entry<byte[], byte[]>> overlayWrites(
-      List<Map.Entry<byte[], byte[]>> stored, Map<byte[], byte[]> ownWrites) {
+      List<Map.Entry<byte[], byte[]>> stored, Map<byte[], byte[]> ownWrites, int rowCount) {
     if (ownWrites.isEmpty()) {
       return stored;
     }
     TreeMap<byte[], byte[]> merged = new TreeMap<>(Arrays::compareUnsigned);
     stored.forEach(row -> merged.put(row.getKey(), row.getValue()));
-    merged.putAll(ownWrites);
+    Iterator<Map.Entry<byte[], byte[]>> ownRows = ownWrites.entrySet().iterator();
+    for (int index = 0; index < rowCount && ownRows.hasNext(); index++) {
+      Map.Entry<byte[], byte[]> row = ownRows.next();
+      merged.put(row.getKey(), row.getValue());
+    }
     return merged.entrySet();
   }
 
@@ -245,7 +315,7 @@ final class BufferedTransaction implements Transaction {
     checkLength("topicLength", topic.length(), MAX_TOPIC_LENGTH);
     for (int index = 0; index < topic.length(); index++) {
       if (topic.charAt(index) < ' ' || topic.charAt(index) > '~') {
-        throw new RejectedMessageException("topic is not printable ASCII at index=" + index);
+        throw rejectCall("topic is not printable ASCII at index=" + index);
       }
     }
     countEffect(payload.length);
@@ -256,7 +326,26 @@ final class BufferedTransaction implements Transaction {
     effectBytes += EFFECT_OVERHEAD_BYTES + byteCount;
     checkLength("effectBytes", effectBytes, MAX_EFFECT_BYTES);
     meter.chargeWrite(byteCount);
-    meter.checkLimit();
+    checkLimits();
+  }
+
+  private void checkLimits() {
+    if (rejection != null) {
+      throw rejection;
+    }
+    if (meter.getUsedNanos() > meter.getLimitNanos()) {
+      throw rejectCall(
+          "the call's state access exceeds its budget of workNanos=" + meter.getLimitNanos());
+    }
+  }
+
+  private RejectedMessageException rejectCall(String reason) {
+    return recordRejection(new RejectedMessageException(reason));
+  }
+
+  private RejectedMessageException recordRejection(RejectedMessageException exception) {
+    rejection = rejection == null ? exception : rejection;
+    return rejection;
   }
 
   private RuntimeException recordStoreFailure(RuntimeException failure) {

@@ -122,7 +122,7 @@ public final class Executor {
     } else if (entry instanceof LogEntry.ViewCommitted change) {
       epochMicros = change.epochMicros();
       limits.applyView(change);
-      meter.startOperation(WorkMeter.MAX_CALL_NANOS);
+      meter.startOperation(WorkMeter.MAX_CALL_NANOS, 1);
       runner.runView(
           change.view(), new Origin(entry.index(), entry.timestampMicros(), epochMicros, null));
     }
@@ -278,11 +278,11 @@ public final class Executor {
         outcomes.add(OVER_BUDGET);
         continue;
       }
-      meter.startOperation(limitNanos);
+      meter.startOperation(limitNanos, request.operations().size());
       Outcome outcome = runner.runOperation(operation, sender, origin);
       meter.chargeReply(outcome.value().length);
       outcomes.add(outcome);
-      workNanos += ledger.chargeOperation(sender, meter.getUsedNanos());
+      workNanos += ledger.chargeOperation(sender, meter.getUsedNanos(), meter.getStepNanos());
     }
     return workNanos + getLocalWorkNanos();
   }

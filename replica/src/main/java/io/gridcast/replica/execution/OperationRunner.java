@@ -24,6 +24,7 @@ import io.gridcast.wormhole.api.View;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
@@ -40,8 +41,8 @@ final class OperationRunner {
   private final StateQuota quota;
 
   // Created once, since C1 allocates a capturing lambda through a call of the VM.
-  private final BiFunction<Message, Transaction, byte[]> updateCall;
-  private final BiFunction<Message, Transaction, byte[]> queryCall;
+  private final BiFunction<byte[], BufferedTransaction, byte[]> updateCall;
+  private final BiFunction<byte[], BufferedTransaction, byte[]> queryCall;
 
   OperationRunner(
       StateMachine application,
@@ -57,16 +58,16 @@ final class OperationRunner {
     this.streams = streams;
     this.meter = meter;
     this.quota = quota;
-    this.updateCall = application::applyUpdate;
-    this.queryCall = application::answerQuery;
+    this.updateCall = (payload, state) -> application.applyUpdate(createMessage(payload, state.getOrigin()), state);
+    this.queryCall = (payload, state) -> application.answerQuery(createMessage(payload, state.getOrigin()), state);
   }
 
   Outcome runOperation(Operation operation, ClientId sender, Origin origin) {
     byte[] payload = operation.payload();
     return switch (operation.kind()) {
-      case UPDATE -> runUpdate(payload, sender, origin);
+      case UPDATE -> runUpdate(payload, origin);
       case QUERY ->
-          callApplication(origin, false, queryCall, createMessage(payload, sender, origin));
+          callApplication(origin, false, queryCall, payload);
       case MULTICAST -> {
         streams.append(
             StreamKey.GROUP, origin, Event.Kind.MULTICAST, payload, Transaction.NO_EXPIRY);
@@ -115,9 +116,9 @@ final class OperationRunner {
         .succeeded();
   }
 
-  private Outcome runUpdate(byte[] payload, ClientId sender, Origin origin) {
+  private Outcome runUpdate(byte[] payload, Origin origin) {
     Outcome outcome =
-        callApplication(origin, true, updateCall, createMessage(payload, sender, origin));
+        callApplication(origin, true, updateCall, payload);
     if (outcome.succeeded()) {
       streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);
     }
@@ -125,14 +126,43 @@ final class OperationRunner {
   }
 
   private <T> Outcome callApplication(
-      Origin origin, boolean isUpdate, BiFunction<T, Transaction, byte[]> call, T argument) {
-    BufferedTransaction transaction =
-        new BufferedTransaction(store, streams, sessions.getRoster(), meter, origin);
+      Origin origin, boolean isUpdate, BiFunction<T, BufferedTransaction, byte[]> call, T argument) {
+    BufferedTransaction transaction = createTransaction(origin, meter);
     stepMeter.setStepLimit(meter.getStepLimit());
+    Outcome outcome = runCall(isUpdate, call, argument, transaction);
+    int stepCount = stepMeter.getUsedSteps();
+    if (stepMeter.getReloadNanos() > 0) {
+      meter.chargeAbortedCall(stepMeter.getReloadNanos());
+    } else if (origin.sender() != null && meter.needsRepetition(stepCount)) {
+      runCall(isUpdate, call, argument, createTransaction(origin, meter.createScratchMeter()));
+      meter.chargeSteps(stepCount, stepMeter.getUsedSteps());
+    } else {
+      meter.chargeSteps(stepCount, 0);
+    }
+    if (isUpdate && outcome.succeeded()) {
+      try {
+        transaction.chargeQuota();
+      } catch (RejectedMessageException e) {
+        return createFailure(String.valueOf(e.getMessage()));
+      }
+      transaction.commit();
+    }
+    return outcome;
+  }
+
+  private BufferedTransaction createTransaction(Origin origin, WorkMeter callMeter) {
+    return new BufferedTransaction(store, streams, sessions.getRoster(), callMeter, quota, origin);
+  }
+
+  private static <T> Outcome runCall(
+      boolean isUpdate,
+      BiFunction<T, BufferedTransaction, byte[]> call,
+      T argument,
+      BufferedTransaction transaction) {
     Outcome outcome;
     try {
       byte[] result = call.apply(argument, transaction);
-      BufferedTransaction.checkLength(
+      transaction.checkLength(
           "resultLength",
           result.length,
           isUpdate ? StateMachine.MAX_UPDATE_RESULT_BYTES : StateMachine.MAX_QUERY_RESULT_BYTES);
@@ -144,17 +174,9 @@ final class OperationRunner {
     } catch (Throwable e) {
       outcome = createFailure("the application threw " + e.getClass().getName());
     }
-    meter.chargeSteps(stepMeter.getUsedSteps());
     transaction.throwStoreFailure();
-    if (isUpdate && outcome.succeeded()) {
-      try {
-        transaction.chargeQuota(quota);
-      } catch (RejectedMessageException e) {
-        return createFailure(String.valueOf(e.getMessage()));
-      }
-      transaction.commit();
-    }
-    return outcome;
+    RejectedMessageException rejection = transaction.getRejection();
+    return rejection == null ? outcome : createFailure(String.valueOf(rejection.getMessage()));
   }
 
   private static <T> Outcome runBuiltIn(
@@ -213,7 +235,8 @@ final class OperationRunner {
         });
   }
 
-  private static Message createMessage(byte[] payload, ClientId sender, Origin origin) {
+  private static Message createMessage(byte[] payload, Origin origin) {
+    ClientId sender = Objects.requireNonNull(origin.sender());
     return new Message(
         sender, origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), payload.clone());
   }

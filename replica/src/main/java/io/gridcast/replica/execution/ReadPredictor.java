@@ -94,7 +94,7 @@ public final class ReadPredictor {
     } catch (Throwable e) {
       // The real call decides the outcome. The keys that were read so far are still useful.
     }
-    int stepCount = stepMeter.getUsedSteps();
+    long stepCount = stepMeter.getUsedSteps() + stepMeter.getReloadNanos() / WorkMeter.STEP_NANOS;
     if (stepCount > MAX_ORDINARY_STEPS) {
       suspendedUntilMicros.put(
           message.sender(),
@@ -143,7 +143,7 @@ public final class ReadPredictor {
     }
 
     private void recordKey(byte[] key) {
-      if (readKeys.size() == MAX_KEYS_PER_OPERATION) {
+      if (readKeys.size() == MAX_KEYS_PER_OPERATION || key.length > MAX_KEY_BYTES) {
         throw new AbortedCallException();
       }
       readKeys.add(StateKeys.getApplicationKey(key));

@@ -1,8 +1,6 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.RejectedMessageException;
-import io.gridcast.api.StateReader;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.wormhole.api.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +51,6 @@ final class StateKeys {
   }
 
   static byte[] getApplicationKey(byte[] key) {
-    if (key.length > StateReader.MAX_KEY_BYTES) {
-      throw new RejectedMessageException(
-          "keyLength=" + key.length + " exceeds " + StateReader.MAX_KEY_BYTES);
-    }
     byte[] storeKey = new byte[1 + key.length];
     storeKey[0] = APPLICATION;
     System.arraycopy(key, 0, storeKey, 1, key.length);

@@ -44,14 +44,19 @@ final class StateQuota {
    * The usage of one sender, or of all.
    *
    * @param reserveBytes the part of {@code usedBytes} that was admitted beyond the quota
-   * @param peakBytes the highest {@code usedBytes} so far
+   * @param peakBytes the highest usage so far, without the reserve
    */
   record Usage(long usedBytes, long reserveBytes, long peakBytes) implements Encodable {
-    Usage addBytes(long deltaBytes, boolean changesReserve) {
+    Usage addBytes(long deltaBytes, long reserveDeltaBytes) {
+      long newUsedBytes = Math.max(0, usedBytes + deltaBytes);
+      long newReserveBytes = Math.min(newUsedBytes, Math.max(0, reserveBytes + reserveDeltaBytes));
       return new Usage(
-          Math.max(0, usedBytes + deltaBytes),
-          changesReserve ? Math.max(0, reserveBytes + deltaBytes) : reserveBytes,
-          Math.max(peakBytes, usedBytes + deltaBytes));
+          newUsedBytes, newReserveBytes, Math.max(peakBytes, newUsedBytes - newReserveBytes));
+    }
+
+    /** Leaves out the reserve, which is on top of the capacity. */
+    long getQuotaBytes() {
+      return Math.max(0, usedBytes - reserveBytes);
     }
 
     /** A sender whose rows others delete would otherwise accumulate usage without bound. */
@@ -91,7 +96,7 @@ final class StateQuota {
    * @throws RejectedMessageException with nothing recorded, if the growth does not fit
    */
   void chargeGrowth(@Nullable ClientId sender, long deltaBytes, boolean isEssential) {
-    Usage total = changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
+    Usage total = getTotalUsage();
     Usage changed = changedUsages.get(sender);
     Usage own =
         (changed != null ? changed : readUsage(StateKeys.getUsageKey(sender))).limitTo(total);
@@ -99,9 +104,9 @@ final class StateQuota {
     boolean exceedsQuota =
         deltaBytes > 0
             && !fitsQuota(
-                own.usedBytes + deltaBytes,
+                own.getQuotaBytes() + deltaBytes,
                 own.peakBytes,
-                total.usedBytes + deltaBytes,
+                total.getQuotaBytes() + deltaBytes,
                 capacityBytes);
     long maxReserveBytes = Math.max(MIN_RESERVE_BYTES, capacityBytes / RESERVE_DIVISOR);
     if (exceedsQuota && !(isEssential && own.reserveBytes + deltaBytes <= maxReserveBytes)) {
@@ -119,9 +124,19 @@ final class StateQuota {
               + " and keeps room for other clients; delete data, or raise state_mib="
               + limits.get().stateMib());
     }
-    boolean changesReserve = exceedsQuota || deltaBytes < 0;
-    changedUsages.put(sender, own.addBytes(deltaBytes, changesReserve));
-    changedTotal = total.addBytes(deltaBytes, changesReserve);
+    long reserveDeltaBytes = exceedsQuota ? deltaBytes : 0;
+    if (deltaBytes < 0) {
+      // A deletion refills the sender's reserve first. Beyond its usage, the rows were others'.
+      long foreignBytes = Math.max(0, -deltaBytes - own.usedBytes);
+      reserveDeltaBytes = -Math.min(-deltaBytes, own.reserveBytes) - foreignBytes;
+    }
+    changedUsages.put(sender, own.addBytes(deltaBytes, reserveDeltaBytes));
+    changedTotal = total.addBytes(deltaBytes, reserveDeltaBytes);
+  }
+
+  /** Returns the size of the application's rows. */
+  long getUsedBytes() {
+    return getTotalUsage().usedBytes;
   }
 
   /** Returns about how much {@link #flushChanges} would write. It is equal on all replicas. */
@@ -145,6 +160,10 @@ final class StateQuota {
     long smallPoolBytes = capacityBytes / SMALL_POOL_DIVISOR;
     return ownBytes <= (ownBytes <= peakBytes ? REUSE_FACTOR : 1) * (freeBytes - smallPoolBytes)
         || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
+  }
+
+  private Usage getTotalUsage() {
+    return changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
   }
 
   private Usage readUsage(byte[] key) {

@@ -13,6 +13,10 @@ import java.util.Map;
  * The replicated limits on the work of one sender and of one log entry. Correct replicas delay a
  * sender's requests well before its limit, so it binds only a request of many expensive calls, or a
  * client that a hostile replica proposes for.
+ *
+ * <p>Debts for steps end at each checkpoint and are not stored, so a step count affects the state
+ * only if it takes a sender or an entry past its limit. See
+ * journal/bug-step-count-loses-confirmed-writes.md.
  */
 final class WorkLedger implements Encodable {
   /** An operation's work up to this is not charged, since the limits on operations cover it. */
@@ -29,8 +33,11 @@ final class WorkLedger implements Encodable {
   /** What each sender, and each call, may still use in an exhausted entry. */
   private static final long RESIDUAL_NANOS = 2_000_000;
 
-  /** For each sender that has a debt, the agreed time at which it is repaid. */
+  /** For each sender that has a debt without its steps, the agreed time at which it is repaid. */
   private final Map<ClientId, Long> repaidMicros = new LinkedHashMap<>();
+
+  /** The same with the steps since the last checkpoint. */
+  private final Map<ClientId, Long> totalRepaidMicros = new HashMap<>();
 
   private final Map<ClientId, Long> entryNanosBySender = new HashMap<>();
   private long entryNanos;
@@ -46,7 +53,7 @@ final class WorkLedger implements Encodable {
 
   /** Returns the limit of {@code sender}'s next operation, or 0 if it must be refused. */
   long getLimitNanos(ClientId sender) {
-    if (getDebtMicros(sender) * 1000 > MAX_SENDER_NANOS * REPAYMENT_DIVISOR) {
+    if (getDebtMicros(totalRepaidMicros, sender) * 1000 > MAX_SENDER_NANOS * REPAYMENT_DIVISOR) {
       return 0;
     }
     if (entryNanos <= MAX_ENTRY_NANOS) {
@@ -56,26 +63,32 @@ final class WorkLedger implements Encodable {
   }
 
   /** Records the work of one operation, and returns the part that is charged. */
-  long chargeOperation(ClientId sender, long workNanos) {
-    long chargedNanos = workNanos - INCLUDED_NANOS;
-    if (chargedNanos <= 0) {
-      return 0;
+  long chargeOperation(ClientId sender, long workNanos, long stepNanos) {
+    long storedNanos = Math.max(0, workNanos - INCLUDED_NANOS);
+    long chargedNanos = storedNanos + stepNanos;
+    if (storedNanos > 0) {
+      addDebt(repaidMicros, sender, storedNanos);
     }
-    entryNanos += chargedNanos;
-    entryNanosBySender.merge(sender, chargedNanos, Long::sum);
-    repaidMicros.put(
-        sender, nowMicros + getDebtMicros(sender) + chargedNanos * REPAYMENT_DIVISOR / 1000);
+    if (chargedNanos > 0) {
+      entryNanos += Math.min(chargedNanos, MAX_ENTRY_NANOS - MAX_SENDER_NANOS);
+      entryNanosBySender.merge(sender, chargedNanos, Long::sum);
+      addDebt(totalRepaidMicros, sender, chargedNanos);
+    }
     return chargedNanos;
   }
 
+  /** Leaves exactly what a member has that restores the checkpoint at {@code timestampMicros}. */
   void removeDebtsRepaidBy(long timestampMicros) {
     repaidMicros.values().removeIf(micros -> micros <= timestampMicros);
+    totalRepaidMicros.clear();
+    totalRepaidMicros.putAll(repaidMicros);
   }
 
   void restoreFrom(Decoder decoder) {
     for (int count = decoder.getInt(); count > 0; count--) {
       repaidMicros.put(ClientIds.read(decoder), decoder.getLong());
     }
+    totalRepaidMicros.putAll(repaidMicros);
   }
 
   @Override
@@ -84,8 +97,13 @@ final class WorkLedger implements Encodable {
     repaidMicros.forEach((sender, micros) -> ClientIds.write(encoder, sender).putLong(micros));
   }
 
-  private long getDebtMicros(ClientId sender) {
-    Long micros = repaidMicros.get(sender);
+  private void addDebt(Map<ClientId, Long> debts, ClientId sender, long workNanos) {
+    debts.put(
+        sender, nowMicros + getDebtMicros(debts, sender) + workNanos * REPAYMENT_DIVISOR / 1000);
+  }
+
+  private long getDebtMicros(Map<ClientId, Long> debts, ClientId sender) {
+    Long micros = debts.get(sender);
     return micros == null ? 0 : Math.max(0, micros - nowMicros);
   }
 }

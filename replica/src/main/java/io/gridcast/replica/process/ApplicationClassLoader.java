@@ -26,6 +26,7 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
 
   private final CallBudget budget = new CallBudget();
   private final Set<String> classNames = new TreeSet<>();
+  private final int classCount;
 
   ApplicationClassLoader(Path jar) throws IOException {
     super(new URL[] {jar.toUri().toURL()}, ApplicationClassLoader.class.getClassLoader());
@@ -36,6 +37,7 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
           .map(name -> name.substring(0, name.length() - CLASS_SUFFIX.length()).replace('/', '.'))
           .filter(name -> !isSharedWithReplica(name))
           .forEach(classNames::add);
+      classCount = (int) file.stream().filter(entry -> entry.getName().endsWith(CLASS_SUFFIX)).count();
     }
     try (InputStream input = Probes.class.getResourceAsStream("Probes" + CLASS_SUFFIX)) {
       byte[] classFile = Objects.requireNonNull(input).readAllBytes();
@@ -46,6 +48,11 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
   @Override
   public CallBudget get() {
     return budget;
+  }
+
+  /** Returns the number of the jar's classes, which is equal on every JDK. */
+  int getClassCount() {
+    return classCount;
   }
 
   /** Omits the state machines that the class path registers. */

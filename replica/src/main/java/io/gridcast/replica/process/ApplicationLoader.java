@@ -9,9 +9,22 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** Finds a replica's {@link StateMachine} through {@link ServiceLoader}. */
 public final class ApplicationLoader {
+  /** Has one thread, which ends when it is idle, since its stack counts as the replica's memory. */
+  private static final Executor BACKGROUND =
+      new ThreadPoolExecutor(
+          0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), ApplicationLoader::createThread);
+
   private ApplicationLoader() {}
 
   /**
@@ -19,6 +32,32 @@ public final class ApplicationLoader {
    * call. The calling thread needs a stack of {@link CallBudget#STACK_BYTES}.
    */
   public static StateMachine load(Path jar) throws IOException {
+    return new MeteredApplication(loadInstance(jar), () -> startTask(() -> loadInstance(jar)));
+  }
+
+  /** Runs {@code loading} in the background, or in the thread that needs its result before then. */
+  static <T> Supplier<T> startTask(Callable<T> loading) {
+    FutureTask<T> task = new FutureTask<>(loading);
+    BACKGROUND.execute(task);
+    return () -> {
+      task.run(); // It has no effect on a task that has started.
+      try {
+        return task.get();
+      } catch (ExecutionException | InterruptedException e) {
+        // A VirtualMachineError ends the replica. Any other would become the result of a call.
+        throw new InternalError("cannot load the application", e);
+      }
+    };
+  }
+
+  private static Thread createThread(Runnable task) {
+    Thread thread = new Thread(null, task, "application-loader", CallBudget.STACK_BYTES);
+    thread.setDaemon(true);
+    thread.setPriority(Thread.MIN_PRIORITY);
+    return thread;
+  }
+
+  private static MeteredApplication.Instance loadInstance(Path jar) throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException("application=" + jar + " is not a file");
     }
@@ -36,7 +75,8 @@ public final class ApplicationLoader {
       }
       CallBudget budget = loader.get();
       budget.startInitializer();
-      return new MeteredApplication(candidates.get(0).get(), budget);
+      return new MeteredApplication.Instance(
+ candidates.get(0).get(), budget, Math.max(1, loader.getClassCount()));
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a StateMachine from application=" + jar + ": " + e, e);

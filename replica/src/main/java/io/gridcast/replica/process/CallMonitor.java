@@ -151,6 +151,11 @@ final class CallMonitor {
     }
 
     @Override
+    public long getReloadNanos() {
+      return meter.getReloadNanos();
+    }
+
+    @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
       beginCall(message, versionHash);
       try {

@@ -5,32 +5,36 @@ import io.gridcast.replica.execution.Applications;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
-/** Loads the application versions of an image, each at its first use. */
+/** Loads the application versions of an image ahead of their use, which stops the group meanwhile. */
 final class ImageApplications implements Applications {
   private final Path imageDirectory;
-  private final Map<Digest, StateMachine> loaded = new HashMap<>();
+  private final Map<Digest, Supplier<StateMachine>> versions = new HashMap<>();
 
   /** Loads the newest version at once, so that a faulty one fails before it is activated. */
   ImageApplications(Path imageDirectory) throws IOException {
     this.imageDirectory = imageDirectory;
-    getApplication(ImageManifest.read(imageDirectory).getTargetApplication());
+    ImageManifest manifest = ImageManifest.read(imageDirectory);
+    StateMachine target = loadApplication(manifest.getTargetApplication());
+    versions.put(manifest.getTargetApplication(), () -> target);
+    manifest.applications().forEach(this::startLoading);
   }
 
   @Override
   public StateMachine getApplication(Digest version) {
-    return loaded.computeIfAbsent(version, this::loadApplication);
+    return startLoading(version).get();
   }
 
-  private StateMachine loadApplication(Digest version) {
-    try {
-      return ApplicationLoader.load(ImageManifest.getApplicationJar(imageDirectory, version));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private Supplier<StateMachine> startLoading(Digest version) {
+    return versions.computeIfAbsent(
+        version, unused -> ApplicationLoader.startTask(() -> loadApplication(version)));
+  }
+
+  private StateMachine loadApplication(Digest version) throws IOException {
+    return ApplicationLoader.load(ImageManifest.getApplicationJar(imageDirectory, version));
   }
 }

@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Key ranges in which scans found only tombstones, so that later scans skip them. It is a cache: no
- * result depends on it.
+ * scan's rows depend on it.
  */
-final class EmptyRanges {
+public final class EmptyRanges {
   /** The ranges are disjoint. Each includes its start and excludes its end. */
   private final TreeMap<byte[], byte[]> endsByStart = new TreeMap<>(Arrays::compareUnsigned);
 
-  void addRange(byte[] fromKey, byte[] toKey) {
+  public void addRange(byte[] fromKey, byte[] toKey) {
     Map.Entry<byte[], byte[]> first = findRange(fromKey);
     Map.Entry<byte[], byte[]> last = findRange(toKey);
     byte[] startKey = first == null ? fromKey : first.getKey();
@@ -23,13 +23,13 @@ final class EmptyRanges {
   }
 
   /** Returns the end of the empty range that includes {@code key}, or null. */
-  byte @Nullable [] findEnd(byte[] key) {
+  public byte @Nullable [] findEnd(byte[] key) {
     Map.Entry<byte[], byte[]> range = findRange(key);
     return range == null ? null : range.getValue();
   }
 
   /** Splits the range that includes {@code key}, which now has a value. */
-  void excludeKey(byte[] key) {
+  public void excludeKey(byte[] key) {
     Map.Entry<byte[], byte[]> range = findRange(key);
     if (range != null) {
       endsByStart.put(range.getKey(), key);

@@ -8,7 +8,10 @@ import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
+import java.util.stream.StreamSupport;
 import java.util.function.BooleanSupplier;
 
 /** A state without checkpoints, for tests of what is applied to it. */
@@ -26,7 +29,9 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
-    return entries.subMap(fromKey, toKey).entrySet().stream()
+    // A stream of the entry set would first count the whole range.
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(entries.subMap(fromKey, toKey).entrySet().iterator(), Spliterator.ORDERED), false)
         .limit(maxCount)
         .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
         .toList();

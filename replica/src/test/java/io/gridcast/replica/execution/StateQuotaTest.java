@@ -53,6 +53,30 @@ class StateQuotaTest {
   }
 
   @Test
+  void keepsTheReservesOnTopOfTheOtherSendersRoom() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    ClientId other = ClientId.ofSubstation(1);
+    for (int round = 0; round < 4; round++) {
+      int firstRow = nextRow;
+      long rowCount = fillQuota(WRITER, LARGE_BYTES) / LARGE_BYTES;
+      for (int row = 0; row < 300; row++) {
+        writeRow(WRITER, LARGE_BYTES, true);
+      }
+      assertThat(fixture.countStoredBytes()).isLessThan(35 << 20);
+      assertThat(writeRow(other, 7 * 16_384, false).succeeded()).isTrue();
+      fixture.commitUpdate(
+          other, (message, transaction) -> transaction.delete(createKey(nextRow - 1)));
+      fixture.commitUpdate(
+          WRITER,
+          (message, transaction) -> {
+            for (int row = 0; row < rowCount; row++) {
+              transaction.delete(createKey(firstRow + row));
+            }
+          });
+    }
+  }
+
+  @Test
   void changesTheLimitOnlyOnceAQuorumOfSlotsDeclaresIt() {
     fixture.declareLimits(LIMITS, 0, 1, 2, 0, 1, 2);
     assertThat(fillQuota(WRITER, 16_384)).isEqualTo(MAX_ROW_COUNT * 16_384L);

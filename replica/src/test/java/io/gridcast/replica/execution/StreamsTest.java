@@ -9,6 +9,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation.Kind;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,43 @@ class StreamsTest {
     assertThat(alarms.stream().filter(event -> QUIET.equals(event.sender())).count()).isEqualTo(30);
     assertThat(alarms.get(alarms.size() - 1).sequence()).isEqualTo(30_030);
     assertThat(fixture.countStoredBytes()).isLessThan(12 << 20);
+  }
+
+  @Test
+  void keepsTheNewestEventsWhileNewSendersShrinkTheShares() {
+    fixture.declareLimits(SMALL_STREAMS, 0, 1, 2, 3);
+    int senderCount = 12;
+    for (int substation = 0; substation < senderCount; substation++) {
+      for (int request = 0; request < 120; request++) {
+        fixture.commitOperations(
+            ClientId.ofSubstation(substation), Kind.MULTICAST, 8, new byte[8192]);
+
+        // The newest 128 KiB are within the smallest share.
+        Streams streams = fixture.executor.getStreams();
+        long sequence = Math.max(1, streams.getExtent(StreamKey.GROUP).nextSequence() - 16);
+        assertThat(streams.readEvents(StreamKey.GROUP, sequence).get(0).sequence())
+            .isEqualTo(sequence);
+      }
+    }
+  }
+
+  @Test
+  void staysWithinItsCapacityWhileItPassesOverManySmallPages() {
+    fixture.declareLimits(SMALL_STREAMS, 0, 1, 2, 3);
+    for (int page = 0; page < 12_000; page++) {
+      fixture.commitOperations(QUIET, Kind.MULTICAST, 1, new byte[0]);
+      fixture.commitOperations(FLOODER, Kind.MULTICAST, 1, new byte[16_384]);
+    }
+    for (int request = 0; request < 600; request++) {
+      fixture.commitOperations(
+          ClientId.ofSubstation(2 + request / 50), Kind.MULTICAST, 4, new byte[16_384]);
+      fixture.executor.sealCheckpoint();
+      Decoder header = new Decoder(fixture.store.get(StateKeys.getStreamKey(StreamKey.GROUP)));
+      header.getLong(); // The first, next and eviction sequence numbers precede the size.
+      header.getLong();
+      header.getLong();
+      assertThat(header.getLong()).isBetween(5L << 20, 6L << 20);
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
@@ -20,8 +21,14 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkLimitsTest {
   private static final ClientId CLIENT = ClientId.ofSubstation(1);
@@ -88,10 +95,73 @@ class WorkLimitsTest {
     fixture.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
     successor.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
 
-    assertThat(successor.countStoredBytes()).isEqualTo(fixture.countStoredBytes());
-    assertThat(successor.store.entries.values())
-        .containsExactlyElementsOf(fixture.store.entries.values());
+    assertEqualCheckpoints(fixture, successor);
     assertThat(successor.chargedNanos.get(CLIENT)).isGreaterThan(1_900_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 4_900_000, 6_000_000, 24_000_000})
+  void storesNoStepCountInACheckpoint(int stepCount) {
+    ExecutorFixture otherMember = new ExecutorFixture();
+    useMeteredApplication(fixture, stepCount);
+    useMeteredApplication(otherMember, 20_000_000);
+
+    fixture.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
+    otherMember.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
+
+    assertEqualCheckpoints(fixture, otherMember);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000_000})
+  void refusesTheSameCallsWithAnEmptyAndAFullCache(int cachedStepCount) {
+    ExecutorFixture successor = new ExecutorFixture();
+    Set<Long> cachedKeys = new HashSet<>();
+    useMeteredApplication(fixture, message -> cachedStepCount);
+    useMeteredApplication(
+        successor, message -> cachedKeys.add(message.logIndex()) ? 6_000_000 : cachedStepCount);
+
+    for (int entry = 0; entry < 40; entry++) {
+      assertThat(successor.commitOperations(CLIENT, Kind.UPDATE, 4, PAYLOAD))
+          .usingRecursiveComparison()
+          .isEqualTo(fixture.commitOperations(CLIENT, Kind.UPDATE, 4, PAYLOAD));
+    }
+    assertEqualCheckpoints(fixture, successor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 1_000_000, 4_999_999, 9_999_999})
+  void boundsTheStepsOfABurstOfCallsWithinTheirBudget(int stepCount) {
+    AtomicLong totalSteps = new AtomicLong();
+    useMeteredApplication(
+        fixture,
+        message -> {
+          totalSteps.addAndGet(stepCount);
+          return stepCount;
+        });
+
+    for (int request = 0; request < 4; request++) {
+      fixture.commitOperations(CLIENT, Kind.UPDATE, 256, PAYLOAD);
+    }
+
+    assertThat(totalSteps.get()).isBetween(50_000_000L, 100_000_000L); // 100 to 200 ms.
+  }
+
+  @Test
+  void appliesEachCallOfABurstOfOrdinaryCallsOnce() {
+    AtomicLong callCount = new AtomicLong();
+    useMeteredApplication(
+        fixture,
+        message -> {
+          callCount.incrementAndGet();
+          return 40_000;
+        });
+
+    for (int request = 0; request < 16; request++) {
+      assertThat(fixture.commitOperations(CLIENT, Kind.UPDATE, 256, PAYLOAD))
+          .allMatch(Outcome::succeeded);
+    }
+    assertThat(callCount).hasValue(16 * 256);
   }
 
   @Test
@@ -157,6 +227,11 @@ class WorkLimitsTest {
 
   /** Makes each update read a row, write it, and take {@code stepCount} steps. */
   private static StateMachine useMeteredApplication(ExecutorFixture member, int stepCount) {
+    return useMeteredApplication(member, message -> stepCount);
+  }
+
+  private static StateMachine useMeteredApplication(
+      ExecutorFixture member, ToIntFunction<Message> stepCounts) {
     CallBudget budget = new CallBudget();
     StateMachine application = new MeteredApplication(member, budget);
     member.executor = new Executor(member.store, application, 0, 10_000_000);
@@ -165,9 +240,15 @@ class WorkLimitsTest {
           if (transaction.get(PAYLOAD) == null && !ReadPredictor.isPrediction(transaction)) {
             transaction.put(PAYLOAD, PAYLOAD);
           }
-          budget.chargeSteps(stepCount);
+          budget.chargeSteps(stepCounts.applyAsInt(message));
         };
     return application;
+  }
+
+  private static void assertEqualCheckpoints(ExecutorFixture first, ExecutorFixture second) {
+    assertThat(second.countStoredBytes()).isEqualTo(first.countStoredBytes());
+    assertThat(second.store.entries.values())
+        .containsExactlyElementsOf(first.store.entries.values());
   }
 
   private void writeMebibytes(Transaction transaction, int mib) {
