@@ -4,6 +4,7 @@ import static io.gridcast.deployment.instrument.Instructions.callProbe;
 import static io.gridcast.deployment.instrument.Instructions.callProbeWithOperand;
 import static io.gridcast.deployment.instrument.Instructions.getElementBytes;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -17,7 +18,6 @@ import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.MultiANewArrayInsnNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /** Adds the probes for one method's allocations, and for its calls of methods outside the jar. */
 final class CallInstrumenter {
@@ -48,8 +48,8 @@ final class CallInstrumenter {
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction instanceof MethodInsnNode call) {
         ExternalMethod target = classes.findExternalMethod(call.owner, call.name, call.desc);
-        if (target != null && !addGuard(call, target) && includesCharges) {
-          chargeCall(call, target);
+        if (target != null) {
+          instrumentCall(call, target, includesCharges);
         }
       } else if (includesCharges) {
         chargeAllocation(instruction);
@@ -57,43 +57,61 @@ final class CallInstrumenter {
     }
   }
 
-  /** Returns whether {@code target} needed a probe that can reject the message. */
-  private boolean addGuard(MethodInsnNode call, ExternalMethod target) {
-    if (target.isNondeterministicInput() && !seedsHashTable) {
-      code.insertBefore(call, callProbe("rejectInput", target.getQualifiedName()));
-    } else if (target.readsClockOperand()) {
-      code.insertBefore(call, callProbeWithOperand("checkSource", target.getQualifiedName()));
-    } else if (target.readsRandomReceiver()) {
-      InsnList probe = callProbeWithOperand("checkSource", target.getQualifiedName());
-      code.insertBefore(call, spillOperands(List.of(Type.getArgumentTypes(call.desc)), probe));
-    } else if (target.hasExternalEffect()) {
-      code.insertBefore(call, callProbe("rejectEffect", target.getQualifiedName()));
-    } else {
-      return false;
+  private void instrumentCall(MethodInsnNode call, ExternalMethod target, boolean includesCharges) {
+    List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+    if (call.getOpcode() != Opcodes.INVOKESTATIC && !target.isConstructor()) {
+      types.add(0, Type.getObjectType(target.owner()));
     }
-    return true;
+    CallOperands operands = new CallOperands(method, firstTemporaryIndex, types);
+    InsnList before = createGuards(target, operands);
+    InsnList after = guardGenerator(call, target);
+    if (includesCharges && !target.isConstructor()) { // NEW is charged.
+      before.add(callProbe("chargeSteps", EXTERNAL_STEPS));
+    }
+    if (includesCharges && target.isInJdk()) {
+      CallCharges charges = new CallCharges(target, operands);
+      before.add(charges.chargeOperands());
+      after.add(charges.chargeResult());
+    }
+    before.add(CallSubstitutions.replaceOperands(target, operands));
+    AbstractInsnNode next = call.getNext();
+    code.remove(call);
+    InsnList replacement = CallSubstitutions.replaceCall(call, target, operands);
+    replacement.insert(operands.spillAround(before));
+    replacement.add(after);
+    code.insertBefore(next, replacement);
   }
 
-  private void chargeCall(MethodInsnNode call, ExternalMethod target) {
+  /** Returns the probes that can reject the message. */
+  private InsnList createGuards(ExternalMethod target, CallOperands operands) {
+    if (target.isNondeterministicInput() && !seedsHashTable) {
+      return callProbe("rejectInput", target.getQualifiedName());
+    } else if (target.hasExternalEffect()) {
+      return callProbe("rejectEffect", target.getQualifiedName());
+    }
+    InsnList probes = new InsnList();
+    for (int index = 0; index < operands.getCount(); index++) {
+      if (target.readsSource(operands.getType(index))) {
+        probes.add(operands.loadOperands(index));
+        probes.add(callProbe("checkSource", target.getQualifiedName()));
+      }
+    }
+    return probes;
+  }
+
+  /** Returns the probes that follow the creation of a generator. */
+  private static InsnList guardGenerator(MethodInsnNode call, ExternalMethod target) {
     if (target.isUnseededRandomConstructor() && call.getPrevious().getOpcode() == Opcodes.DUP) {
       InsnList replacement = callProbe("createRandom");
       replacement.insert(new InsnNode(Opcodes.POP));
-      code.insert(call, replacement);
+      return replacement;
     }
-    if (!call.name.equals("<init>")) { // NEW is charged.
-      code.insertBefore(call, callProbe("chargeSteps", EXTERNAL_STEPS));
-    }
-    if (target.isSizedByCount()) {
-      code.insertBefore(call, callProbeWithOperand("chargeElements", target.getElementBytes()));
-    } else if (target.isSizedByValue()) {
-      code.insertBefore(call, callProbeWithOperand("chargeValue"));
-    }
-    if (target.isSizedByRange()) {
-      code.insertBefore(call, new InsnNode(Opcodes.DUP2));
-      code.insertBefore(call, callProbe("chargeRange", target.getElementBytes()));
-    } else if (target.isSizedByResult()) {
-      code.insert(call, callProbeWithOperand("chargeValue"));
-    }
+    boolean isOnStack =
+        !target.isConstructor()
+            || (target.descriptor().equals("()V") && call.getPrevious().getOpcode() == Opcodes.DUP);
+    return target.createsGenerator() && isOnStack
+        ? callProbeWithOperand("recordGenerator")
+        : new InsnList();
   }
 
   private void chargeAllocation(AbstractInsnNode instruction) {
@@ -110,33 +128,36 @@ final class CallInstrumenter {
       code.insertBefore(instruction, chargeDimensions(allocation));
     } else if (instruction instanceof InvokeDynamicInsnNode call
         && call.desc.endsWith(")Ljava/lang/String;")) {
+      code.insertBefore(instruction, chargeConcatenation(call));
       code.insert(instruction, callProbeWithOperand("chargeValue"));
     }
   }
 
+  /** Charges for the collections that a concatenation prints. */
+  private InsnList chargeConcatenation(InvokeDynamicInsnNode call) {
+    CallOperands operands =
+        new CallOperands(method, firstTemporaryIndex, List.of(Type.getArgumentTypes(call.desc)));
+    InsnList probes = new InsnList();
+    for (int index = 0; index < operands.getCount(); index++) {
+      if (operands.getType(index).getDescriptor().matches("Ljava/(lang/Object;|util/.*)")) {
+        probes.add(operands.callProbe("chargeKey", index));
+      }
+    }
+    return operands.spillAround(probes);
+  }
+
   private InsnList chargeDimensions(MultiANewArrayInsnNode allocation) {
+    CallOperands lengths =
+        new CallOperands(
+            method, firstTemporaryIndex, Collections.nCopies(allocation.dims, Type.INT_TYPE));
     InsnList probes = new InsnList();
     probes.add(new InsnNode(Opcodes.ICONST_1));
     for (int dimension = 0; dimension < allocation.dims; dimension++) {
-      probes.add(new VarInsnNode(Opcodes.ILOAD, firstTemporaryIndex + dimension));
+      probes.add(lengths.loadOperands(dimension));
       probes.add(
           callProbe("chargeDimension", getElementBytes(allocation.desc.charAt(dimension + 1))));
     }
     probes.add(new InsnNode(Opcodes.POP));
-    return spillOperands(Collections.nCopies(allocation.dims, Type.INT_TYPE), probes);
-  }
-
-  /**
-   * Moves the stack's top operands to temporary variables before {@code probes}, and back after.
-   */
-  private InsnList spillOperands(List<Type> operandTypes, InsnList probes) {
-    int variableIndex = firstTemporaryIndex;
-    for (Type type : operandTypes) {
-      probes.insert(new VarInsnNode(type.getOpcode(Opcodes.ISTORE), variableIndex));
-      probes.add(new VarInsnNode(type.getOpcode(Opcodes.ILOAD), variableIndex));
-      variableIndex += type.getSize();
-    }
-    method.maxLocals = Math.max(method.maxLocals, variableIndex);
-    return probes;
+    return lengths.spillAround(probes);
   }
 }

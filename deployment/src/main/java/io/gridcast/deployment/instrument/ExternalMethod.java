@@ -17,18 +17,22 @@ record ExternalMethod(String owner, String name, String descriptor) {
           "java/util/concurrent/ThreadLocalRandom#",
           "java/util/random/[\\w$]+#(of\\(Ljava/lang/String;|getDefault\\(|create\\()\\).*Generator;",
           "java/security/SecureRandom#(next|ints|longs|doubles|generateSeed|getSeed)",
+          "(java/security/KeyPair|javax/crypto/Key)Generator#gen",
           "java/lang/Runtime#(freeMemory|totalMemory)",
           "java/lang/(ProcessHandle|management/ManagementFactory)#");
 
-  /** The receiver or only argument is a clock, which may be a fixed one. */
-  private static final Pattern CLOCK_READS =
+  /** A clock or generator, which may be a fixed or a seeded one. */
+  private static final Pattern SOURCE_TYPES =
       compilePatterns(
-          "java/time/(Clock|InstantSource)#(millis|instant)",
-          "java/time/[\\w/]+#now\\(Ljava/time/Clock;");
+          "java/time/(Clock|InstantSource)",
+          "java/security/SecureRandom",
+          "java/util/((Splittable)?Random|random/RandomGenerator(\\$\\w+)?)");
 
-  /** The receiver may be an unseeded subclass. */
-  private static final Pattern RANDOM_READS =
-      compilePatterns("java/util/(Random|random/RandomGenerator)#(next[A-Z]|ints|longs|doubles)");
+  /** Every other method reads its clock or generator. */
+  private static final Pattern SOURCE_SETTINGS =
+      compilePatterns(
+          "[^#]+#(setSeed|getZone|withZone|getAlgorithm|getClass|equals|hashCode|toString)\\(",
+          "java/time/(Clock|InstantSource)#(tick|offset)\\(");
 
   private static final Pattern EFFECTS =
       compilePatterns(
@@ -41,48 +45,44 @@ record ExternalMethod(String owner, String name, String descriptor) {
           "java/util/concurrent/(CompletableFuture|CompletionStage)#\\w+(Async|Timeout)",
           "java/util/concurrent/(TimeUnit#(sleep|timed)|locks/LockSupport#park)",
           "java/io/(File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile)#<init>",
-          "java/io/Print(Stream|Writer)#<init>\\(Ljava/(lang/String|io/File);",
-          "java/io/File#(exists|is(File|Directory)|length|lastModified|list(?!Roots)|create|delete|mkdir|rename)",
+          "java/util/concurrent/(\\w*Task|RecursiveAction|CountedCompleter)#(fork|invokeAll)",
+          "java/util/concurrent/(SubmissionPublisher#|ConcurrentHashMap#(forEach|search|reduce)\\w*\\(J)",
+          "java/util/Arrays#parallelPrefix",
+          "java/lang/ref/Cleaner#",
+          "java/(io/Print(Stream|Writer)|util/Formatter)#<init>\\(Ljava/(lang/String|io/File);",
+          // In these classes and packages, only the listed methods have no effect.
+          "java/io/File#(?!<init>|get(Name|Parent|Path|Class)|isAbsolute|toPath|toString|equals|hashCode|compareTo)",
+          "java/nio/file/(Files#|FileStore#|WatchService#|spi/|Path#(toRealPath|register))",
+          "java/nio/channels/(?!Channels#|\\w*ByteChannel#|\\w*Exception#)",
+          "java/net/(\\w*Socket\\w*#(<init>|create)(?<!(Address|Exception)#<init>)|URL#(open|getContent)|http/HttpClient#)",
+          "java/net/(NetworkInterface#|Inet\\d?Address#(getLocalHost|isReachable|getCanonicalHostName))",
+          "java/(rmi/(Naming|registry/)|sql/DriverManager#getConnection|util/prefs/Preferences#)",
           "java/util/(Scanner#<init>\\(Ljava/(io/File|nio/file/Path);|(zip/Zip|jar/Jar)File#<init>)",
-          "java/nio/(file/Files#|channels/\\w+#open)",
-          "java/net/(\\w*Socket#<init>|URL#open|http/HttpClient#)",
-          "java/net/InetAddress#getLocalHost",
+          "java/util/logging/(File|Socket)Handler#",
           "javax/net/[\\w/]+Factory#create");
-
-  /** The last argument is a number of elements to allocate or copy. */
-  private static final Pattern SIZED_BY_COUNT =
-      compilePatterns(
-          "java/lang/System#arraycopy",
-          "java/util/Arrays#copyOf\\([^)]*I\\)",
-          "java/nio/\\w+Buffer#allocate(Direct)?\\(I\\)",
-          "java/lang/String(Builder|Buffer)?#(<init>|repeat|ensureCapacity|setLength)\\(I\\)",
-          "java/io/ByteArrayOutputStream#<init>\\(I\\)",
-          "java/util/[\\w/]*(List|Vector|Map|HashSet|Deque|PriorityQueue)#(<init>|ensureCapacity)\\(I\\)");
-
-  /** The last argument is copied or traversed. */
-  private static final Pattern SIZED_BY_VALUE =
-      compilePatterns(
-          "javax?/[^#]+#(append|write|writeBytes|addAll|putAll|update|digest|doFinal|sort|hashCode)"
-              + "\\([^)]*(;|\\[\\w)\\)",
-          "java/util/[^#]+#(<init>|copyOf)\\(Ljava/util/(Collection|Map);\\)");
-
-  /** The result is a new array, string or number. A buffer's backing array is not new. */
-  private static final Pattern SIZED_BY_RESULT =
-      compilePatterns(
-          "\\[[^#]+#clone",
-          "javax?/[^#]+#(?!array\\()[^)]+\\)(\\[|Ljava/lang/String;|Ljava/math/BigInteger;)");
 
   /** Returns whether this is a clock, an unseeded random source, or another local value. */
   boolean isNondeterministicInput() {
     return matchesPattern(INPUTS);
   }
 
-  boolean readsClockOperand() {
-    return matchesPattern(CLOCK_READS);
+  /** Returns whether this reads a receiver or argument of {@code type} as a clock or generator. */
+  boolean readsSource(Type type) {
+    return isSourceType(type) && isInJdk() && !matchesPattern(SOURCE_SETTINGS);
   }
 
-  boolean readsRandomReceiver() {
-    return matchesPattern(RANDOM_READS);
+  boolean createsGenerator() {
+    Type result = isConstructor() ? Type.getObjectType(owner) : Type.getReturnType(descriptor);
+    return isSourceType(result) && result.getInternalName().startsWith("java/util/");
+  }
+
+  boolean isConstructor() {
+    return name.equals("<init>");
+  }
+
+  /** The API's methods have their own prices. */
+  boolean isInJdk() {
+    return !owner.startsWith("io/gridcast/");
   }
 
   boolean hasExternalEffect() {
@@ -93,53 +93,19 @@ record ExternalMethod(String owner, String name, String descriptor) {
     return equals(new ExternalMethod("java/util/Random", "<init>", "()V"));
   }
 
-  /** Returns whether a method reference to this must be instrumented like a call. */
-  boolean needsBridge() {
-    return isNondeterministicInput()
-        || readsClockOperand()
-        || readsRandomReceiver()
-        || hasExternalEffect()
-        || isUnseededRandomConstructor()
-        || isSizedByCount();
-  }
-
-  /** Returns whether the last two arguments are the start and end of a range to copy. */
-  boolean isSizedByRange() {
-    return owner.equals("java/util/Arrays")
-        && name.equals("copyOfRange")
-        && descriptor.contains("II)");
-  }
-
-  boolean isSizedByCount() {
-    return matchesPattern(SIZED_BY_COUNT);
-  }
-
-  boolean isSizedByValue() {
-    return matchesPattern(SIZED_BY_VALUE);
-  }
-
-  boolean isSizedByResult() {
-    return !isSizedByCount() && matchesPattern(SIZED_BY_RESULT);
-  }
-
-  /** Returns the size of the elements that the last argument counts, or 1 if it is unknown. */
-  int getElementBytes() {
-    Type result = Type.getReturnType(descriptor);
-    if (result.getSort() == Type.ARRAY) {
-      return Instructions.getElementBytes(result.getDescriptor().charAt(1));
-    }
-    return Instructions.getElementBytes(owner.startsWith("java/util/") ? 'L' : 'B');
-  }
-
   String getQualifiedName() {
     return owner.replace('/', '.') + "." + name;
   }
 
-  private boolean matchesPattern(Pattern pattern) {
+  boolean matchesPattern(Pattern pattern) {
     return pattern.matcher(owner + "#" + name + descriptor).lookingAt();
   }
 
-  private static Pattern compilePatterns(String... patterns) {
+  private static boolean isSourceType(Type type) {
+    return type.getSort() == Type.OBJECT && SOURCE_TYPES.matcher(type.getInternalName()).matches();
+  }
+
+  static Pattern compilePatterns(String... patterns) {
     return Pattern.compile(String.join("|", patterns));
   }
 }

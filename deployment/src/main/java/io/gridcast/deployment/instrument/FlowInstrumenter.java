@@ -55,6 +55,9 @@ final class FlowInstrumenter {
         addDepthVariable(frame.local);
       } else if (opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN) {
         code.insertBefore(instruction, callProbe("exitMethod", frameDepth));
+        if (isInitializer()) {
+          code.insertBefore(instruction, callProbe("exitInitializer"));
+        }
       } else if (opcode == Opcodes.ATHROW) {
         code.insertBefore(instruction, callProbeWithOperand("recordThrow"));
       } else if (jumpsToAny(instruction, earlierLabels)) {
@@ -68,6 +71,45 @@ final class FlowInstrumenter {
     InsnList prologue = callProbe("enterMethod", frameDepth);
     prologue.add(new VarInsnNode(Opcodes.ISTORE, depthIndex));
     code.insert(prologue);
+    addExitHandler();
+    if (isInitializer()) {
+      code.insert(callProbe("enterInitializer"));
+    }
+  }
+
+  private boolean isInitializer() {
+    return method.name.equals("<clinit>");
+  }
+
+  /** Adds a handler for each exception that leaves the method, since the JDK may wrap it. */
+  private void addExitHandler() {
+    LabelNode start = new LabelNode();
+    if (method.name.equals("<init>")) {
+      // The verifier accepts no handler that covers both an uninitialized and an initialized object.
+      AbstractInsnNode superCall = Instructions.findSuperCall(method);
+      if (superCall == null || isFollowedByUninitializedThis(superCall)) {
+        return;
+      }
+      code.insert(superCall, start);
+    } else {
+      code.insert(start);
+    }
+    LabelNode handler = new LabelNode();
+    code.add(handler);
+    code.add(
+        new FrameNode(Opcodes.F_NEW, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"}));
+    code.add(callProbe(isInitializer() ? "exitInitializer" : "exitByException"));
+    code.add(new InsnNode(Opcodes.ATHROW));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+  }
+
+  private static boolean isFollowedByUninitializedThis(AbstractInsnNode instruction) {
+    for (AbstractInsnNode node = instruction; node != null; node = node.getNext()) {
+      if (node instanceof FrameNode frame && frame.local.contains(Opcodes.UNINITIALIZED_THIS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addDepthVariable(List<Object> localTypes) {

@@ -6,12 +6,15 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Builds calls of {@link Probes}. */
 final class Instructions {
@@ -41,6 +44,21 @@ final class Instructions {
     InsnList code = callProbe(name, constants);
     code.insert(new InsnNode(Opcodes.DUP));
     return code;
+  }
+
+  /** Returns the call with which a constructor initializes its object, or null in other methods. */
+  static @Nullable MethodInsnNode findSuperCall(MethodNode method) {
+    int uninitializedCount = 0;
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction.getOpcode() == Opcodes.NEW) {
+        uninitializedCount++;
+      } else if (instruction instanceof MethodInsnNode call
+          && call.name.equals("<init>")
+          && uninitializedCount-- == 0) {
+        return method.name.equals("<init>") ? call : null;
+      }
+    }
+    return null;
   }
 
   /** Returns the nominal size of the type whose descriptor starts with {@code descriptorStart}. */

@@ -54,8 +54,9 @@ public final class JarInstrumenter {
       ClassNode type = new ClassNode();
       new ClassReader(classFile).accept(type, ClassReader.EXPAND_FRAMES);
       MethodReferences.addBridges(type, classes);
+      CallSubstitutions.replaceClasses(type);
       for (MethodNode method : type.methods) {
-        if (method.instructions.size() > 0) {
+        if (method.instructions.size() > 0 && !CallSubstitutions.disableFinalizer(method)) {
           boolean isLarge = largeMethods.contains(method.name + method.desc);
           new CallInstrumenter(type.name, method, classes).addProbes(!isLarge);
           new FlowInstrumenter(method).addProbes();

@@ -25,7 +25,7 @@ final class MethodReferences {
             && call.bsmArgs[HANDLE_INDEX] instanceof Handle handle) {
           ExternalMethod target =
               classes.findExternalMethod(handle.getOwner(), handle.getName(), handle.getDesc());
-          if (target != null && target.needsBridge()) {
+          if (target != null && target.isInJdk() && handle.getTag() != Opcodes.H_INVOKESPECIAL) {
             call.bsmArgs[HANDLE_INDEX] = addBridge(type, handle, Type.getArgumentTypes(call.desc));
           }
         }

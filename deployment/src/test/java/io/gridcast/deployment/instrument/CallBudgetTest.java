@@ -2,6 +2,7 @@ package io.gridcast.deployment.instrument;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -17,6 +18,7 @@ import io.gridcast.deployment.files.Jars;
 import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.process.ApplicationLoader;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -82,12 +84,48 @@ class CallBudgetTest {
         "range",
         "clones",
         "doubled string",
-        "doubled list"
+        "doubled list",
+        "decoded strings",
+        "written slices",
+        "readers",
+        "compared arrays",
+        "searched list",
+        "backtracking",
+        "backtracking pattern",
+        "power",
+        "exponent",
+        "repeated string",
+        "replaced string",
+        "format width",
+        "number stream",
+        "generated stream",
+        "shared sublists"
       })
   void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
     assertThat(runCase(caseName)).isEqualTo("rejected: " + STEP_REJECTION);
     assertThat(Metered.getMeter(application).getUsedSteps()).isEqualTo(CallBudget.MAX_CALL_STEPS);
     assertThat(runCase("echo")).isEqualTo("echo");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cache loop", "cache clock"})
+  void discardsTheFieldsThatAnAbortedCallHasDamaged(String caseName) throws Exception {
+    assertThat(runCase(caseName)).startsWith("rejected: ");
+
+    assertThat(runCase("cache")).isEqualTo("loaded");
+  }
+
+  @Test
+  @ExpectedFailure("step-count-loses-confirmed-writes")
+  void iteratesAConcurrentSetOfIdentityHashesInOneOrder() throws Exception {
+    assertThat(runCase("identity order")).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedFailure("jdk-work-stops-group")
+  void rejectsACallThatOverflowsTheStackInsideTheJdk() {
+    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "JDK recursion"))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -120,6 +158,18 @@ class CallBudgetTest {
     "looping initializer, caught java.lang.NoClassDefFoundError: NoClassDefFoundError",
     "cast, caught java.lang.ClassCastException: ClassCastException",
     "index, caught java.lang.ArrayIndexOutOfBoundsException: ArrayIndexOutOfBoundsException",
+    "substring, caught java.lang.StringIndexOutOfBoundsException: StringIndexOutOfBoundsException",
+    "character, caught java.lang.StringIndexOutOfBoundsException: StringIndexOutOfBoundsException",
+    "wrapped cast, java.lang.ClassCastException: ClassCastException",
+    "future cast, caught java.util.concurrent.CompletionException: java.lang.ClassCastException: ClassCastException",
+    "nested initializer, 120000000",
+    "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
+    "orders, [true]",
+    "parallel stream, false",
+    "finalizer, 0",
+    "parsed fields, '11000 11000 5 '",
+    "seeded generator, true",
+    "ticking fixed clock, 0",
     "own message, caught java.lang.ArithmeticException: own",
     "required value, caught java.lang.NullPointerException: bay",
     "thrown error, rejected: the application threw java.lang.OutOfMemoryError",
@@ -145,6 +195,16 @@ class CallBudgetTest {
         "UUID.randomUUID",
         "Random.next",
         "Random.nextLong",
+        "Clock.instant",
+        "ZonedDateTime.now",
+        "SplittableRandom.nextLong",
+        "SplittableRandom.nextInt",
+        "Random.next without a seed",
+        "Collections.shuffle",
+        "BigInteger.<init>",
+        "File.canRead",
+        "File.getFreeSpace",
+        "Formatter.<init>",
         "Thread.start",
         "Thread.sleep",
         "Files.exists",

@@ -1,6 +1,7 @@
 package io.gridcast.replica.budget;
 
 import io.gridcast.api.RejectedMessageException;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public final class CallBudget {
   private static final int MAX_CAUSE_COUNT = 16;
   private static final int MAX_INITIALIZER_STEPS = 4 * MAX_CALL_STEPS;
 
+  private record SuspendedBudget(int remainingSteps, @Nullable RejectedMessageException rejection) {}
+
+  private final ArrayDeque<SuspendedBudget> enclosingInitializers = new ArrayDeque<>();
   private int remainingSteps;
   private int depth;
   private int stepLimit;
@@ -33,6 +37,22 @@ public final class CallBudget {
   public void startInitializer() {
     startCall(MAX_INITIALIZER_STEPS);
     isInitializing = true;
+  }
+
+  /** Gives a class initializer that another one has caused a budget of its own. */
+  public void enterInitializer() {
+    enclosingInitializers.push(new SuspendedBudget(remainingSteps, rejection));
+    if (isInitializing && remainingSteps >= 0) {
+      remainingSteps = stepLimit;
+    }
+  }
+
+  public void exitInitializer() {
+    SuspendedBudget enclosing = enclosingInitializers.pop();
+    if (isInitializing && fatalError == null) {
+      remainingSteps = enclosing.remainingSteps;
+      rejection = enclosing.rejection;
+    }
   }
 
   /** Throws the JVM's own error, if the application has caught one. */

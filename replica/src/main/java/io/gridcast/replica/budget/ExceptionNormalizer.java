@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a fixed text to the JVM's own exceptions before an application catches them. Their messages
- * are absent in code that C2 compiled, or hold the identity hash of a class loader.
+ * are absent in code that C2 compiled, hold the identity hash of a class loader, or differ between
+ * JDK versions.
  */
 public final class ExceptionNormalizer {
   private static final Set<Class<?>> IMPLICIT_TYPES =
@@ -14,6 +15,9 @@ public final class ExceptionNormalizer {
           NullPointerException.class,
           ArithmeticException.class,
           ArrayIndexOutOfBoundsException.class,
+          IndexOutOfBoundsException.class,
+          StringIndexOutOfBoundsException.class,
+          NegativeArraySizeException.class,
           ArrayStoreException.class,
           ClassCastException.class);
 
@@ -35,7 +39,9 @@ public final class ExceptionNormalizer {
       return exception;
     }
     try {
-      return type.getConstructor(String.class).newInstance(type.getSimpleName());
+      Throwable normalized = type.getConstructor(String.class).newInstance(type.getSimpleName());
+      lastThrown = normalized; // It passes each enclosing method's handler.
+      return normalized;
     } catch (ReflectiveOperationException e) {
       throw new InternalError("cannot create an exception of type=" + type.getName(), e);
     }

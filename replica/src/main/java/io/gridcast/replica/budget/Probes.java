@@ -1,14 +1,22 @@
 package io.gridcast.replica.budget;
 
 import io.gridcast.api.RejectedMessageException;
-import java.lang.reflect.Array;
-import java.math.BigInteger;
 import java.security.SecureRandom;
-import java.util.Collection;
+import java.time.InstantSource;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedList;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.BaseStream;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +33,13 @@ public final class Probes {
   private static final int EXCEPTION_STEPS = 500;
 
   private static final int ARRAY_HEADER_BYTES = 16;
-  private static final int REFERENCE_BYTES = 4;
+
+  /** Comparing or moving bytes is this many times faster than allocating and copying them. */
+  private static final int SCAN_SPEEDUP = 8;
+
+  /** The generators that initializers have obtained, and that cannot be given a seed again. */
+  private static final Set<Object> INITIALIZED_GENERATORS =
+      Collections.newSetFromMap(new IdentityHashMap<>());
 
   private Probes() {}
 
@@ -62,6 +76,19 @@ public final class Probes {
     return EXCEPTIONS.normalizeException(exception);
   }
 
+  /** Precedes the exit of a method by an exception, which the JDK may catch and wrap. */
+  public static Throwable exitByException(Throwable exception) {
+    return BUDGET.isInitializing() ? exception : EXCEPTIONS.normalizeException(exception);
+  }
+
+  public static void enterInitializer() {
+    BUDGET.enterInitializer();
+  }
+
+  public static void exitInitializer() {
+    BUDGET.exitInitializer();
+  }
+
   public static void chargeElements(int elementCount, int elementBytes) {
     BUDGET.chargeBytes((long) Math.max(0, elementCount) * elementBytes);
   }
@@ -80,22 +107,114 @@ public final class Probes {
 
   /** Charges for a value that the JDK has created, or is about to copy or traverse. */
   public static void chargeValue(@Nullable Object value) {
-    if (value instanceof byte[] bytes) {
-      chargeElements(bytes.length, 1);
-    } else if (value instanceof CharSequence text) {
-      chargeElements(text.length(), 1);
-    } else if (value instanceof Object[] references) {
-      chargeElements(references.length, REFERENCE_BYTES);
-    } else if (value instanceof Collection<?> collection) {
-      chargeElements(collection.size(), REFERENCE_BYTES);
-    } else if (value instanceof Map<?, ?> map) {
-      chargeElements(map.size(), 8 * REFERENCE_BYTES);
-    } else if (value instanceof BigInteger number) {
-      chargeElements(number.bitLength() / Byte.SIZE, 1);
-    } else if (value != null && value.getClass().isArray()) {
-      boolean isWide = value instanceof long[] || value instanceof double[];
-      chargeElements(Array.getLength(value), isWide ? Long.BYTES : Integer.BYTES);
+    BUDGET.chargeBytes(ValueSizes.getBytes(value));
+  }
+
+  /** Charges for a value that the JDK is about to compare, search or fill. */
+  public static void chargeScan(@Nullable Object value) {
+    BUDGET.chargeBytes(ValueSizes.getBytes(value) / SCAN_SPEEDUP);
+  }
+
+  /** Charges for a value that the JDK is about to hash or print, with all that it contains. */
+  public static void chargeContent(@Nullable Object value) {
+    ValueSizes.chargeContent(value, BUDGET, 0);
+  }
+
+  /** Charges for a value that the JDK is about to look up or compare for equality. */
+  public static void chargeKey(@Nullable Object key) {
+    if (key instanceof String) {
+      chargeScan(key);
+    } else if (ValueSizes.isContainer(key)) {
+      chargeContent(key);
     }
+  }
+
+  /** Charges for the search of one element in a collection that has no index. */
+  public static void chargeSearch(@Nullable Object collection) {
+    if (!(collection instanceof Set || collection instanceof Map)) {
+      chargeValue(collection);
+    }
+  }
+
+  /** Charges for the elements from {@code start} to {@code end}, but for no more than it has. */
+  public static void chargeSlice(@Nullable Object sequence, int start, int end) {
+    long byteCount = Math.max(0, (long) end - start) * ValueSizes.getElementBytes(sequence);
+    BUDGET.chargeBytes(Math.min(byteCount, ValueSizes.getBytes(sequence)));
+  }
+
+  public static void chargeSeek(@Nullable Object list, int index) {
+    if (list instanceof LinkedList<?> linked) {
+      chargeSteps(Math.max(0, Math.min(index, linked.size() - index)));
+    }
+  }
+
+  /** Charges for moving the elements that follow {@code index}. */
+  public static void chargeShift(@Nullable Object sequence, int index) {
+    if (sequence instanceof LinkedList) {
+      chargeSeek(sequence, index);
+    } else {
+      long startBytes = (long) Math.max(0, index) * ValueSizes.getElementBytes(sequence);
+      BUDGET.chargeBytes(Math.max(0, ValueSizes.getBytes(sequence) - startBytes) / SCAN_SPEEDUP);
+    }
+  }
+
+  /** Charges for the characters that a search has passed. {@code direction} is 1 or -1. */
+  public static void chargeDistance(int foundIndex, CharSequence text, int start, int direction) {
+    int end = foundIndex < 0 && direction > 0 ? text.length() : foundIndex;
+    long distance = direction * ((long) end - Math.max(0, Math.min(start, text.length())));
+    BUDGET.chargeBytes(Math.max(0, distance) / SCAN_SPEEDUP);
+  }
+
+  public static void chargeNonlinear(@Nullable Object[] operands, String methodName) {
+    BUDGET.chargeBytes((long) Math.max(0, NonlinearCosts.estimateBytes(methodName, operands)));
+  }
+
+  public static void chargeArithmetic(@Nullable Object[] operands, String methodName) {
+    BUDGET.chargeBytes((long) NonlinearCosts.estimateArithmeticBytes(methodName, operands));
+  }
+
+  /** Makes each element a step. The filter also keeps the JDK from allocating for all at once. */
+  public static BaseStream<?, ?> meterStream(BaseStream<?, ?> numbers) {
+    if (numbers instanceof IntStream ints) {
+      return ints.filter(unused -> chargeStreamElement());
+    }
+    return numbers instanceof LongStream longs
+        ? longs.filter(unused -> chargeStreamElement())
+        : ((DoubleStream) numbers).filter(unused -> chargeStreamElement());
+  }
+
+  public static CharSequence meterText(CharSequence text) {
+    return new MeteredText(text, BUDGET);
+  }
+
+  public static boolean matchText(String text, String regex) {
+    return Pattern.matches(regex, meterText(text));
+  }
+
+  public static String replaceAllMatches(String text, String regex, String replacement) {
+    return Pattern.compile(regex).matcher(meterText(text)).replaceAll(replacement);
+  }
+
+  public static String replaceFirstMatch(String text, String regex, String replacement) {
+    return Pattern.compile(regex).matcher(meterText(text)).replaceFirst(replacement);
+  }
+
+  public static String[] splitText(String text, String regex, int limit) {
+    // A pattern of one character, or of an escaped one, cannot backtrack.
+    String[] parts =
+        regex.length() <= (regex.startsWith("\\") ? 2 : 1)
+            ? text.split(regex, limit)
+            : Pattern.compile(regex).split(meterText(text), limit);
+    chargeElements(parts.length, 2 * ARRAY_HEADER_BYTES);
+    return parts;
+  }
+
+  public static Predicate<String> createFindPredicate(Pattern pattern) {
+    return text -> pattern.matcher(meterText(text)).find();
+  }
+
+  public static Predicate<String> createMatchPredicate(Pattern pattern) {
+    return text -> pattern.matcher(meterText(text)).matches();
   }
 
   /** Precedes the use of a clock or random source. Libraries seed hash tables when they load. */
@@ -104,11 +223,19 @@ public final class Probes {
   }
 
   /** Rejects the use of a clock or generator whose declared type also has deterministic kinds. */
-  public static void checkSource(Object source, String method) {
+  public static void checkSource(@Nullable Object source, String method) {
     if (source instanceof SecureRandom
         || source instanceof ThreadLocalRandom
-        || source.getClass().getName().startsWith("java.time.Clock$System")) {
+        || INITIALIZED_GENERATORS.contains(source)
+        || (source instanceof InstantSource && isSystemClock(source))) {
       BUDGET.rejectInput(method);
+    }
+  }
+
+  /** Follows the creation of a generator. One that outlasts a call differs after a rebuild. */
+  public static void recordGenerator(@Nullable Object generator) {
+    if (BUDGET.isInitializing() && generator != null && !(generator instanceof Random)) {
+      INITIALIZED_GENERATORS.add(generator);
     }
   }
 
@@ -122,5 +249,17 @@ public final class Probes {
 
   public static Random createRandom() {
     return new UnseededRandom(BUDGET);
+  }
+
+  private static boolean chargeStreamElement() {
+    BUDGET.chargeSteps(1);
+    return true;
+  }
+
+  /** The JDK's ticking, offset and zoned clocks reveal their base clock only in their text. */
+  private static boolean isSystemClock(Object clock) {
+    return clock.getClass().getClassLoader() == null
+        && (clock.toString().contains("SystemClock")
+            || clock.toString().contains("SystemInstantSource"));
   }
 }

@@ -1,15 +1,28 @@
 package io.gridcast.replica.budget;
 
 import java.util.Random;
+import java.util.function.Supplier;
 
 /** Replaces {@code new Random()}, and rejects each call that uses it before it is given a seed. */
-public final class UnseededRandom extends Random {
+public class UnseededRandom extends Random {
   private final transient CallBudget budget;
   private boolean isSeeded;
 
   public UnseededRandom(CallBudget budget) {
     this.budget = budget;
     this.isSeeded = false; // The superclass's constructor has called setSeed.
+  }
+
+  /** For a class of the jar that extends {@code Random}. Its class loader supplies the budget. */
+  protected UnseededRandom() {
+    this.budget = (CallBudget) ((Supplier<?>) getClass().getClassLoader()).get();
+    this.isSeeded = false;
+  }
+
+  protected UnseededRandom(long seed) {
+    super(seed);
+    this.budget = (CallBudget) ((Supplier<?>) getClass().getClassLoader()).get();
+    this.isSeeded = true;
   }
 
   @Override
