@@ -175,7 +175,9 @@ final class CallCharges {
 
   InsnList chargeResult() {
     if (!target.matchesPattern(TEXT_SEARCHES)) {
-      return target.matchesPattern(NEW_RESULTS) ? callProbeWithOperand("chargeValue") : new InsnList();
+      return target.matchesPattern(NEW_RESULTS)
+          ? callProbeWithOperand("chargeValue")
+          : new InsnList();
     }
     int direction = target.name().equals("indexOf") ? 1 : -1;
     InsnList probes = operands.loadOperands(0);
@@ -248,7 +250,8 @@ final class CallCharges {
     if ((isObject || isSized(type)) && target.matchesPattern(VISITS)) {
       probes.add(operands.callProbe("chargeContent", index));
     } else if (isSized(type)) {
-      probes.add(operands.callProbe(target.matchesPattern(SCANS) ? "chargeScan" : "chargeValue", index));
+      probes.add(
+          operands.callProbe(target.matchesPattern(SCANS) ? "chargeScan" : "chargeValue", index));
     }
   }
 
@@ -263,7 +266,9 @@ final class CallCharges {
   }
 
   private boolean isSlice(int index) {
-    return isSized(operands.getType(index)) && operands.isInt(index + 1) && operands.isInt(index + 2);
+    return isSized(operands.getType(index))
+        && operands.isInt(index + 1)
+        && operands.isInt(index + 2);
   }
 
   private static boolean isSized(Type type) {

@@ -85,7 +85,8 @@ final class FlowInstrumenter {
   private void addExitHandler() {
     LabelNode start = new LabelNode();
     if (method.name.equals("<init>")) {
-      // The verifier accepts no handler that covers both an uninitialized and an initialized object.
+      // The verifier accepts no handler that covers both an uninitialized and an initialized
+      // object.
       AbstractInsnNode superCall = Instructions.findSuperCall(method);
       if (superCall == null || isFollowedByUninitializedThis(superCall)) {
         return;

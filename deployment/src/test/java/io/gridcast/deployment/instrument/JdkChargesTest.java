@@ -211,7 +211,8 @@ public class JdkChargesTest {
         .flatMap(
             type ->
                 Stream.<Executable>concat(
-                    Arrays.stream(type.getConstructors()), Arrays.stream(type.getDeclaredMethods())))
+                    Arrays.stream(type.getConstructors()),
+                    Arrays.stream(type.getDeclaredMethods())))
         .filter(member -> Modifier.isPublic(member.getModifiers()) && !member.isSynthetic())
         // These read a random source, or the JDK's table of character sets.
         .filter(member -> !Set.of("shuffle", "availableCharsets").contains(member.getName()))

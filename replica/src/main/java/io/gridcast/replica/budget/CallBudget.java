@@ -22,7 +22,8 @@ public final class CallBudget {
   private static final int MAX_CAUSE_COUNT = 16;
   private static final int MAX_INITIALIZER_STEPS = 4 * MAX_CALL_STEPS;
 
-  private record SuspendedBudget(int remainingSteps, @Nullable RejectedMessageException rejection) {}
+  private record SuspendedBudget(
+      int remainingSteps, @Nullable RejectedMessageException rejection) {}
 
   private final ArrayDeque<SuspendedBudget> enclosingInitializers = new ArrayDeque<>();
   private int remainingSteps;

@@ -31,6 +31,8 @@ public interface Metered {
   /** Returns the steps of the last call, at most its limit. */
   int getUsedSteps();
 
-  /** Returns the fixed price of loading the application again if the last call was aborted, or 0. */
+  /**
+   * Returns the fixed price of loading the application again if the last call was aborted, or 0.
+   */
   long getReloadNanos();
 }

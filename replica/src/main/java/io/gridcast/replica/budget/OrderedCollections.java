@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 
 /**
  * Replaces the JDK's factories of sets and maps, whose iteration order differs between JVMs, with
- * ones that keep the insertion order. The order decides the steps of a search or a sort. Stored jars
- * refer to these methods by name and descriptor.
+ * ones that keep the insertion order. The order decides the steps of a search or a sort. Stored
+ * jars refer to these methods by name and descriptor.
  */
 public final class OrderedCollections {
   private OrderedCollections() {}

@@ -54,14 +54,21 @@ final class BufferedTransaction implements Transaction {
   /** A local failure of the store. It ends the replica even if the application catches it. */
   private @Nullable RuntimeException storeFailure;
 
-  /** The first limit that the call exceeded. It is the outcome even if the application catches it. */
+  /**
+   * The first limit that the call exceeded. It is the outcome even if the application catches it.
+   */
   private @Nullable RejectedMessageException rejection;
 
   /** Where scans have found only this call's deletions. */
   private @Nullable EmptyRanges deletedRanges;
 
   BufferedTransaction(
-      StateStore store, Streams streams, Roster roster, WorkMeter meter, StateQuota quota, Origin origin) {
+      StateStore store,
+      Streams streams,
+      Roster roster,
+      WorkMeter meter,
+      StateQuota quota,
+      Origin origin) {
     this.store = store;
     this.streams = streams;
     this.meter = meter;
@@ -257,7 +264,8 @@ final class BufferedTransaction implements Transaction {
     int firstIndex = entries.size();
     int examinedCount = 0;
     long byteCount = 0;
-    for (Map.Entry<byte[], byte[]> row : overlayWrites(stored, writes.subMap(from, end), rowCount)) {
+    for (Map.Entry<byte[], byte[]> row :
+        overlayWrites(stored, writes.subMap(from, end), rowCount)) {
       byte[] key = row.getKey();
       byteCount += key.length + row.getValue().length;
       if (row.getValue() != DELETED) {

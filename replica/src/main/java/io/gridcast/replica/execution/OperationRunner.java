@@ -58,16 +58,19 @@ final class OperationRunner {
     this.streams = streams;
     this.meter = meter;
     this.quota = quota;
-    this.updateCall = (payload, state) -> application.applyUpdate(createMessage(payload, state.getOrigin()), state);
-    this.queryCall = (payload, state) -> application.answerQuery(createMessage(payload, state.getOrigin()), state);
+    this.updateCall =
+        (payload, state) ->
+            application.applyUpdate(createMessage(payload, state.getOrigin()), state);
+    this.queryCall =
+        (payload, state) ->
+            application.answerQuery(createMessage(payload, state.getOrigin()), state);
   }
 
   Outcome runOperation(Operation operation, ClientId sender, Origin origin) {
     byte[] payload = operation.payload();
     return switch (operation.kind()) {
       case UPDATE -> runUpdate(payload, origin);
-      case QUERY ->
-          callApplication(origin, false, queryCall, payload);
+      case QUERY -> callApplication(origin, false, queryCall, payload);
       case MULTICAST -> {
         streams.append(
             StreamKey.GROUP, origin, Event.Kind.MULTICAST, payload, Transaction.NO_EXPIRY);
@@ -117,8 +120,7 @@ final class OperationRunner {
   }
 
   private Outcome runUpdate(byte[] payload, Origin origin) {
-    Outcome outcome =
-        callApplication(origin, true, updateCall, payload);
+    Outcome outcome = callApplication(origin, true, updateCall, payload);
     if (outcome.succeeded()) {
       streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);
     }
@@ -126,7 +128,10 @@ final class OperationRunner {
   }
 
   private <T> Outcome callApplication(
-      Origin origin, boolean isUpdate, BiFunction<T, BufferedTransaction, byte[]> call, T argument) {
+      Origin origin,
+      boolean isUpdate,
+      BiFunction<T, BufferedTransaction, byte[]> call,
+      T argument) {
     BufferedTransaction transaction = createTransaction(origin, meter);
     stepMeter.setStepLimit(meter.getStepLimit());
     Outcome outcome = runCall(isUpdate, call, argument, transaction);

@@ -37,7 +37,8 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
           .map(name -> name.substring(0, name.length() - CLASS_SUFFIX.length()).replace('/', '.'))
           .filter(name -> !isSharedWithReplica(name))
           .forEach(classNames::add);
-      classCount = (int) file.stream().filter(entry -> entry.getName().endsWith(CLASS_SUFFIX)).count();
+      classCount =
+          (int) file.stream().filter(entry -> entry.getName().endsWith(CLASS_SUFFIX)).count();
     }
     try (InputStream input = Probes.class.getResourceAsStream("Probes" + CLASS_SUFFIX)) {
       byte[] classFile = Objects.requireNonNull(input).readAllBytes();

@@ -76,7 +76,7 @@ public final class ApplicationLoader {
       CallBudget budget = loader.get();
       budget.startInitializer();
       return new MeteredApplication.Instance(
- candidates.get(0).get(), budget, Math.max(1, loader.getClassCount()));
+          candidates.get(0).get(), budget, Math.max(1, loader.getClassCount()));
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a StateMachine from application=" + jar + ": " + e, e);

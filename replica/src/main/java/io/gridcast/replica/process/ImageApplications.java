@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** Loads the application versions of an image ahead of their use, which stops the group meanwhile. */
+/**
+ * Loads the application versions of an image ahead of their use, which stops the group meanwhile.
+ */
 final class ImageApplications implements Applications {
   private final Path imageDirectory;
   private final Map<Digest, Supplier<StateMachine>> versions = new HashMap<>();

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.TreeMap;
-import java.util.stream.StreamSupport;
 import java.util.function.BooleanSupplier;
+import java.util.stream.StreamSupport;
 
 /** A state without checkpoints, for tests of what is applied to it. */
 final class InMemoryStateStore implements StateStore {
@@ -31,7 +31,9 @@ final class InMemoryStateStore implements StateStore {
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
     // A stream of the entry set would first count the whole range.
     return StreamSupport.stream(
-            Spliterators.spliteratorUnknownSize(entries.subMap(fromKey, toKey).entrySet().iterator(), Spliterator.ORDERED), false)
+            Spliterators.spliteratorUnknownSize(
+                entries.subMap(fromKey, toKey).entrySet().iterator(), Spliterator.ORDERED),
+            false)
         .limit(maxCount)
         .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
         .toList();
