@@ -111,26 +111,38 @@ final class SharedStream extends EventStream {
   }
 
   private void closePage() {
+    int earlierShareCount = bytesByShare.size();
+    long earlierBytes = storedBytes;
     addPage(openPage);
-    trimBefore(openPage.get(0), TRIM_RATIO * Math.max(openPageBytes, PAGE_BYTES));
+    if (roundShareCount(bytesByShare.size()) > roundShareCount(earlierShareCount)) {
+      evictionSequence = 0; // Spared events now exceed the shares, and must go before newer ones.
+    }
+    trimBefore(openPage.get(0), TRIM_RATIO * Math.max(openPageBytes, PAGE_BYTES), earlierBytes);
     closedPage = openPage;
     openPage = new ArrayList<>(closedPage.size());
     openPageBytes = 0;
   }
 
-  /** Examines about {@code budgetBytes} of the pages that precede {@code newest}. */
-  private void trimBefore(Event newest, int budgetBytes) {
+  /** Keeps 3 significant bits, so that the eviction restarts before the shares shrink by a fifth. */
+  private static int roundShareCount(int shareCount) {
+    return shareCount & -Math.max(1, Integer.highestOneBit(shareCount) / 4);
+  }
+
+  /**
+   * Examines about {@code budgetBytes} of the pages that precede {@code newest}, and more if the
+   * stream would grow from {@code earlierBytes} beyond its capacity.
+   */
+  private void trimBefore(Event newest, int budgetBytes, long earlierBytes) {
     long capacityBytes = limits.get().getStreamBytes(key.id(), key.owner().role());
     long evictionBytes = capacityBytes - capacityBytes / (2 * TRIM_RATIO);
     long cutoffMicros =
         newest.timestampMicros() - TimeUnit.SECONDS.toMicros(limits.get().retentionSeconds());
-    while (budgetBytes > 0 && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
+    while ((budgetBytes > 0 || storedBytes > Math.max(capacityBytes, earlierBytes)) && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
       PageSummary page = getSummary(firstSequence);
       if (page.lastTimestampMicros() < cutoffMicros) {
         replacePage(page, List.of());
       } else if (storedBytes > evictionBytes) {
         PageSummary next = getSummary(Math.max(evictionSequence, firstSequence));
-        // New senders make the shares smaller, so spared events may need a second pass.
         page = next.firstSequence() < newest.sequence() ? next : page;
         evictExcess(page, capacityBytes / (2L * bytesByShare.size()));
         evictionSequence = page.lastSequence() + 1;

@@ -44,17 +44,19 @@ class StreamsTest {
   @Test
   void keepsTheNewestEventsWhileNewSendersShrinkTheShares() {
     fixture.declareLimits(SMALL_STREAMS, 0, 1, 2, 3);
-    int senderCount = 12;
-    for (int substation = 0; substation < senderCount; substation++) {
+    for (int substation = 0; substation < 20; substation++) {
       for (int request = 0; request < 120; request++) {
+        fixture.commitOperations(FLOODER, Kind.MULTICAST, 1, new byte[8192]);
         fixture.commitOperations(
             ClientId.ofSubstation(substation), Kind.MULTICAST, 8, new byte[8192]);
 
         // The newest 128 KiB are within the smallest share.
         Streams streams = fixture.executor.getStreams();
-        long sequence = Math.max(1, streams.getExtent(StreamKey.GROUP).nextSequence() - 16);
-        assertThat(streams.readEvents(StreamKey.GROUP, sequence).get(0).sequence())
-            .isEqualTo(sequence);
+        long nextSequence = streams.getExtent(StreamKey.GROUP).nextSequence();
+        for (long sequence = Math.max(1, nextSequence - 16); sequence < nextSequence; sequence++) {
+          assertThat(streams.readEvents(StreamKey.GROUP, sequence).get(0).sequence())
+              .isEqualTo(sequence);
+        }
       }
     }
   }
@@ -62,11 +64,11 @@ class StreamsTest {
   @Test
   void staysWithinItsCapacityWhileItPassesOverManySmallPages() {
     fixture.declareLimits(SMALL_STREAMS, 0, 1, 2, 3);
-    for (int page = 0; page < 12_000; page++) {
+    for (int page = 0; page < 6000; page++) {
       fixture.commitOperations(QUIET, Kind.MULTICAST, 1, new byte[0]);
       fixture.commitOperations(FLOODER, Kind.MULTICAST, 1, new byte[16_384]);
     }
-    for (int request = 0; request < 600; request++) {
+    for (int request = 0; request < 2000; request++) {
       fixture.commitOperations(
           ClientId.ofSubstation(2 + request / 50), Kind.MULTICAST, 4, new byte[16_384]);
       fixture.executor.sealCheckpoint();
