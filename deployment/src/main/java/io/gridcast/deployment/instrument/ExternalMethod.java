@@ -51,7 +51,7 @@ record ExternalMethod(String owner, String name, String descriptor) {
           "java/lang/ref/Cleaner#",
           "java/(io/Print(Stream|Writer)|util/Formatter)#<init>\\(Ljava/(lang/String|io/File);",
           // In these classes and packages, only the listed methods have no effect.
-          "java/io/File#(?!<init>|get(Name|Parent|Path|Class)|isAbsolute|toPath|toString|equals|hashCode|compareTo)",
+          "java/io/File#(?!<init>|listRoots|get(Name|Parent|Path|Absolute|Class)|isAbsolute|toPath|toString|equals|hashCode|compareTo)",
           "java/nio/file/(Files#|FileStore#|WatchService#|spi/|Path#(toRealPath|register))",
           "java/nio/channels/(?!Channels#|\\w*ByteChannel#|\\w*Exception#)",
           "java/net/(\\w*Socket\\w*#(<init>|create)(?<!(Address|Exception)#<init>)|URL#(open|getContent)|http/HttpClient#)",
