@@ -7,7 +7,8 @@ package io.gridcast.api;
  * state in the {@link Transaction}: no clock, random source, I/O or mutable field. If a call
  * throws, its effects are discarded and the sender gets the same error reply from every replica. To
  * learn which keys to read ahead, a replica may first make a call on an empty state, abort it with
- * an exception, and discard it.
+ * an exception, and discard it. To find the price of an expensive call, it makes that call again
+ * and discards the second one's effects.
  */
 public interface StateMachine {
   int MAX_PAYLOAD_BYTES = 66 * 1024;

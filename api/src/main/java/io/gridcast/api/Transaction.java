@@ -1,6 +1,9 @@
 package io.gridcast.api;
 
-/** The effects of one call of a {@link StateMachine}. They are discarded if the call throws. */
+/**
+ * The effects of one call of a {@link StateMachine}. They are discarded if the call throws, and if
+ * it exceeds a limit of these methods, even if it catches the {@link RejectedMessageException}.
+ */
 public interface Transaction extends StateReader {
   int MAX_EVENT_BYTES = 68 * 1024;
 

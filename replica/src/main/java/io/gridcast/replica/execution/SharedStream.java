@@ -123,7 +123,9 @@ final class SharedStream extends EventStream {
     openPageBytes = 0;
   }
 
-  /** Keeps 3 significant bits, so that the eviction restarts before the shares shrink by a fifth. */
+  /**
+   * Keeps 3 significant bits, so that the eviction restarts before the shares shrink by a fifth.
+   */
   private static int roundShareCount(int shareCount) {
     return shareCount & -Math.max(1, Integer.highestOneBit(shareCount) / 4);
   }
@@ -137,7 +139,8 @@ final class SharedStream extends EventStream {
     long evictionBytes = capacityBytes - capacityBytes / (2 * TRIM_RATIO);
     long cutoffMicros =
         newest.timestampMicros() - TimeUnit.SECONDS.toMicros(limits.get().retentionSeconds());
-    while ((budgetBytes > 0 || storedBytes > Math.max(capacityBytes, earlierBytes)) && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
+    while ((budgetBytes > 0 || storedBytes > Math.max(capacityBytes, earlierBytes))
+        && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
       PageSummary page = getSummary(firstSequence);
       if (page.lastTimestampMicros() < cutoffMicros) {
         replacePage(page, List.of());
