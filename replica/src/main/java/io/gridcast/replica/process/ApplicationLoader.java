@@ -53,7 +53,6 @@ public final class ApplicationLoader {
   private static Thread createThread(Runnable task) {
     Thread thread = new Thread(null, task, "application-loader", CallBudget.STACK_BYTES);
     thread.setDaemon(true);
-    thread.setPriority(Thread.MIN_PRIORITY);
     return thread;
   }
 
