@@ -165,7 +165,7 @@ public class JdkChargesTest {
     }
   }
 
-  @SuppressWarnings("JdkObsolete")
+  @SuppressWarnings({"JdkObsolete", "UnnecessaryStringBuilder"})
   private static Map<Class<?>, Supplier<Object>> createSamples() {
     Map<Integer, Integer> map = new TreeMap<>();
     NUMBERS.forEach(number -> map.put(number, number));
