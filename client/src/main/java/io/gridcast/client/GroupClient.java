@@ -15,6 +15,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -123,6 +124,13 @@ public final class GroupClient implements AutoCloseable {
             update -> submit(new Operation(Operation.Kind.UPDATE_ROSTER, update.encode()), options))
         .reduce((earlier, later) -> earlier.thenCompose(result -> later))
         .orElseThrow(() -> new IllegalArgumentException("entries is empty"));
+  }
+
+  /** Returns this group's roster entry for {@code client}. Only an administrator may read it. */
+  public CompletableFuture<Optional<RosterEntry>> readRosterEntry(
+      ClientId client, SendOptions options) {
+    return submit(Operations.createRosterRead(client), options)
+        .thenApply(result -> Operations.decodeRosterEntry(result.value()));
   }
 
   /**

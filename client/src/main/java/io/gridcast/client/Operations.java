@@ -1,10 +1,15 @@
 package io.gridcast.client;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Acknowledgement;
+import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
+import java.util.Optional;
 
 /** Builds the operations that the replicas themselves interpret. */
 public final class Operations {
@@ -34,5 +39,19 @@ public final class Operations {
   /** Asks for the first retained and the next sequence number of {@code stream}. */
   public static Operation createLocate(StreamId stream) {
     return new Operation(Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(stream).toBytes());
+  }
+
+  static Operation createRosterRead(ClientId client) {
+    return new Operation(
+        Operation.Kind.READ_ROSTER, ClientIds.write(new Encoder(8), client).toBytes());
+  }
+
+  static Optional<RosterEntry> decodeRosterEntry(byte[] value) {
+    if (value.length == 0) {
+      return Optional.empty();
+    }
+    Operation entry = Decoder.decode(value, Operation::readFrom);
+    return Optional.of(
+        Decoder.decode(entry.payload(), decoder -> RosterEntry.readFrom(decoder, entry.kind())));
   }
 }

@@ -129,7 +129,7 @@ final class Lie implements Behaviour {
       case UPDATE -> createReceipt(operation.payload(), falseNumber, timestampMicros);
       case QUERY -> GridResults.encodeList(List.of());
       case LOCATE_STREAM -> new Encoder(16).putLong(1).putLong(falseNumber).toBytes();
-      case MULTICAST, ACKNOWLEDGE, REVOKE, PROVISION, UPDATE_ROSTER -> new byte[0];
+      case MULTICAST, ACKNOWLEDGE, REVOKE, PROVISION, UPDATE_ROSTER, READ_ROSTER -> new byte[0];
     };
   }
 

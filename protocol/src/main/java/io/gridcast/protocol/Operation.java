@@ -31,7 +31,9 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
     /** Like {@code REVOKE}, for a client that has a credential of that generation. */
     PROVISION,
     /** Administrators only: applies a {@link RosterUpdate}, which the hosts then keep. */
-    UPDATE_ROSTER
+    UPDATE_ROSTER,
+    /** Administrators only: returns a client id's roster entry as an operation, or no bytes. */
+    READ_ROSTER
   }
 
   public static Operation readFrom(Decoder decoder) {

@@ -11,6 +11,6 @@ final class ApplicationOption {
       paramLabel = "JAR",
       description =
           "A jar with your StateMachine. Default: the deployment's present application, or in a"
-              + " new deployment the grid application.")
+              + " new deployment the grid application. `image build` needs it once there are several versions.")
   @Nullable Path jar;
 }

@@ -55,7 +55,8 @@ public final class ClientCommand {
         names = "--groups",
         split = ",",
         paramLabel = "G",
-        description = "Groups to add to a console. Default: those of the inventory's rule.")
+        description =
+            "Groups to add to a console. Default: its earlier ones, or those of the inventory's rule.")
     private List<Integer> requestedGroups = new ArrayList<>();
 
     @Override
@@ -67,18 +68,33 @@ public final class ClientCommand {
         throw new ConfigurationException(
             "--groups is for consoles: substation S is in group S % N");
       }
+      for (int group : requestedGroups) {
+        deployment.getGroupDescriptor(group); // Refuses an unknown group before any change.
+      }
       Provisioner provisioner = Provisioner.open(deployment);
+      try {
+        provisioner.fetchEntries(client);
+      } catch (IOException e) {
+        printNote("the rosters of this directory are taken as current, since " + e.getMessage());
+      }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
       Set<Integer> groups = new TreeSet<>(requestedGroups);
       groups.addAll(provisionedGroups);
       if (groups.isEmpty()) {
+        groups.addAll(provisioner.listLatestGroups(client));
+      }
+      if (groups.isEmpty()) {
         groups.addAll(deployment.getInventory().getClientGroups(client));
       }
-      boolean keepsKey =
-          !groups.equals(provisionedGroups) && registry.findBundle(client).isPresent();
-      if (!provisionedGroups.isEmpty() && !keepsKey) {
+      if (groups.equals(provisionedGroups)) {
         provisioner.revokeClient(client);
         printNote("the earlier bundle of " + client + " is revoked");
+      } else if (!provisionedGroups.isEmpty()
+          && registry.findBundle(client).filter(bundle -> !registry.isRevoked(bundle)).isEmpty()) {
+        throw new ConfigurationException(
+            ("--groups keeps the key, but file=%s is not the present bundle of %s; put that bundle"
+                    + " there, or first run the command without --groups for a new key")
+                .formatted(registry.getBundleFile(client), client));
       }
       deployment.issueClientBundle(client, List.copyOf(groups));
       try {

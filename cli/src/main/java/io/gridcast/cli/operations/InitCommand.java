@@ -36,7 +36,7 @@ public final class InitCommand extends OperatorCommand {
     int clientCount = inventory.substationCount() + inventory.consoleCount();
     try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
-      Deployment.create(directory, inventory, application.jar);
+      Deployment.create(directory, inventory, application.jar, this::printNote);
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));
     printLine(clientCount + " client bundles are in " + directory.resolve("clients"));

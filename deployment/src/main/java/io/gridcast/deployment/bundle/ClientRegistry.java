@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -77,8 +78,9 @@ public final class ClientRegistry {
   }
 
   public boolean isRevoked(ClientBundle bundle) {
-    return bundle.groups().get(0).credential().generation()
-        < getMinimumGeneration(bundle.getClient());
+    long minimumGeneration = getMinimumGeneration(bundle.getClient());
+    return bundle.groups().stream()
+        .anyMatch(access -> access.credential().generation() < minimumGeneration);
   }
 
   List<ClientBundle> listBundles() throws IOException {
@@ -106,19 +108,23 @@ public final class ClientRegistry {
     return clients;
   }
 
-  synchronized ClientBundle issueBundle(ClientId client, List<GroupDescriptor> descriptors)
+  synchronized ClientBundle issueBundle(ClientId client, Map<GroupDescriptor, Long> generations)
       throws IOException {
     Identity identity =
         findBundle(client)
             .filter(bundle -> !isRevoked(bundle))
             .map(bundle -> Identity.parsePrivateKey(bundle.privateKey()))
             .orElseGet(Identity::generate);
-    long generation = getMinimumGeneration(client);
     List<GroupAccess> groups = new ArrayList<>();
-    for (GroupDescriptor descriptor : descriptors) {
+    for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {
+      GroupDescriptor descriptor = entry.getKey();
       Credential credential =
           Credential.issue(
-              getAuthority(descriptor), descriptor.group(), client, generation, identity.getKey());
+              getAuthority(descriptor),
+              descriptor.group(),
+              client,
+              entry.getValue(),
+              identity.getKey());
       groups.add(new GroupAccess(credential, descriptor));
     }
     ClientBundle bundle =
@@ -131,9 +137,9 @@ public final class ClientRegistry {
     return bundle;
   }
 
-  /** Returns the roster entry that applies in each group of {@code bundle}. */
-  RosterEntry getRosterEntry(ClientBundle bundle) {
-    long generation = bundle.groups().get(0).credential().generation();
+  /** Returns the roster entry that {@code bundle} needs in {@code group}. */
+  RosterEntry getRosterEntry(ClientBundle bundle, int group) {
+    long generation = bundle.getGroup(group).credential().generation();
     long minimumGeneration = getMinimumGeneration(bundle.getClient());
     return new RosterEntry(
         bundle.getClient(),

@@ -3,7 +3,6 @@ package io.gridcast.deployment.bundle;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
-import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
@@ -20,11 +19,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ public final class Deployment {
   static final String INVENTORY_FILE = "deployment.toml";
   static final String AUTHORITY_FILE = "authority.key";
   static final String DEVELOPMENT_MARKER = "development";
-  private static final String APPLICATION_FILE = "application.jar";
+  static final String APPLICATION_FILE = "application.jar";
   private static final String LATEST_IMAGE_FILE = "latest-image";
 
   private final Path directory;
@@ -57,13 +56,20 @@ public final class Deployment {
    */
   public static Deployment create(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
-    return writeDeployment(directory, inventory, applicationJar, false);
+    return create(directory, inventory, applicationJar, line -> {});
+  }
+
+  /** The same. {@code log} gets a line for each client that loses access or has no bundle here. */
+  public static Deployment create(
+      Path directory, Inventory inventory, @Nullable Path applicationJar, Consumer<String> log)
+      throws IOException {
+    return writeDeployment(directory, inventory, applicationJar, false, log);
   }
 
   /** Like {@link #create}, for one machine. An existing one gets the running version's image. */
   public static Deployment createDevelopment(
       Path directory, Inventory inventory, @Nullable Path applicationJar) throws IOException {
-    return writeDeployment(directory, inventory, applicationJar, true);
+    return writeDeployment(directory, inventory, applicationJar, true, line -> {});
   }
 
   public static boolean isDeployment(Path directory) {
@@ -165,7 +171,7 @@ public final class Deployment {
   public ClientBundle issueClientBundle(ClientId client, List<Integer> groups) throws IOException {
     ClientBundle bundle = writeClientBundle(client, groups);
     for (int group : groups) {
-      addRosterEntries(group, List.of(clients.getRosterEntry(bundle)));
+      addRosterEntries(group, List.of(clients.getRosterEntry(bundle, group)));
     }
     return bundle;
   }
@@ -205,12 +211,17 @@ public final class Deployment {
     }
   }
 
-  private ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
-    List<GroupDescriptor> descriptors = new ArrayList<>();
+  /** A group that has withdrawn a console's credential alone needs a higher generation. */
+  ClientBundle writeClientBundle(ClientId client, List<Integer> groups) throws IOException {
+    Map<GroupDescriptor, Long> generations = new LinkedHashMap<>();
+    long minimumGeneration = clients.getMinimumGeneration(client);
     for (int group : groups) {
-      descriptors.add(getGroupDescriptor(group));
+      RosterEntry entry = getRosterStore(group).readEntries().get(client);
+      generations.put(
+          getGroupDescriptor(group),
+          Math.max(minimumGeneration, entry == null ? 0 : entry.generation()));
     }
-    return clients.issueBundle(client, descriptors);
+    return clients.issueBundle(client, generations);
   }
 
   public ClientRegistry getClientRegistry() {
@@ -235,6 +246,15 @@ public final class Deployment {
     }
     List<Digest> earlierVersions = new ArrayList<>(keptVersions);
     earlierVersions.addAll(images.listApplications(getLatestImage()));
+    if (applicationJar == null
+        && hasApplication
+        && !isDevelopment()
+        && images.listApplications(getLatestImage()).size() > 1) {
+      throw new ConfigurationException(
+          ("directory=%s has several application versions, and does not know which one was pinned;"
+                  + " name the jar with --application (the one built last is %s)")
+              .formatted(directory, keptJar));
+    }
     Digest image =
         images.buildImage(
             applicationJar == null && hasApplication ? keptJar : applicationJar, earlierVersions);
@@ -251,7 +271,7 @@ public final class Deployment {
   /** Keeps the newest application, which later images then inherit. */
   static void keepApplicationJar(Path directory, @Nullable Path jar) throws IOException {
     if (jar != null) {
-      FileTrees.syncPath(Files.write(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar)));
+      FileTrees.writePrivateFile(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar));
     }
   }
 
@@ -286,29 +306,18 @@ public final class Deployment {
   }
 
   private static Deployment writeDeployment(
-      Path directory, Inventory inventory, @Nullable Path applicationJar, boolean development)
+      Path directory,
+      Inventory inventory,
+      @Nullable Path applicationJar,
+      boolean development,
+      Consumer<String> log)
       throws IOException {
     createDirectory(directory);
     new DeploymentWriter(directory.toRealPath(), inventory, development)
-        .writeDeployment(applicationJar);
+        .writeDeployment(applicationJar, log);
     Deployment deployment = open(directory);
-    deployment.refreshClientBundles();
+    new InventoryClients(deployment, log).refreshBundles();
     deployment.writeRosters();
     return deployment;
-  }
-
-  /** Gives existing bundles the current addresses, and creates those of new clients. */
-  private void refreshClientBundles() throws IOException {
-    Set<ClientId> newClients = new LinkedHashSet<>(inventory.getClients());
-    for (ClientBundle bundle : clients.listBundles()) {
-      newClients.remove(bundle.getClient());
-      if (!clients.isRevoked(bundle)) {
-        writeClientBundle(
-            bundle.getClient(), bundle.groups().stream().map(GroupAccess::getGroup).toList());
-      }
-    }
-    for (ClientId client : newClients) {
-      writeClientBundle(client, inventory.getClientGroups(client));
-    }
   }
 }

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the keys, the image and the host bundles of a new or existing deployment. */
@@ -35,7 +36,7 @@ final class DeploymentWriter {
     this.existing = Deployment.isDeployment(directory) ? Deployment.open(directory) : null;
   }
 
-  void writeDeployment(@Nullable Path applicationJar) throws IOException {
+  void writeDeployment(@Nullable Path applicationJar, Consumer<String> log) throws IOException {
     RecoveryPlan.compute(inventory).checkFeasible();
     if (existing != null) {
       checkCompatible(existing, applicationJar);
@@ -50,6 +51,9 @@ final class DeploymentWriter {
             : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey())
                 .getKey();
     FileTrees.createPrivateDirectory(directory.resolve("clients"));
+    if (existing != null) {
+      new InventoryClients(existing, log).applyChanges(inventory);
+    }
     FileTrees.createPrivateDirectory(directory.resolve("hosts"));
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
@@ -109,6 +113,7 @@ final class DeploymentWriter {
   private Digest selectImage(ImageStore images, @Nullable Path applicationJar) throws IOException {
     if (existing == null) {
       Digest image = images.buildImage(applicationJar);
+      Files.deleteIfExists(directory.resolve(Deployment.APPLICATION_FILE)); // An earlier attempt's.
       Deployment.keepApplicationJar(directory, applicationJar);
       return image;
     }
@@ -139,7 +144,8 @@ final class DeploymentWriter {
     return keys;
   }
 
-  private void checkCompatible(Deployment deployment, @Nullable Path applicationJar) {
+  private void checkCompatible(Deployment deployment, @Nullable Path applicationJar)
+      throws IOException {
     Inventory previous = deployment.getInventory();
     String prefix = "directory=" + directory + " holds a deployment ";
     if (deployment.isDevelopment() != development) {
@@ -158,7 +164,10 @@ final class DeploymentWriter {
               + "with the cells %s, which cannot change to %s"
                   .formatted(listHostNames(previous), listHostNames(inventory)));
     }
-    if (!development && applicationJar != null) {
+    Path keptJar = directory.resolve(Deployment.APPLICATION_FILE);
+    if (!development
+        && applicationJar != null
+        && !(Files.exists(keptJar) && Files.mismatch(keptJar, applicationJar) < 0)) {
       throw new ConfigurationException(
           prefix + "whose application only `gridcast image build` can change");
     }

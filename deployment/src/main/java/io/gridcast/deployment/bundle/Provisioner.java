@@ -4,18 +4,20 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
-import io.gridcast.client.Result;
+import io.gridcast.client.GroupClient;
 import io.gridcast.client.SendOptions;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.protocol.RosterEntry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -23,11 +25,19 @@ import java.util.concurrent.CompletionException;
 public final class Provisioner {
   private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
-  /** Short, since adding a client also works on a machine that is offline. */
+  /** Short, since adding a client waits twice, and also works on a machine that is offline. */
   private static final SendOptions ANNOUNCEMENT_OPTIONS =
-      SendOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+      SendOptions.DEFAULT.withTimeout(Duration.ofMillis(2500));
 
   private final Deployment deployment;
+
+  private interface GroupCall<T> {
+    CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
+  }
+
+  private interface AnswerHandler<T> {
+    void handleAnswer(int group, T answer) throws IOException;
+  }
 
   private Provisioner(Deployment deployment) {
     this.deployment = deployment;
@@ -45,21 +55,48 @@ public final class Provisioner {
     return entries.keySet();
   }
 
+  /** Returns the groups in which {@code client} was issued its newest generation, if any. */
+  public Set<Integer> listLatestGroups(ClientId client) throws IOException {
+    TreeMap<Long, Set<Integer>> groupsByGeneration = new TreeMap<>();
+    for (int group : deployment.getInventory().listPossibleGroups(client)) {
+      long generation = deployment.getRosterStore(group).findIssuedGeneration(client);
+      if (generation >= 0) {
+        groupsByGeneration.computeIfAbsent(generation, key -> new TreeSet<>()).add(group);
+      }
+    }
+    return groupsByGeneration.isEmpty() ? Set.of() : groupsByGeneration.lastEntry().getValue();
+  }
+
+  /**
+   * Copies the groups' entries for {@code client} into this directory, which may be a backup.
+   *
+   * @throws IOException if a group did not answer in time; the others' entries are kept
+   */
+  public void fetchEntries(ClientId client) throws IOException {
+    fetchEntries(client, ANNOUNCEMENT_OPTIONS);
+  }
+
   /**
    * Revokes every credential that {@code client} was issued, and returns its groups.
    *
    * @throws IOException if a group did not confirm; repeating the call is safe
    */
   public Set<Integer> revokeClient(ClientId client) throws IOException {
-    Map<Integer, RosterEntry> entries = findEntries(client);
-    long generation =
-        entries.values().stream()
-            .mapToLong(entry -> entry.generation() + (entry.isProvisioned() ? 1 : 0))
-            .max()
-            .orElseThrow(() -> new ConfigurationException(client + " has no bundle to revoke"));
-    List<RosterEntry> revocation = List.of(new RosterEntry(client, generation, false));
     try {
-      sendRosters(entries.keySet(), revocation, SendOptions.DEFAULT);
+      try {
+        fetchEntries(client, SendOptions.DEFAULT);
+      } catch (IOException e) {
+        // One group's outage must not keep a stolen bundle valid in the others.
+        if (!findEntries(client).isEmpty()) {
+          sendRevocation(client, SendOptions.DEFAULT);
+        }
+        throw e;
+      }
+      sendRevocation(client, SendOptions.DEFAULT);
+      fetchEntries(client, SendOptions.DEFAULT);
+      if (!listProvisionedGroups(client).isEmpty()) {
+        throw new IOException("another administrator has added it again");
+      }
     } catch (IOException e) {
       throw new IOException(
           "the bundle of "
@@ -68,11 +105,15 @@ public final class Provisioner {
               + e.getMessage(),
           e);
     }
-    deployment.getClientRegistry().recordRevocation(client, generation);
-    for (int group : entries.keySet()) {
-      deployment.addRosterEntries(group, revocation);
-    }
-    return entries.keySet();
+    return listLatestGroups(client);
+  }
+
+  /**
+   * Returns a generation above all of {@code entries}. That covers a revoked one too, since another
+   * copy of the directory may have issued its generation without the network.
+   */
+  static long getNextGeneration(Collection<RosterEntry> entries) {
+    return entries.stream().mapToLong(RosterEntry::generation).max().orElseThrow() + 1;
   }
 
   /**
@@ -96,22 +137,64 @@ public final class Provisioner {
     return entries;
   }
 
+  private void sendRevocation(ClientId client, SendOptions options) throws IOException {
+    Map<Integer, RosterEntry> entries = findEntries(client);
+    if (entries.isEmpty()) {
+      throw new ConfigurationException(client + " has no bundle to revoke");
+    }
+    long generation = getNextGeneration(entries.values());
+    List<RosterEntry> revocation = List.of(new RosterEntry(client, generation, false));
+    sendRosters(entries.keySet(), revocation, options);
+    deployment.getClientRegistry().recordRevocation(client, generation);
+    for (int group : entries.keySet()) {
+      deployment.addRosterEntries(group, revocation);
+    }
+  }
+
+  private void fetchEntries(ClientId client, SendOptions options) throws IOException {
+    ClientRegistry registry = deployment.getClientRegistry();
+    callGroups(
+        deployment.getInventory().listPossibleGroups(client),
+        (group, groupClient) -> groupClient.readRosterEntry(client, options),
+        (group, answer) -> {
+          RosterEntry stored = deployment.getRosterStore(group).readEntries().get(client);
+          if (answer.isPresent() && answer.get().supersedes(stored)) {
+            // The bundle in this directory is then an older one, whose key must not be kept.
+            if (answer.get().generation() > registry.getMinimumGeneration(client)) {
+              registry.recordRevocation(client, answer.get().generation());
+            }
+            deployment.addRosterEntries(group, List.of(answer.get()));
+          }
+        });
+  }
+
   /** Sends whole rosters, so that a group also learns what it missed earlier. */
   private void sendRosters(Set<Integer> groups, List<RosterEntry> newEntries, SendOptions options)
       throws IOException {
+    callGroups(
+        groups,
+        (group, groupClient) -> {
+          List<RosterEntry> entries = new ArrayList<>(newEntries);
+          entries.addAll(deployment.getRosterStore(group).readEntries().values());
+          return groupClient.updateRoster(entries, options);
+        },
+        (group, result) -> {});
+  }
+
+  /** Calls {@code groups} concurrently, and throws at the end if any of them failed. */
+  private <T> void callGroups(
+      Collection<Integer> groups, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
-    Map<Integer, CompletableFuture<Result>> results = new TreeMap<>();
+    Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     List<Integer> failedGroups = new ArrayList<>();
     String cause = "";
     try (ClientRuntime runtime = ClientRuntime.start()) {
       for (int group : groups) {
-        List<RosterEntry> entries = new ArrayList<>(newEntries);
-        entries.addAll(deployment.getRosterStore(group).readEntries().values());
-        results.put(group, runtime.connect(administrator, group).updateRoster(entries, options));
+        results.put(group, call.startCall(group, runtime.connect(administrator, group)));
       }
-      for (Map.Entry<Integer, CompletableFuture<Result>> result : results.entrySet()) {
+      for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
         try {
-          result.getValue().join();
+          handler.handleAnswer(result.getKey(), result.getValue().join());
         } catch (CompletionException e) {
           failedGroups.add(result.getKey());
           cause = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());

@@ -1,7 +1,6 @@
 package io.gridcast.deployment.bundle;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Role;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.config.Inventory;
@@ -15,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Derives roster entries from the administrator's files. Release 0.1.0 kept no rosters, and a
@@ -34,13 +32,13 @@ final class RosterBuilder {
       clientsWithoutBundle.add(client);
       addEntry(
           new RosterEntry(client, registry.getMinimumGeneration(client), false),
-          listPossibleGroups(client));
+          inventory.listPossibleGroups(client));
     }
     for (ClientBundle bundle : registry.listBundles()) {
       clientsWithoutBundle.remove(bundle.getClient());
-      addEntry(
-          registry.getRosterEntry(bundle),
-          bundle.groups().stream().map(GroupAccess::getGroup).toList());
+      for (GroupAccess access : bundle.groups()) {
+        addEntry(registry.getRosterEntry(bundle, access.getGroup()), List.of(access.getGroup()));
+      }
     }
     Set<ClientId> listedClients = new HashSet<>();
     for (int group = 0; group < inventory.groupCount(); group++) {
@@ -57,7 +55,7 @@ final class RosterBuilder {
       // successor.
       long generation = registry.getMinimumGeneration(client);
       addEntry(new RosterEntry(client, generation, true), inventory.getClientGroups(client));
-      addEntry(new RosterEntry(client, generation, false), listPossibleGroups(client));
+      addEntry(new RosterEntry(client, generation, false), inventory.listPossibleGroups(client));
     }
   }
 
@@ -67,13 +65,6 @@ final class RosterBuilder {
         new ArrayList<>(entries.getOrDefault(group, Map.of()).values());
     groupEntries.add(RosterEntry.AUTHORITY);
     return groupEntries;
-  }
-
-  /** A console may have been given any group. */
-  private List<Integer> listPossibleGroups(ClientId client) {
-    return client.role() == Role.CONSOLE
-        ? IntStream.range(0, inventory.groupCount()).boxed().toList()
-        : inventory.getClientGroups(client);
   }
 
   private void addEntry(RosterEntry entry, List<Integer> groups) {

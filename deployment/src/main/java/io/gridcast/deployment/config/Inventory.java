@@ -1,6 +1,7 @@
 package io.gridcast.deployment.config;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Thresholds;
@@ -179,6 +180,13 @@ public record Inventory(
             IntStream.range(0, substationCount).mapToObj(ClientId::ofSubstation),
             IntStream.range(0, consoleCount).mapToObj(ClientId::ofConsole))
         .toList();
+  }
+
+  /** Returns the groups that {@code client} can have: a console may have been given any. */
+  public List<Integer> listPossibleGroups(ClientId client) {
+    return client.role() == Role.CONSOLE
+        ? IntStream.range(0, groupCount).boxed().toList()
+        : getClientGroups(client);
   }
 
   /** Returns the groups for which {@code client} gets credentials. */

@@ -109,6 +109,86 @@ class DeploymentTest {
   }
 
   @Test
+  void issuesNoBundleAgainThatWasMovedOrRevoked() throws IOException {
+    ClientId moved = ClientId.ofConsole(0);
+    ClientId revoked = ClientId.ofSubstation(3);
+    ClientRegistry registry = Deployment.create(directory, INVENTORY, null).getClientRegistry();
+    registry.recordRevocation(revoked, 1);
+    Files.delete(registry.getBundleFile(moved));
+    Files.delete(registry.getBundleFile(revoked));
+
+    Deployment after = Deployment.create(directory, INVENTORY.withClients(5, 1, 2), null);
+
+    assertThat(registry.getBundleFile(moved)).doesNotExist();
+    assertThat(registry.getBundleFile(revoked)).doesNotExist();
+    assertThat(listProvisionedGroups(after, revoked)).isEmpty();
+    assertThat(listProvisionedGroups(after, moved)).containsExactly(0, 1);
+    assertThat(listProvisionedGroups(after, ClientId.ofSubstation(4))).containsExactly(1);
+  }
+
+  @Test
+  void appliesLowerAndHigherClientCounts() throws IOException {
+    ClientId console = ClientId.ofConsole(0);
+    ClientBundle first = Deployment.create(directory, INVENTORY, null).getClientBundle(console);
+
+    Deployment lower = Deployment.create(directory, INVENTORY.withClients(3, 1, 1), null);
+    assertThat(listProvisionedGroups(lower, ClientId.ofSubstation(3))).isEmpty();
+    assertThat(listProvisionedGroups(lower, console)).containsExactly(0);
+    first.write(lower.getClientRegistry().getBundleFile(console));
+    lower = Deployment.create(directory, INVENTORY.withClients(3, 1, 1), null);
+    assertThat(listProvisionedGroups(lower, console))
+        .as("beside the old bundle")
+        .containsExactly(0);
+
+    Deployment higher = Deployment.create(directory, INVENTORY.withClients(4, 1, 3), null);
+    ClientBundle last = higher.getClientBundle(console);
+    assertThat(listProvisionedGroups(higher, ClientId.ofSubstation(3))).isEmpty();
+    assertThat(listProvisionedGroups(higher, console)).containsExactly(0, 1, 2);
+    assertThat(last.privateKey()).isEqualTo(first.privateKey());
+    assertThat(last.groups())
+        .extracting(access -> access.credential().generation())
+        .containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
+  void repeatsInterruptedAttemptWithTheSameApplication(@TempDir Path sources) throws IOException {
+    Path jar = writeApplicationJar(sources, "first");
+    Deployment.create(directory, INVENTORY, jar);
+
+    assertThat(Deployment.create(directory, INVENTORY, jar).getInventory()).isEqualTo(INVENTORY);
+    Path otherJar = writeApplicationJar(sources, "second");
+    assertThatThrownBy(() -> Deployment.create(directory, INVENTORY, otherJar))
+        .hasMessageContaining("image build");
+  }
+
+  @Test
+  void keepsNoApplicationOfAnInterruptedFirstAttempt(@TempDir Path sources) throws IOException {
+    Deployment.create(directory, INVENTORY, writeApplicationJar(sources, "abandoned"));
+    Files.move(directory.resolve("deployment.toml"), directory.resolve("deployment.toml.pending"));
+
+    Deployment deployment = Deployment.create(directory, INVENTORY, null);
+
+    assertThat(deployment.buildImage(null, List.of())).isEqualTo(deployment.getConfiguredImage());
+  }
+
+  @Test
+  void inheritsNoApplicationThatMayNeverHaveBeenPinned(@TempDir Path sources) throws IOException {
+    Deployment deployment =
+        Deployment.create(directory, INVENTORY, writeApplicationJar(sources, "first"));
+    assertThat(deployment.buildImage(null, List.of())).isEqualTo(deployment.getConfiguredImage());
+
+    deployment.buildImage(writeApplicationJar(sources, "second"), List.of());
+
+    assertThatThrownBy(() -> deployment.buildImage(null, List.of()))
+        .hasMessageContaining("--application");
+  }
+
+  private static List<Integer> listProvisionedGroups(Deployment deployment, ClientId client)
+      throws IOException {
+    return List.copyOf(Provisioner.open(deployment).listProvisionedGroups(client));
+  }
+
+  @Test
   void replacesNoKeyOfDeploymentThatLacksFiles() throws IOException {
     Path keyFile =
         Deployment.create(directory, INVENTORY, null).getHostBundle("host-0").getKeyFile();

@@ -8,6 +8,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Acknowledgement;
+import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -84,6 +85,10 @@ final class OperationRunner {
               decoder -> decoder.getEnum(StreamId.values()),
               id -> locateStream(sender, id));
       case REVOKE, PROVISION, UPDATE_ROSTER -> updateRoster(sender, operation);
+      case READ_ROSTER ->
+          sender.role() == Role.ADMINISTRATOR
+              ? runBuiltIn(payload, ClientIds::read, this::readRosterEntry)
+              : createFailure(sender + " is not an administrator");
     };
   }
 
@@ -222,6 +227,11 @@ final class OperationRunner {
     return new Outcome(
         true,
         new Encoder(16).putLong(extent.firstSequence()).putLong(extent.nextSequence()).toBytes());
+  }
+
+  private Outcome readRosterEntry(ClientId client) {
+    RosterEntry entry = sessions.getRoster().findEntry(client);
+    return new Outcome(true, entry == null ? NO_VALUE : entry.toOperation().encode());
   }
 
   private Outcome updateRoster(ClientId sender, Operation operation) {

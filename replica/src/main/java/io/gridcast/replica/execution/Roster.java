@@ -43,7 +43,7 @@ final class Roster {
         new Encoder(9).putLong(entry.generation()).putBoolean(entry.isProvisioned()).toBytes());
   }
 
-  private @Nullable RosterEntry findEntry(ClientId client) {
+  @Nullable RosterEntry findEntry(ClientId client) {
     RosterEntry entry = cache.get(client);
     byte[] stored = entry == null ? store.get(StateKeys.getRosterKey(client)) : null;
     if (stored != null) {

@@ -1,0 +1,127 @@
+package io.gridcast.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.Installation.Outcome;
+import io.gridcast.cli.Installation.Run;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.deployment.files.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Adds and revokes consoles of a real cell with 2 groups. */
+class RevocationIT {
+  @TempDir static Path scratch;
+  private static Installation gridcast;
+  private static Path directory;
+  private static Run dev;
+
+  @BeforeAll
+  static void startCell() throws Exception {
+    gridcast = Installation.unpack(scratch);
+    directory = scratch.resolve("cell");
+    dev = gridcast.startCommand("dev", "--dir", directory, "--groups", 2, "--rebuild-interval", 0);
+    dev.waitUntilReady();
+    for (int substation = 0; substation < 2; substation++) {
+      gridcast.getOutput("publish", "--dir", directory, "--substation", substation, "point", 1);
+    }
+  }
+
+  @AfterAll
+  static void stopCell() {
+    dev.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"revoke,10", "add,11"})
+  void outdatedCopyOfTheDirectoryRevokesTheNewestBundleInEveryGroup(String verb, int console)
+      throws Exception {
+    runClientCommand(directory, "add", console, "--groups", 0);
+    Path backup = copyAdministratorFiles("backup-" + console);
+    runClientCommand(directory, "add", console, "--groups", 1);
+    runClientCommand(directory, "add", console);
+    Path stolen =
+        Files.copy(getBundleFile(directory, console), scratch.resolve("stolen" + console));
+    assertThat(listUsableGroups(stolen, console)).containsExactly(0, 1);
+
+    assertThat(runClientCommand(backup, verb, console).exitCode()).isZero();
+
+    assertThat(listUsableGroups(stolen, console)).isEmpty();
+    assertThat(listUsableGroups(getBundleFile(backup, console), console))
+        .isEqualTo(verb.equals("add") ? List.of(0, 1) : List.of());
+  }
+
+  @Test
+  void revokedConsoleIsAddedAgainToItsOwnGroups() throws Exception {
+    runClientCommand(directory, "add", 12, "--groups", 1);
+    runClientCommand(directory, "revoke", 12);
+    runClientCommand(directory, "add", 12);
+
+    assertThat(ClientBundle.read(getBundleFile(directory, 12)).groups())
+        .extracting(GroupAccess::getGroup)
+        .containsExactly(1);
+    assertThat(listUsableGroups(getBundleFile(directory, 12), 12)).containsExactly(1);
+  }
+
+  @Test
+  void addingAGroupRevokesNoBundleThatWasMovedAway() throws Exception {
+    runClientCommand(directory, "add", 13, "--groups", 0);
+    Path moved = Files.move(getBundleFile(directory, 13), scratch.resolve("moved"));
+
+    for (int group : List.of(1, 20)) {
+      assertThat(runClientCommand(directory, "add", 13, "--groups", group).exitCode()).isEqualTo(2);
+    }
+
+    assertThat(listUsableGroups(moved, 13)).containsExactly(0);
+  }
+
+  private static Outcome runClientCommand(Path path, String verb, int console, Object... options)
+      throws Exception {
+    List<Object> arguments =
+        new ArrayList<>(List.of("client", verb, "--dir", path, "--console", console));
+    arguments.addAll(List.of(options));
+    return gridcast.runCommand(arguments.toArray());
+  }
+
+  /** Substation S is in group S. */
+  private static List<Integer> listUsableGroups(Path bundle, int console) throws Exception {
+    List<Integer> groups = new ArrayList<>();
+    for (int group = 0; group < 2; group++) {
+      Outcome outcome =
+          gridcast.runCommand(
+              "command", "--bundle", bundle, "--console", console, "--substation", group, 1, "on");
+      if (outcome.exitCode() == 0) {
+        groups.add(group);
+      }
+    }
+    return groups;
+  }
+
+  private static Path getBundleFile(Path path, int console) {
+    return path.resolve("clients/console-" + console + ".bundle");
+  }
+
+  private static Path copyAdministratorFiles(String name) throws IOException {
+    Path copy = scratch.resolve(name);
+    List<String> entries =
+        new ArrayList<>(List.of("deployment.toml", "authority.key", "clients", "roster"));
+    for (int host = 0; host < 7; host++) {
+      Files.createDirectories(copy.resolve("hosts/host-" + host));
+      entries.add("hosts/host-" + host + "/host.toml");
+    }
+    for (String entry : entries) {
+      FileTrees.copyTree(directory.resolve(entry), copy.resolve(entry));
+    }
+    return copy;
+  }
+}
