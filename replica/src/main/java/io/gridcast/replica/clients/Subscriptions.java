@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ final class Subscriptions {
 
   /** Charged for each event besides its size, for reading and encoding it. */
   private static final int EVENT_COST_BYTES = 256;
+
+  /** At this price a client's byte budget pays for 2,048 reads a second: a fifth of the thread. */
+  private static final int DEVICE_READ_COST_BYTES = 32 * 1024;
 
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -59,6 +63,7 @@ final class Subscriptions {
 
   private final LongConsumer pollScheduler;
   private final Executor executor;
+  private final LongSupplier deviceReadCount;
   private final Map<StreamKey, Map<ClientLink, Subscription>> subscribers = new HashMap<>();
 
   /** Subscriptions that may have something to send. */
@@ -69,9 +74,10 @@ final class Subscriptions {
   /** The followers of the group stream, while the coalescer holds its new events. */
   private @Nullable Map<ClientLink, Subscription> waitingFollowers;
 
-  Subscriptions(LongConsumer pollScheduler, Executor executor) {
+  Subscriptions(LongConsumer pollScheduler, Executor executor, LongSupplier deviceReadCount) {
     this.pollScheduler = pollScheduler;
     this.executor = executor;
+    this.deviceReadCount = deviceReadCount;
   }
 
   void subscribe(ClientLink link, ClientFrame.Subscribe request) {
@@ -183,7 +189,10 @@ final class Subscriptions {
         || subscription.unconsumedBytes >= subscription.windowBytes) {
       return false;
     }
+    long initialReadCount = deviceReadCount.getAsLong();
     List<Event> events = executor.getStreams().readEvents(stream, subscription.nextSequence);
+    subscription.link.account.byteBudget.take(
+        (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount), nowNanos);
     if (events.isEmpty()) {
       sendGap(subscription, extent.nextSequence());
     }

@@ -12,13 +12,14 @@ import io.gridcast.replica.execution.ExecutorFixture;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
 
   private final ExecutorFixture fixture = new ExecutorFixture();
-  private final Subscriptions subscriptions = new Subscriptions(nanos -> {}, fixture.executor);
+  private final Subscriptions subscriptions = new Subscriptions(nanos -> {}, fixture.executor, () -> 0);
   private final CountingLink link = new CountingLink();
 
   /** A link whose peer reads nothing. */
@@ -76,12 +77,31 @@ class SubscriptionsTest {
     assertThat(link.queuedBytes).isBetween(384 * 1024, 410 * 1024);
   }
 
-  private void subscribeConsole() {
+  @Test
+  void chargesDeviceReadsToTheSubscriber() {
+    commitUpdates(600, 1);
+    // Each page of this store takes one read, of which the subscriber accepts one event.
+    Subscriptions coldSubscriptions =
+        new Subscriptions(nanos -> {}, fixture.executor, new AtomicLong()::incrementAndGet);
+    ClientLink clientLink = createClientLink();
+    for (int count = 0; count < 400; count++) {
+      coldSubscriptions.subscribe(
+          clientLink, new ClientFrame.Subscribe(StreamId.GROUP, 1, true, 1));
+      coldSubscriptions.sendEvents(0);
+    }
+
+    assertThat(link.frameCount).as("reads within a burst of 4 MiB").isBetween(120, 129);
+  }
+
+  private ClientLink createClientLink() {
     Credential credential =
         new Credential(0, CONSOLE, 1, VerificationKey.NONE, new byte[Signer.SIGNATURE_BYTES]);
+    return new ClientLink(link, credential, new ClientAccount(CONSOLE, 0));
+  }
+
+  private void subscribeConsole() {
     subscriptions.subscribe(
-        new ClientLink(link, credential, new ClientAccount(CONSOLE, 0)),
-        new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
+        createClientLink(), new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
     subscriptions.sendEvents(0);
   }
 
