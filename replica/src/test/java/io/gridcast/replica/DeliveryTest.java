@@ -46,7 +46,9 @@ class DeliveryTest {
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
-  private final BatchLog batchLog = new SegmentedBatchLog(new MemoryDisk(), null, 1 << 20);
+  private final MemoryDisk predecessorDisk = new MemoryDisk();
+  private final BatchLog batchLog =
+      new SegmentedBatchLog(new MemoryDisk(), predecessorDisk, 1 << 20);
   private final List<Integer> readValues = new ArrayList<>();
   private StateService stateService;
   private ReplicaCore core;
@@ -162,7 +164,27 @@ class DeliveryTest {
     assertThat(maxTaskCount).isGreaterThan(1);
   }
 
+  @Test
+  void recoversAllBatchesOfTheReplacedDirectoryAfterOneTimeout() {
+    BatchLog predecessorLog = new SegmentedBatchLog(predecessorDisk, null, 16 * 1024);
+    for (int count = 0; count < 1000; count++) {
+      commitOperation(predecessorLog, Operation.Kind.MULTICAST, 0, 0);
+    }
+    predecessorLog.sync();
+
+    while (nowNanos < 3000 * MILLISECOND) {
+      runUntilIdle();
+      nowNanos += 10 * MILLISECOND;
+    }
+
+    assertThat(core.getAppliedIndex()).isEqualTo(lastIndex);
+  }
+
   private void commitOperation(Operation.Kind kind, int key, long timestampMicros) {
+    commitOperation(batchLog, kind, key, timestampMicros);
+  }
+
+  private void commitOperation(BatchLog log, Operation.Kind kind, int key, long timestampMicros) {
     byte[] signature = new byte[Signer.SIGNATURE_BYTES];
     Request request =
         new Request(
@@ -174,7 +196,7 @@ class DeliveryTest {
             false,
             List.of(new Operation(kind, new byte[] {(byte) key})));
     byte[] batch = request.encode();
-    batchLog.append(Digest.compute(batch), batch);
+    log.append(Digest.compute(batch), batch);
     core.onNotice(
         new LogEntry.BatchCommitted(lastIndex, timestampMicros, Digest.compute(batch)), nowNanos);
   }

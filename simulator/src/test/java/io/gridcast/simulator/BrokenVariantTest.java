@@ -139,8 +139,8 @@ class BrokenVariantTest {
     assertScenarioDoesNotConverge(
         "wipeDoesNotDestroyTheLastCopyOfABatch",
         "io.gridcast.replica.batchlog.SegmentedBatchLog",
-        "if (predecessorDisk == null) {",
-        "if (true) {");
+        "predecessorDisk == null ?",
+        "true ?");
   }
 
   @Test

@@ -78,11 +78,11 @@ public final class StorageTargets {
   private static void checkSegment(byte[] input) {
     MemoryDisk disk = new MemoryDisk();
     disk.openFile(SEGMENT_NAME).write(0, input, 0, input.length);
-    byte[] batch =
-        new SegmentedBatchLog(new MemoryDisk(), disk, SEGMENT_BYTES)
-            .readFromPredecessor(BATCH_DIGEST);
-    if (batch != null) {
-      assertThat(batch).isEqualTo(BATCH);
+    BatchLog log = new SegmentedBatchLog(new MemoryDisk(), disk, SEGMENT_BYTES);
+    for (boolean isScanning = true; isScanning; ) {
+      isScanning =
+          log.scanPredecessor(
+              BATCH_DIGEST::equals, (digest, batch) -> assertThat(batch).isEqualTo(BATCH));
     }
   }
 }

@@ -44,6 +44,28 @@ final class Segment {
     }
   }
 
+  /** The unverified start of a record. */
+  record Header(int length, Digest digest) {
+    static @Nullable Header readFrom(SequentialReader reader, long position) {
+      byte[] bytes = new byte[HEADER_BYTES];
+      if (reader.readBytes(position, bytes) < HEADER_BYTES) {
+        return null;
+      }
+      Decoder decoder = new Decoder(bytes);
+      int length = decoder.getInt() == MAGIC ? decoder.getInt() : -1;
+      return length >= 0 && length <= Limits.MAX_BATCH_BYTES
+          ? new Header(length, Digest.readFrom(decoder))
+          : null;
+    }
+
+    /** Returns the batch of the record at {@code position}, if it matches the digest. */
+    byte @Nullable [] readBatch(SequentialReader reader, long position) {
+      byte[] batch = new byte[length];
+      boolean isComplete = reader.readBytes(position + HEADER_BYTES, batch) == length;
+      return isComplete && Digest.compute(batch).equals(digest) ? batch : null;
+    }
+  }
+
   final String name;
   final DiskFile file;
 
@@ -67,36 +89,25 @@ final class Segment {
     this.mayHaveHoles = file.getSize() > 0;
   }
 
-  /**
-   * Adds to {@code index} every record that verifies and that it lacks. Damage hides no other. It
-   * stops after it has read {@code maxBytes}, and returns how many it has read.
-   */
-  long indexRecords(Map<Digest, Location> index, long maxBytes) {
+  /** Adds to {@code index} every record that verifies and that it lacks. Damage hides no other. */
+  void indexRecords(Map<Digest, Location> index) {
     SequentialReader reader = new SequentialReader(file);
-    byte[] header = new byte[HEADER_BYTES];
-    long position = 0;
-    long readBytes = 0;
-    while (readBytes + reader.getRepeatedBytes() < maxBytes
-        && reader.readBytes(position, header) == HEADER_BYTES) {
-      Decoder decoder = new Decoder(header);
-      int length = decoder.getInt() == MAGIC ? decoder.getInt() : -1;
-      boolean hasHeader = length >= 0 && length <= Limits.MAX_BATCH_BYTES;
-      readBytes += hasHeader ? getRecordBytes(length) : SECTOR_BYTES;
-      Digest digest = Digest.readFrom(decoder);
-      if (!hasHeader || !hasBatch(reader, position, length, digest)) {
+    long fileBytes = file.getSize();
+    for (long position = 0; position < fileBytes; ) {
+      Header header = Header.readFrom(reader, position);
+      if (header == null || header.readBatch(reader, position) == null) {
         position += SECTOR_BYTES;
         continue;
       }
-      Location location = new Location(this, length);
+      Location location = new Location(this, header.length);
       location.position = position;
-      if (index.putIfAbsent(digest, location) == null) {
-        digests.add(digest);
+      if (index.putIfAbsent(header.digest, location) == null) {
+        digests.add(header.digest);
       }
-      position += getRecordBytes(length);
+      position += getRecordBytes(header.length);
       writePosition = position + Math.floorMod(-position, DiskFile.BLOCK_BYTES);
       usedBytes = position;
     }
-    return readBytes + reader.getRepeatedBytes();
   }
 
   byte @Nullable [] readBatch(Location location, Digest digest) {
@@ -172,13 +183,6 @@ final class Segment {
     mayHaveHoles = false;
     writePosition = 0;
     usedBytes = 0;
-  }
-
-  private static boolean hasBatch(
-      SequentialReader reader, long position, int length, Digest digest) {
-    byte[] batch = new byte[length];
-    return reader.readBytes(position + HEADER_BYTES, batch) == length
-        && Digest.compute(batch).equals(digest);
   }
 
   static int getRecordBytes(int batchLength) {

@@ -5,14 +5,15 @@ import io.gridcast.replica.storage.Disk;
 import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentedBatchLog implements BatchLog {
   public static final int DEFAULT_SEGMENT_BYTES = 4 << 20;
 
-  private static final String PREFIX = "batches-";
+  static final String PREFIX = "batches-";
   private static final int MAX_SPARE_SEGMENTS = 8;
 
-  /** A predecessor may have been hostile. A correct one retains a small part of this many. */
-  private static final int MAX_PREDECESSOR_SEGMENTS = 512;
+  /** Full segments may take twice the size of their needed batches, and this many more. */
+  private static final int MAX_EXTRA_SEGMENTS = 32;
 
   private final Disk disk;
-  private final @Nullable Disk predecessorDisk;
+  private final @Nullable PredecessorScanner predecessorScanner;
   private final int segmentBytes;
   private final int preallocationBytes;
   private final Map<Digest, Segment.Location> index = new HashMap<>();
@@ -46,16 +47,16 @@ public final class SegmentedBatchLog implements BatchLog {
   private long coveredWriteNumber;
 
   private boolean isDirectorySynced;
-  private @Nullable Map<Digest, Segment.Location> predecessorIndex;
 
   /** Opens the log, and keeps every batch on {@code disk} that matches its digest. */
   public SegmentedBatchLog(Disk disk, @Nullable Disk predecessorDisk, int segmentBytes) {
     this.disk = disk;
-    this.predecessorDisk = predecessorDisk;
+    predecessorScanner =
+        predecessorDisk == null ? null : new PredecessorScanner(predecessorDisk, segmentBytes);
     this.segmentBytes = segmentBytes;
     this.preallocationBytes = Math.max(segmentBytes / 16, 4 * DiskFile.BLOCK_BYTES);
     this.maxCachedBytes = segmentBytes / 32;
-    fullSegments = loadSegments(disk, index, Long.MAX_VALUE);
+    fullSegments = loadSegments();
     // What a killed process wrote may still be in a volatile cache.
     unsyncedSegments.addAll(fullSegments);
     Segment activeSegment =
@@ -76,7 +77,8 @@ public final class SegmentedBatchLog implements BatchLog {
 
   @Override
   public byte @Nullable [] read(Digest digest) {
-    byte[] batch = readBatch(index, digest);
+    Segment.Location location = index.get(digest);
+    byte[] batch = location == null ? null : location.segment.readBatch(location, digest);
     if (batch == null) {
       index.remove(digest);
     }
@@ -84,20 +86,8 @@ public final class SegmentedBatchLog implements BatchLog {
   }
 
   @Override
-  public byte @Nullable [] readFromPredecessor(Digest digest) {
-    if (predecessorDisk == null) {
-      return null;
-    }
-    try {
-      if (predecessorIndex == null) {
-        predecessorIndex = new HashMap<>();
-        loadSegments(
-            predecessorDisk, predecessorIndex, (long) MAX_PREDECESSOR_SEGMENTS * segmentBytes);
-      }
-      return readBatch(predecessorIndex, digest);
-    } catch (UncheckedIOException e) {
-      return null; // The directory is erased once this replica has joined.
-    }
+  public boolean scanPredecessor(Predicate<Digest> isMissing, BiConsumer<Digest, byte[]> consumer) {
+    return predecessorScanner != null && predecessorScanner.runStep(isMissing, consumer);
   }
 
   @Override
@@ -161,12 +151,11 @@ public final class SegmentedBatchLog implements BatchLog {
   public void truncate(Predicate<Digest> isNeeded) {
     for (Segment segment : List.copyOf(fullSegments)) {
       if (segment.digests.stream().noneMatch(isNeeded)) {
-        fullSegments.remove(segment);
-        unsyncedSegments.remove(segment);
-        segment.digests.forEach(index::remove);
-        segment.rewind();
-        spareSegments.add(segment);
+        releaseSegment(segment);
       }
+    }
+    if (fullSegments.size() > MAX_EXTRA_SEGMENTS) {
+      compactSegments(isNeeded);
     }
     // One for each call: after a burst, deleting all at once would pause ordering for over 50 ms.
     if (spareSegments.size() > MAX_SPARE_SEGMENTS) {
@@ -174,6 +163,62 @@ public final class SegmentedBatchLog implements BatchLog {
       surplus.file.close();
       disk.deleteFile(surplus.name);
     }
+  }
+
+  /**
+   * Copies the needed batches out of the sparsest segments. Otherwise one small batch could keep a
+   * whole segment of proposals that never committed.
+   */
+  private void compactSegments(Predicate<Digest> isNeeded) {
+    Map<Segment, Long> neededBytes = new HashMap<>();
+    long excessBytes = (long) (fullSegments.size() - MAX_EXTRA_SEGMENTS) * segmentBytes;
+    for (Segment segment : fullSegments) {
+      long byteCount = 0;
+      for (Digest digest : segment.digests) {
+        Segment.Location location = findLocation(segment, digest);
+        if (location != null && isNeeded.test(digest)) {
+          byteCount += Segment.getRecordBytes(location.length);
+        }
+      }
+      neededBytes.put(segment, byteCount);
+      excessBytes -= 2 * byteCount;
+    }
+    if (excessBytes <= 0) {
+      return;
+    }
+    List<Segment> sparseSegments =
+        fullSegments.stream()
+            .sorted(Comparator.comparing(segment -> neededBytes.getOrDefault(segment, 0L)))
+            .limit(excessBytes / segmentBytes + 1)
+            .toList();
+    for (Segment segment : sparseSegments) {
+      for (Digest digest : segment.digests) {
+        byte[] batch =
+            findLocation(segment, digest) != null && isNeeded.test(digest) ? read(digest) : null;
+        if (batch != null) {
+          index.remove(digest);
+          append(digest, batch);
+        }
+      }
+    }
+    sync(); // The copies must be durable before the originals can be overwritten.
+    sparseSegments.forEach(this::releaseSegment);
+  }
+
+  /** Returns null if the batch was damaged, or its current copy is in another segment. */
+  private Segment.@Nullable Location findLocation(Segment segment, Digest digest) {
+    Segment.Location location = index.get(digest);
+    return location != null && location.segment.equals(segment) ? location : null;
+  }
+
+  private void releaseSegment(Segment segment) {
+    fullSegments.remove(segment);
+    unsyncedSegments.remove(segment);
+    for (Digest digest : segment.digests) {
+      index.remove(digest, findLocation(segment, digest));
+    }
+    segment.rewind();
+    spareSegments.add(segment);
   }
 
   private void writeBatches() {
@@ -204,21 +249,12 @@ public final class SegmentedBatchLog implements BatchLog {
     return !isDirectorySynced || !disk.hasSharedFlush();
   }
 
-  private static byte @Nullable [] readBatch(
-      Map<Digest, Segment.Location> locations, Digest digest) {
-    Segment.Location location = locations.get(digest);
-    return location == null ? null : location.segment.readBatch(location, digest);
-  }
-
-  /** Reads at most about {@code maxBytes}, toward which each file counts as a whole segment. */
-  private List<Segment> loadSegments(
-      Disk source, Map<Digest, Segment.Location> locations, long maxBytes) {
-    long remainingBytes = maxBytes;
+  private List<Segment> loadSegments() {
     List<Segment> segments = new ArrayList<>();
-    for (String name : source.listFiles()) {
-      if (name.startsWith(PREFIX) && remainingBytes > 0) {
-        Segment segment = new Segment(source, name);
-        remainingBytes -= Math.max(segmentBytes, segment.indexRecords(locations, remainingBytes));
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(PREFIX)) {
+        Segment segment = new Segment(disk, name);
+        segment.indexRecords(index);
         segments.add(segment);
       }
     }

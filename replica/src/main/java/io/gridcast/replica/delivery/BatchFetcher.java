@@ -39,6 +39,11 @@ public final class BatchFetcher {
 
   /** The state of the search for one batch. */
   private static final class Search {
+    final long creationNanos;
+
+    /** The passes over the replaced directory that had begun before this search. */
+    final long initialScanCount;
+
     long startNanos;
 
     /** When the last attempt was made, or the search began. */
@@ -48,7 +53,9 @@ public final class BatchFetcher {
     int attemptCount;
     int askedSlots;
 
-    Search(long timeoutNanos, long nowNanos) {
+    Search(long timeoutNanos, long initialScanCount, long nowNanos) {
+      this.creationNanos = nowNanos;
+      this.initialScanCount = initialScanCount;
       this.timeoutNanos = timeoutNanos;
       this.attemptNanos = nowNanos;
     }
@@ -65,6 +72,10 @@ public final class BatchFetcher {
   private final int[] unansweredCounts = new int[Thresholds.SLOT_COUNT];
 
   private int firstSourceSlot;
+
+  // The passes over the replaced directory. Each serves all searches.
+  private long scanCount;
+  private boolean isScanning;
 
   // Moving averages over the fetched batches.
   private int meanBatchBytes;
@@ -143,13 +154,19 @@ public final class BatchFetcher {
         context.pollBy(nowNanos + search.timeoutNanos + loadWaitNanos);
       }
     }
+    // A pass over a hostile directory can be endless, so it pauses while the peers supply batches.
+    if (isScanning
+        && nowNanos - searches.values().iterator().next().creationNanos > LAST_RESORT_NANOS) {
+      isScanning = batchLog.scanPredecessor(searches::containsKey, this::storeIfMissing);
+      context.pollBy(nowNanos);
+    }
   }
 
   void startSearch(LogEntry.BatchCommitted entry, long nowNanos) {
     // A quorum often commits before the slowest member has read the batch.
     searches.computeIfAbsent(
         entry.digest(),
-        digest -> new Search(context.getSettings().hedgeDelayNanos() / 2, nowNanos));
+        digest -> new Search(context.getSettings().hedgeDelayNanos() / 2, scanCount, nowNanos));
   }
 
   void endSearch(Digest digest) {
@@ -176,15 +193,12 @@ public final class BatchFetcher {
   private void attemptFetch(Digest digest, Search search, long nowNanos) {
     if (search.attemptCount == 0) {
       search.startNanos = nowNanos;
-    } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS && !context.isSuccessor()) {
-      // The directory is indexed once, so not while the predecessor still writes to it.
-
-      byte[] batch = batchLog.readFromPredecessor(digest);
-      if (batch != null) {
-        storeIfMissing(digest, batch);
-        context.pollBy(nowNanos);
-        return;
-      }
+    } else if (nowNanos - search.startNanos > LAST_RESORT_NANOS
+        && !context.isSuccessor() // Its predecessor still writes to the directory.
+        && !isScanning
+        && search.initialScanCount == scanCount) {
+      isScanning = true;
+      scanCount++;
     }
     boolean isFirstAttempt = search.attemptCount == 0;
     boolean hasBacklog = searches.size() > MAX_SEARCHES_WITHOUT_BACKLOG;

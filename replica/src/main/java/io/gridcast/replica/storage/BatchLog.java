@@ -2,6 +2,7 @@ package io.gridcast.replica.storage;
 
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,11 @@ public interface BatchLog {
   /** Returns the batch if it is stored and matches its digest. A damaged one is dropped. */
   byte @Nullable [] read(Digest digest);
 
-  /** Like {@link #read}, from the directory that a rebuild replaced. The last resort. */
-  byte @Nullable [] readFromPredecessor(Digest digest);
+  /**
+   * Searches the next part of the directory that a rebuild replaced, and passes each missing batch
+   * that verifies to {@code consumer}. Returns false at the end of a pass over that directory.
+   */
+  boolean scanPredecessor(Predicate<Digest> isMissing, BiConsumer<Digest, byte[]> consumer);
 
   /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
   void append(Digest digest, byte[] batch);
@@ -33,7 +37,8 @@ public interface BatchLog {
   void sync();
 
   /**
-   * Allows the space of the batches that are not needed to be reused. Does not wait for the disk.
+   * Allows the space of the batches that are not needed to be reused. It waits for the disk only if
+   * it has to move needed ones.
    */
   void truncate(Predicate<Digest> isNeeded);
 }

@@ -62,9 +62,14 @@ final class PredecessorSource {
         () -> {
           if (disk.listFiles().contains(NodeFile.FILE_NAME)) {
             file = new NodeFile(disk, context.options(), context.ports().seed());
-            file.startScan(
-                task -> context.tasks().execute(() -> runIgnoringIoErrors(task)),
-                () -> context.mailbox().postAction(nowNanos -> scanned = true));
+            NodeFile source = file;
+            // On one worker: the regions of a hostile file could occupy all of them for hours.
+            Runnable scan =
+                () ->
+                    source.startScan(
+                        Runnable::run,
+                        () -> context.mailbox().postAction(nowNanos -> scanned = true));
+            context.tasks().execute(() -> runIgnoringIoErrors(scan));
           }
         });
   }

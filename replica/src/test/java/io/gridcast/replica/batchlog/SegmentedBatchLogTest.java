@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.replica.storage.FileSystemDisk;
+import io.gridcast.replica.storage.MemoryDisk;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
@@ -13,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +29,7 @@ class SegmentedBatchLogTest {
   @TempDir Path directory;
   @TempDir Path successorDirectory;
   private final Random random = new Random(SEED);
+  private int stepCount;
 
   @BeforeEach
   void printSeed() {
@@ -106,11 +110,11 @@ class SegmentedBatchLogTest {
     byte[] batch = appendBatches(openLog(), 1).get(0);
     BatchLog successor = openSuccessorLog();
     assertThat(successor.read(Digest.compute(batch))).isNull();
-    assertThat(successor.readFromPredecessor(Digest.compute(batch))).isEqualTo(batch);
+    assertThat(scanPredecessor(successor, Digest.compute(batch))).containsExactly(batch);
   }
 
   @Test
-  void boundsTheScanOfAPredecessor() throws IOException {
+  void scansAPredecessorOfAnySizeInBoundedSteps() throws IOException {
     byte[] batch = appendBatches(openLog(), 1).get(0);
     Path segment = directory.resolve("batches-0");
     byte[] records = Files.readAllBytes(segment);
@@ -118,9 +122,75 @@ class SegmentedBatchLogTest {
         FileChannel.open(segment, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING)) {
       channel.write(ByteBuffer.wrap(records), 1024L * SEGMENT_BYTES);
     }
-    BatchLog successor = openSuccessorLog();
-    assertThat(successor.readFromPredecessor(Digest.compute(batch))).isNull();
-    assertThat(openLog().read(Digest.compute(batch))).isEqualTo(batch);
+
+    assertThat(scanPredecessor(openSuccessorLog(), Digest.compute(batch))).containsExactly(batch);
+    assertThat(stepCount).isGreaterThan(1024);
+  }
+
+  @Test
+  void forgedHeadersCountTowardTheStepAndHideNoBatch() throws IOException {
+    byte[] batch = appendBatches(openLog(), 1).get(0);
+    Path segment = directory.resolve("batches-0");
+    byte[] records = Files.readAllBytes(segment);
+    int headerCount = 200;
+    ByteBuffer content = ByteBuffer.allocate(headerCount * Segment.SECTOR_BYTES + records.length);
+    for (int index = 0; index < headerCount; index++) {
+      int offset = content.position();
+      content.put(records, 0, Segment.SECTOR_BYTES).putInt(offset + Integer.BYTES, SEGMENT_BYTES);
+    }
+    Files.write(segment, content.put(records).array());
+
+    assertThat(scanPredecessor(openSuccessorLog(), Digest.compute(batch))).containsExactly(batch);
+    assertThat(stepCount).isGreaterThan(headerCount);
+  }
+
+  @Test
+  void smallNeededBatchesPinNoSegmentsOfUnneededOnes() {
+    MemoryDisk disk = new MemoryDisk();
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    Set<Digest> neededDigests = new HashSet<>();
+    for (int round = 0; round < 200; round++) {
+      neededDigests.add(Digest.compute(appendBatches(log, 15).get(0)));
+      log.truncate(neededDigests::contains);
+      if (round % 50 == 49) {
+        assertThat(neededDigests).as("before the power failure").map(log::read).doesNotContainNull();
+        disk.losePower(random);
+        log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+        assertThat(neededDigests).as("after the power failure").allMatch(log::contains);
+      }
+    }
+
+    // The needed batches fill 17 segments. Twice that, 32 extra, 8 spare and the active one.
+    assertThat(disk.listFiles()).hasSizeLessThan(80);
+  }
+
+  @Test
+  void movedBatchesAreDurableBeforeTheirSegmentsAreDeleted() {
+    MemoryDisk disk = new MemoryDisk();
+    BatchLog log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
+    Set<Digest> neededDigests = new HashSet<>();
+    for (int round = 0; round < 200; round++) {
+      neededDigests.add(Digest.compute(appendBatches(log, 10).get(0)));
+    }
+    int fileCount = disk.listFiles().size();
+    for (int round = 0; round < 100; round++) {
+      log.truncate(neededDigests::contains);
+    }
+    assertThat(disk.listFiles()).hasSizeLessThan(fileCount / 2);
+
+    disk.syncDirectory();
+    disk.losePower(random);
+
+    assertThat(neededDigests).allMatch(new SegmentedBatchLog(disk, null, SEGMENT_BYTES)::contains);
+  }
+
+  private List<byte[]> scanPredecessor(BatchLog log, Digest missingDigest) {
+    List<byte[]> batches = new ArrayList<>();
+    stepCount = 1;
+    while (log.scanPredecessor(missingDigest::equals, (digest, batch) -> batches.add(batch))) {
+      stepCount++;
+    }
+    return batches;
   }
 
   private BatchLog openSuccessorLog() {
