@@ -111,7 +111,10 @@ class KnownFailureScenarioTest {
 
     // After a void, the tally accepts the same digest again.
     scenario.rebuildSlot(5);
-    castVotes(scenario, List.of(0, 1, 2, 3), scenario.createVote(digest));
+    // The voters stay under the checker's observation, since clients accept any 3 of their answers.
+    WormholeCall.Vote vote = scenario.createVote(digest);
+    List.of(0, 1, 2, 3).forEach(slot -> scenario.getReplica(slot).injectCall(vote));
+    scenario.cell.runFor(200 * Nanos.MILLISECOND);
     assertThat(scenario.countCommits(digest)).isEqualTo(2);
     scenario.sendMessages(10);
 

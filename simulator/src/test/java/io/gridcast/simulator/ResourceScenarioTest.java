@@ -15,9 +15,11 @@ import io.gridcast.replica.storage.Disk;
 import io.gridcast.simulator.check.CheckingStateMachine;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
@@ -27,6 +29,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,31 @@ class ResourceScenarioTest {
 
     assertThat(scenario.getReplica(3).estimateHeapBytes()).isLessThan(heapBytes * 3 / 2);
     assertThat(getBatchLogBytes(scenario)).isPositive().isLessThan(batchLogBytes * 3 / 2);
+  }
+
+  /** A host erases an oversized directory on this evidence. */
+  @Test
+  void viewIsCheckpointedOnlyOnceFourOtherMembersHaveItsBatches() {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT.withoutDirectVotes());
+    BooleanSupplier isViewCheckpointed =
+        () -> scenario.getStatus().diagnostics().groups().get(0).isViewCheckpointed();
+    Fault partition = scenario.faults.partitionLinks(List.of(4, 5, 6));
+    scenario.sendMessages(10);
+
+    SimulatedReplica holder = scenario.getReplica(2);
+    scenario.faults.orderRebuild(2, 0, 2);
+    scenario.waitUntil("the removal", () -> !holder.getProcess().isAlive());
+    for (int step = 0; step < 20; step++) {
+      scenario.cell.runFor(5 * Nanos.MILLISECOND);
+      assertThat(isViewCheckpointed.getAsBoolean()).isFalse();
+    }
+    partition.end();
+    scenario.waitForConvergence();
+
+    scenario.faults.fillDisk(2);
+    scenario.faults.killReplica(0, 2);
+    scenario.waitUntil("the exit", () -> !scenario.getStatus().groups().get(0).view().isMember(2));
+    assertThat(scenario.cell.runUntil(isViewCheckpointed, 100 * Nanos.MILLISECOND)).isTrue();
   }
 
   @ParameterizedTest

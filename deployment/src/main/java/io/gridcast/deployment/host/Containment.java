@@ -88,7 +88,12 @@ final class Containment implements AutoCloseable {
           alarms.raiseAlarm(CellStatus.AlarmType.RESOURCE_LIMIT, group, message, ALARM_DURATION);
         };
     ResourceMonitor monitor =
-        new ResourceMonitor(bundle, adminClient, this::readChargedMemoryBytes, onKill);
+        new ResourceMonitor(
+            bundle,
+            adminClient,
+            () -> adminClient.getStatus().cell(),
+            this::readChargedMemoryBytes,
+            onKill);
     DiskGovernor governor =
         new DiskGovernor(bundle, adminClient, ioController, DiskGovernor::measureSyncTime, onKill);
     tasks.repeatTask(

@@ -13,7 +13,7 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   /** Two retained checkpoints and the one being written may have no node in common. */
   private static final int STATE_COPY_COUNT = 3;
 
-  /** For the batch log, stored replies, and clients' streams. */
+  /** For the batch log, and the state's growth since its size was last reported. */
   private static final long EXTRA_DISK_BYTES = 2L << 30;
 
   /** Twice a replica's largest heap. */
@@ -36,7 +36,7 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
         Math.max(MIN_DESCRIPTOR_COUNT, DESCRIPTORS_PER_CLIENT * clientCount));
   }
 
-  /** Admits a state that was stored before {@code state_mib} was lowered or enforced. */
+  /** Admits a state of {@code storedBytes}, which may exceed {@code state_mib}. */
   ResourceLimits withStoredBytes(long storedBytes) {
     return new ResourceLimits(memoryBytes, Math.max(stateBytes, storedBytes), descriptorCount);
   }

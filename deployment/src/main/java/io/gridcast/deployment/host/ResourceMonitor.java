@@ -1,6 +1,10 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
@@ -30,21 +34,28 @@ final class ResourceMonitor {
 
   private final HostBundle bundle;
   private final AdminClient adminClient;
+  private final StatusSource statusSource;
   private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
   private final SandboxProcesses.KillListener onKill;
   private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
   private final Set<Integer> pendingRebuilds = new HashSet<>();
   private long pollCount;
 
+  interface StatusSource {
+    CellStatus getStatus() throws IOException;
+  }
+
   /** Call it before the replicas start. {@code chargedMemoryBytes} returns 0 if unknown. */
   ResourceMonitor(
       HostBundle bundle,
       AdminClient adminClient,
+      StatusSource statusSource,
       ToLongFunction<ReplicaEndpoint> chargedMemoryBytes,
       SandboxProcesses.KillListener onKill)
       throws IOException {
     this.bundle = bundle;
     this.adminClient = adminClient;
+    this.statusSource = statusSource;
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
@@ -64,6 +75,10 @@ final class ResourceMonitor {
         KernelFiles.sumFields(MEMORY_INFO, "MemAvailable:")
             < KernelFiles.sumFields(MEMORY_INFO, "MemTotal:") / SCARCITY_DIVISOR;
     Map<ReplicaEndpoint, DiskUsage> usages = measureDirectories();
+    if (pollCount % POLLS_PER_SCAN == 0
+        || usages.keySet().stream().anyMatch(endpoint -> isOversized(endpoint, usages))) {
+      raiseDiskLimits();
+    }
     for (SandboxProcesses sandbox : sandboxes) {
       DiskUsage disk = Objects.requireNonNull(usages.get(sandbox.endpoint()));
       ResourceLimits limits = Objects.requireNonNull(limitsByGroup.get(sandbox.endpoint().group()));
@@ -77,6 +92,24 @@ final class ResourceMonitor {
     for (int group : List.copyOf(pendingRebuilds)) {
       adminClient.orderRebuild(group, bundle.getSlot(), true);
       pendingRebuilds.remove(group);
+    }
+  }
+
+  /**
+   * Clients' replies, outboxes and reserves are on top of {@code state_mib}. The hostile replicas
+   * alone cannot raise the reported size, and a file does not shrink when the state does.
+   */
+  private void raiseDiskLimits() {
+    try {
+      CellStatus status = statusSource.getStatus();
+      for (int index = 0; index < status.groups().size(); index++) {
+        long stateBytes = status.diagnostics().groups().get(index).stateBytes();
+        limitsByGroup.computeIfPresent(
+            status.groups().get(index).group(),
+            (group, limits) -> limits.withStoredBytes(stateBytes));
+      }
+    } catch (IOException | RefusedException e) {
+      // The previous limits are enforced without the wormhole.
     }
   }
 
@@ -127,7 +160,7 @@ final class ResourceMonitor {
 
   /**
    * A removed replica's directory normally stays until the successor has joined, which the
-   * successor cannot do on a full disk. The removal needed 4 other members.
+   * successor cannot do on a full disk.
    */
   private void eraseOversizedDirectories(
       List<SandboxProcesses> sandboxes, Map<ReplicaEndpoint, DiskUsage> usages) throws IOException {
@@ -135,10 +168,8 @@ final class ResourceMonitor {
     for (ReplicaEndpoint endpoint : running) {
       Path directory = bundle.getReplicaDirectory(endpoint.getOther());
       if (!running.contains(endpoint.getOther())
-          && Objects.requireNonNull(limitsByGroup.get(endpoint.group()))
-              .findDiskViolation(Objects.requireNonNull(usages.get(endpoint.getOther())))
-              .isPresent()
-          && isOccupant(endpoint)) {
+          && isOversized(endpoint.getOther(), usages)
+          && isOtherDirectoryObsolete(endpoint)) {
         // After a failure the next poll tries again.
         ChildProcesses.findFailure(
             List.of("find", directory.toString(), "-xdev", "-mindepth", "1", "-delete"));
@@ -146,11 +177,23 @@ final class ResourceMonitor {
     }
   }
 
-  private boolean isOccupant(ReplicaEndpoint endpoint) throws IOException {
-    return adminClient.getStatus().cell().groups().stream()
-        .anyMatch(
-            group ->
-                group.group() == endpoint.group()
-                    && group.slots().get(bundle.getSlot()).endpoint() == endpoint.index());
+  private boolean isOversized(ReplicaEndpoint endpoint, Map<ReplicaEndpoint, DiskUsage> usages) {
+    return Objects.requireNonNull(limitsByGroup.get(endpoint.group()))
+        .findDiskViolation(Objects.requireNonNull(usages.get(endpoint)))
+        .isPresent();
+  }
+
+  /**
+   * An oversized replica may have been correct, and have the last copy of a commit. That is ruled
+   * out once {@code occupant} is a member, or 4 other slots have stored a checkpoint that includes
+   * the current view, and so every entry for which the replica could vote.
+   */
+  private boolean isOtherDirectoryObsolete(ReplicaEndpoint occupant) throws IOException {
+    CellStatus status = statusSource.getStatus();
+    int index = status.groups().stream().map(GroupStatus::group).toList().indexOf(occupant.group());
+    GroupStatus.Slot slot = status.groups().get(index).slots().get(bundle.getSlot());
+    return slot.endpoint() == occupant.index()
+        && (slot.state() == Member.State.MEMBER
+            || status.diagnostics().groups().get(index).isViewCheckpointed());
   }
 }

@@ -11,6 +11,13 @@ import io.gridcast.deployment.files.BlockDevices;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.ReplicaReport;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
@@ -19,6 +26,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
@@ -143,28 +152,128 @@ class ContainmentTest {
 
   @Test
   void erasesOnlyAPredecessorThatGrewPastTheLimit() throws Exception {
-    Deployment deployment =
-        Deployment.createDevelopment(
-            directory.resolve("stopped"),
-            Inventory.createLocal(1, Inventory.DEFAULT_BASE_PORT),
-            null);
-    HostBundle bundle = HostBundle.open(deployment.getDirectory().resolve("hosts/host-0"));
+    HostBundle bundle = createStoppedBundle("stopped");
     ReplicaEndpoint occupant =
         new ReplicaEndpoint(0, getReplica(cell.getStatus()).committed().endpoint());
     AdminClient adminClient = cell.getHosts().get(0).getAdminClient();
+    ResourceMonitor.StatusSource statusSource = () -> adminClient.getStatus().cell();
     ResourceMonitor earlierMonitor =
-        new ResourceMonitor(bundle, adminClient, endpoint -> 0, (group, message) -> {});
+        new ResourceMonitor(
+            bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {});
     Path file = createSparseFile(bundle, occupant.getOther().getDirectoryName());
     List<SandboxProcesses> sandboxes =
         List.of(new SandboxProcesses(occupant, ProcessHandle.current(), List.of()));
 
-    new ResourceMonitor(bundle, adminClient, endpoint -> 0, (group, message) -> {})
+    new ResourceMonitor(bundle, adminClient, statusSource, endpoint -> 0, (group, message) -> {})
         .enforceLimits(sandboxes);
     assertThat(file).as("stored before the monitor's start").exists();
     earlierMonitor.enforceLimits(List.of());
     assertThat(file).as("no successor runs").exists();
     earlierMonitor.enforceLimits(sandboxes);
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void keepsAnOversizedPredecessorUntilACheckpointIncludesItsRemoval() throws Exception {
+    HostBundle bundle = createStoppedBundle("last-copy");
+    CellStatus[] status = {createJoinerStatus(0, false)};
+    ResourceMonitor monitor = createMonitor(bundle, () -> status[0]);
+    Path file = createSparseFile(bundle, new ReplicaEndpoint(0, 0).getDirectoryName());
+    List<SandboxProcesses> sandboxes =
+        List.of(
+            new SandboxProcesses(new ReplicaEndpoint(0, 1), ProcessHandle.current(), List.of()));
+
+    monitor.enforceLimits(sandboxes);
+    assertThat(file).exists();
+    status[0] = createJoinerStatus(0, true);
+    monitor.enforceLimits(sandboxes);
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void diskLimitFollowsTheLargestStateThatTheGroupHasReported() throws Exception {
+    HostBundle bundle = createStoppedBundle("large-state");
+    CellStatus[] status = {createJoinerStatus(7L << 30, false)};
+    ResourceMonitor monitor = createMonitor(bundle, () -> status[0]);
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(0, 1);
+    createSparseFile(bundle, endpoint.getDirectoryName());
+    Process replica = new ProcessBuilder("cat").start();
+    try {
+      List<SandboxProcesses> sandboxes =
+          List.of(new SandboxProcesses(endpoint, replica.toHandle(), List.of()));
+      monitor.enforceLimits(sandboxes);
+      status[0] = createJoinerStatus(0, false);
+      monitor.enforceLimits(sandboxes);
+      assertThat(replica.isAlive()).isTrue();
+    } finally {
+      replica.destroyForcibly();
+    }
+  }
+
+  private static HostBundle createStoppedBundle(String name) throws IOException {
+    Deployment deployment =
+        Deployment.createDevelopment(
+            directory.resolve(name), Inventory.createLocal(1, Inventory.DEFAULT_BASE_PORT), null);
+    return HostBundle.open(deployment.getDirectory().resolve("hosts/host-0"));
+  }
+
+  private static ResourceMonitor createMonitor(
+      HostBundle bundle, ResourceMonitor.StatusSource statusSource) throws IOException {
+    return new ResourceMonitor(
+        bundle,
+        cell.getHosts().get(0).getAdminClient(),
+        statusSource,
+        endpoint -> 0,
+        (group, message) -> {
+          throw new AssertionError(message);
+        });
+  }
+
+  /** Returns a status in which slot 0 of group 0 has a joiner on endpoint 1. */
+  private static CellStatus createJoinerStatus(long stateBytes, boolean isViewCheckpointed)
+      throws IOException {
+    CellStatus actual = cell.getHosts().get(0).getAdminClient().getStatus().cell();
+    GroupStatus.Slot slot =
+        new GroupStatus.Slot(
+            0,
+            Member.State.JOINING,
+            2,
+            0,
+            1,
+            RebuildKind.ORDERED,
+            "",
+            false,
+            false,
+            Digest.ZERO,
+            Digest.ZERO,
+            Progress.BLOCKED,
+            1,
+            Optional.empty());
+    GroupStatus group =
+        new GroupStatus(
+            0,
+            View.INITIAL,
+            0,
+            0,
+            false,
+            false,
+            List.of(),
+            0,
+            0,
+            List.of(slot),
+            actual.groups().get(0).local(),
+            Optional.empty());
+    Diagnostics.Group facts =
+        new Diagnostics.Group(stateBytes, isViewCheckpointed, "", "", Optional.empty(), List.of());
+    return new CellStatus(
+        actual.log(),
+        0,
+        0,
+        0,
+        actual.rollout(),
+        List.of(),
+        List.of(group),
+        new Diagnostics(0, 0, "", "", Map.of(), "", List.of(), List.of(facts)));
   }
 
   @Test

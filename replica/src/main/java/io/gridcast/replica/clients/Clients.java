@@ -65,7 +65,9 @@ public final class Clients {
     this.authenticator = authenticator;
     this.leases = new LeaseBroker(context);
     this.roster = new RosterSynchronizer(context, executor.getSessions(), ordering);
-    this.subscriptions = new Subscriptions(context::pollBy, executor, context.getPorts().stateStore()::getDeviceReadCount);
+    this.subscriptions =
+        new Subscriptions(
+            context::pollBy, executor, context.getPorts().stateStore()::getDeviceReadCount);
   }
 
   /** Adopts an accepted link if {@code credential} is valid for its key. */

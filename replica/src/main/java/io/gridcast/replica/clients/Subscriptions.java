@@ -192,7 +192,8 @@ final class Subscriptions {
     long initialReadCount = deviceReadCount.getAsLong();
     List<Event> events = executor.getStreams().readEvents(stream, subscription.nextSequence);
     subscription.link.account.byteBudget.take(
-        (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount), nowNanos);
+        (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount),
+        nowNanos);
     if (events.isEmpty()) {
       sendGap(subscription, extent.nextSequence());
     }

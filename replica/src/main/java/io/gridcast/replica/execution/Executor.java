@@ -19,8 +19,11 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Applies committed entries to the replicated state. Its results depend on the log alone. */
 public final class Executor {
@@ -130,12 +133,24 @@ public final class Executor {
     appliedIndex = entry.index();
     appliedMicros = entry.timestampMicros();
     history.addEntry(entry);
-    isCheckpointDue = hasReachedCheckpointLimit();
+    isCheckpointDue = hasReachedCheckpointLimit() || isViewWithStoppedReplica(entry);
   }
 
   /** Returns whether a checkpoint must be taken before the next entry. */
   public boolean isCheckpointDue() {
     return isCheckpointDue;
+  }
+
+  /**
+   * A host may erase a stopped replica's oversized directory only once a checkpoint includes the
+   * view. An idle group would not take one otherwise.
+   */
+  private static boolean isViewWithStoppedReplica(LogEntry entry) {
+    return entry instanceof LogEntry.ViewCommitted change
+        && IntStream.range(0, Thresholds.SLOT_COUNT).filter(change.view()::isMember).count()
+            >= Thresholds.QUORUM
+        && change.view().slots().stream()
+            .anyMatch(member -> member.state() == Member.State.DOWN && member.incarnation() > 0);
   }
 
   private boolean hasReachedCheckpointLimit() {

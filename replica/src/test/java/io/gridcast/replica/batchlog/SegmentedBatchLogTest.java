@@ -153,7 +153,10 @@ class SegmentedBatchLogTest {
       neededDigests.add(Digest.compute(appendBatches(log, 15).get(0)));
       log.truncate(neededDigests::contains);
       if (round % 50 == 49) {
-        assertThat(neededDigests).as("before the power failure").map(log::read).doesNotContainNull();
+        assertThat(neededDigests)
+            .as("before the power failure")
+            .map(log::read)
+            .doesNotContainNull();
         disk.losePower(random);
         log = new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
         assertThat(neededDigests).as("after the power failure").allMatch(log::contains);

@@ -19,7 +19,8 @@ class SubscriptionsTest {
   private static final ClientId CONSOLE = ClientId.ofConsole(0);
 
   private final ExecutorFixture fixture = new ExecutorFixture();
-  private final Subscriptions subscriptions = new Subscriptions(nanos -> {}, fixture.executor, () -> 0);
+  private final Subscriptions subscriptions =
+      new Subscriptions(nanos -> {}, fixture.executor, () -> 0);
   private final CountingLink link = new CountingLink();
 
   /** A link whose peer reads nothing. */

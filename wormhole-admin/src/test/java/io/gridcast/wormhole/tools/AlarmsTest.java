@@ -107,6 +107,7 @@ class AlarmsTest {
     Diagnostics.Group facts =
         new Diagnostics.Group(
             4_000_000_000L,
+            false,
             "",
             "",
             Optional.empty(),

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  * other in declaration order. The reader names the type, so the bytes never choose a class.
  */
 public final class AdminCodec {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_ELEMENTS = 1 << 16;
 

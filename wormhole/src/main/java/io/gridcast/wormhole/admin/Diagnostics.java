@@ -24,9 +24,14 @@ public record Diagnostics(
     String rolloutFailure,
     List<Long> transferRates,
     List<Group> groups) {
-  /** One group. {@code imageError} and {@code failure} concern this host's replica. */
+  /**
+   * One group. {@code imageError} and {@code failure} concern this host's replica.
+   *
+   * @param isViewCheckpointed whether a committed checkpoint includes the entry of the current view
+   */
   public record Group(
       long stateBytes,
+      boolean isViewCheckpointed,
       String imageError,
       String divergence,
       Optional<WormholeCall.FailureReport> failure,

@@ -29,6 +29,8 @@ final class EntryHistory {
   /** The last view or committed checkpoint. */
   private long voidIndex;
 
+  private long viewIndex;
+
   /** Whether a snapshot may still read the arrays, which can then only be appended to. */
   private boolean captured;
 
@@ -94,6 +96,11 @@ final class EntryHistory {
     return voidIndex;
   }
 
+  /** Returns the index of the last view, or that of the last discarded entry if it is higher. */
+  long getViewIndex() {
+    return Math.max(viewIndex, firstIndex - 1);
+  }
+
   /** Returns whether {@code batch} has neither been voided nor committed. */
   boolean isOpen(Command.Batch batch) {
     return batch.voidIndex() == voidIndex && !hasBatch(batch.digest());
@@ -137,6 +144,7 @@ final class EntryHistory {
   private void indexEntry(LogEntry entry) {
     if (entry instanceof LogEntry.ViewCommitted || entry instanceof LogEntry.CheckpointCommitted) {
       voidIndex = entry.index();
+      viewIndex = entry instanceof LogEntry.ViewCommitted ? voidIndex : viewIndex;
       Arrays.fill(batchTable, 0);
     } else if (entry instanceof LogEntry.BatchCommitted batch) {
       int distance = (int) (entry.index() - voidIndex);

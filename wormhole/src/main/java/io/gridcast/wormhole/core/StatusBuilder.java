@@ -81,6 +81,7 @@ final class StatusBuilder {
     GroupState group = getGroup(replica);
     return new Diagnostics.Group(
         group.getStateBytes(),
+        group.checkpoint.index() >= group.history.getViewIndex(),
         replica.imageError,
         group.divergence,
         replica.findRecentFailure(),
