@@ -34,6 +34,7 @@ public final class SimulationSuite {
           "REBUILD_ORDERED",
           "OVERDUE",
           "DAMAGE_DETECTED",
+          "REPLACEMENT_FAILED",
           "ExpiredException",
           "HOSTILE_CLIENT",
           "INTERCEPT_CLIENT");

@@ -70,6 +70,11 @@ public interface WormholePorts {
   /** Writes {@code message} to this wormhole's log, without blocking. */
   default void logMessage(String message) {}
 
+  /** Returns the space on the replicas' file system that they can use. */
+  default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether the replicas' file system has too little space for them to run. */
   default boolean isDiskFull() {
     return false;

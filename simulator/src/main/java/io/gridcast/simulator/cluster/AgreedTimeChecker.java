@@ -21,6 +21,9 @@ final class AgreedTimeChecker {
   private final ToLongFunction<LogEntry> agreedClock;
   private final NavigableMap<Long, Long> leadMicrosByEpoch = new TreeMap<>();
 
+  /** How far each coordinator's clock led the true time, by its reading at its election. */
+  private final NavigableMap<Long, Long> leadMicrosByElection = new TreeMap<>();
+
   AgreedTimeChecker(Environment environment, ToLongFunction<LogEntry> agreedClock) {
     this.environment = environment;
     this.agreedClock = agreedClock;
@@ -42,6 +45,19 @@ final class AgreedTimeChecker {
       throw Invariant.RIGHT_ANSWERS.createViolation(
           "%s acted on the expired sequence=%d", subscriber, event.sequence());
     }
+  }
+
+  void recordCoordinatorClock(long agreedMicros) {
+    leadMicrosByElection.put(agreedMicros, agreedMicros - getTrueMicros());
+  }
+
+  /**
+   * Returns what the clock of the coordinator that gave {@code timestampMicros} would show now. The
+   * timestamp itself lags by every suspension since.
+   */
+  long extrapolateClock(long timestampMicros) {
+    var election = leadMicrosByElection.floorEntry(timestampMicros);
+    return election == null ? timestampMicros : getTrueMicros() + election.getValue();
   }
 
   private long measureEpochLead(LogEntry entry) {

@@ -39,11 +39,13 @@ public final class Cell {
   private final Map<VerificationKey, Owner> keyOwners = new HashMap<>();
   private final List<LinkNetwork.Observer> frameObservers = new ArrayList<>();
 
+  private final AgreedTimeChecker timeChecker;
+
   private record Owner(SimulatedGroup group, SimulatedReplica replica) {}
 
   public Cell(Environment environment) {
     this.environment = environment;
-    AgreedTimeChecker timeChecker = new AgreedTimeChecker(environment, this::getAgreedMicros);
+    timeChecker = new AgreedTimeChecker(environment, this::getAgreedMicros);
     for (int index = 0; index < Thresholds.SLOT_COUNT; index++) {
       hosts.add(new SimulatedHost(environment, this, index));
     }
@@ -247,6 +249,10 @@ public final class Cell {
     }
   }
 
+  void recordCoordinatorClock(long agreedMicros) {
+    timeChecker.recordCoordinatorClock(agreedMicros);
+  }
+
   /** Returns the agreed time at a wormhole that has committed {@code entry} and knows that time. */
   private long getAgreedMicros(LogEntry entry) {
     return hosts.stream()
@@ -263,6 +269,6 @@ public final class Cell {
         .map(
             wormhole ->
                 wormhole.getWallMicros() + wormhole.getCore().getStatus().log().clockOffsetMicros())
-        .orElse(entry.timestampMicros());
+        .orElseGet(() -> timeChecker.extrapolateClock(entry.timestampMicros()));
   }
 }

@@ -8,10 +8,12 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
+import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,6 +37,10 @@ public final class SimulatedHost {
   private SimulatedDirectory wormholeBackup;
   private SimulatedProcess process;
   private @Nullable SimulatedWormhole wormhole;
+
+  /** It is beside the replicas' data, so it outlasts the loss of the wormhole's directory. */
+  private StoredPosition storedPosition = StoredPosition.NONE;
+
   private boolean isWormholeDiskLost;
   private int outageCount;
   private long extraLogSyncNanos;
@@ -148,6 +154,12 @@ public final class SimulatedHost {
     isWormholeDiskLost = true;
   }
 
+  /** Makes one block of each of the stopped wormhole's files unreadable. */
+  public void makeLogBlocksUnreadable() {
+    wormholeDirectory.fillBlocks(Storage.UNREADABLE_BYTE, environment.getRandom());
+    isWormholeDiskLost = true;
+  }
+
   /** Returns whether a cold start would still need no operator after that loss. */
   public boolean canLoseWormholeDisk() {
     return !hasForeignDisk()
@@ -196,6 +208,14 @@ public final class SimulatedHost {
   /** Slows the shared flushes alone, as if the cell log had a faster disk than the replicas. */
   public void delayFlushes(long extraNanos) {
     extraFlushNanos = extraNanos;
+  }
+
+  StoredPosition getStoredPosition() {
+    return storedPosition;
+  }
+
+  void setStoredPosition(StoredPosition position) {
+    storedPosition = position;
   }
 
   long drawFlushNanos() {
@@ -274,7 +294,10 @@ public final class SimulatedHost {
   private SimulatedDirectory formatDirectory(CellId cellId, int host) {
     SimulatedDirectory directory = new SimulatedDirectory(DiskDevice.createFaultless());
     CellLog.initializeStorage(
-        new WormholeStorage(directory, (task, syncCount) -> task.run()), cellId, host, null);
+        new WormholeStorage(directory, (task, syncCount) -> task.run(), stored -> {}),
+        cellId,
+        host,
+        null);
     return directory.copySyncedContent(device);
   }
 

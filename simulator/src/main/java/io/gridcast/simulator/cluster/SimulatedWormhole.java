@@ -18,6 +18,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.core.WormholeCore;
+import io.gridcast.wormhole.log.Watermark;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.EnumMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class SimulatedWormhole implements WormholePorts {
   private final Map<Integer, WormholeSocket> sockets = new TreeMap<>();
   private final Map<LogStatus.Event, Long> sampledCounts = new EnumMap<>(LogStatus.Event.class);
   private final WormholeCore core;
+  private boolean hasRoleChanged;
 
   SimulatedWormhole(
       Environment environment,
@@ -56,8 +58,10 @@ public final class SimulatedWormhole implements WormholePorts {
             new WormholeStorage(
                 directory,
                 (task, syncCount) ->
-                    process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task)));
-    process.setPoller(nowNanos -> core.poll());
+                    process.sendEvent(process, syncCount * host.drawLogSyncNanos(), task),
+                host::setStoredPosition));
+    core.restoreWatermark(Watermark.NONE, host.getStoredPosition());
+    process.setPoller(nowNanos -> pollCore());
 
     process.addExitAction(() -> List.copyOf(sockets.keySet()).forEach(this::killReplica));
     environment.getControlChannel().bindReceiver(process, core::onControlFrame);
@@ -191,6 +195,16 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public void logMessage(String message) {
+    hasRoleChanged = true;
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return isDiskFull() ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
   public boolean isDiskFull() {
     return host.getDevice().isFull();
   }
@@ -227,6 +241,18 @@ public final class SimulatedWormhole implements WormholePorts {
     if (sockets.values().remove(socket)) {
       core.onReplicaExited(group, socket.getReplica().getIncarnation());
     }
+  }
+
+  /** Samples a new coordinator's clock, which may be gone when its entries are delivered. */
+  private long pollCore() {
+    if (hasRoleChanged) {
+      hasRoleChanged = false;
+      LogStatus log = core.getStatus().log();
+      if (log.coordinatorHost() == host.getIndex()) {
+        cell.recordCoordinatorClock(getWallMicros() + log.clockOffsetMicros());
+      }
+    }
+    return core.poll();
   }
 
   private static int getSocketId(int group, int endpoint) {

@@ -3,8 +3,10 @@ package io.gridcast.simulator.cluster;
 import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.wormhole.Storage;
+import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
 /** A wormhole's files in a simulated directory. */
@@ -12,11 +14,17 @@ final class WormholeStorage implements Storage {
   private final SimulatedDirectory directory;
   private final ObjIntConsumer<Runnable> background;
 
+  private final Consumer<StoredPosition> storedPositionWriter;
+
   /** The first is in progress. */
   private final Queue<Runnable> writes = new ArrayDeque<>();
 
   /** {@code background} runs a task as an event of the wormhole, after that many sync delays. */
-  WormholeStorage(SimulatedDirectory directory, ObjIntConsumer<Runnable> background) {
+  WormholeStorage(
+      SimulatedDirectory directory,
+      ObjIntConsumer<Runnable> background,
+      Consumer<StoredPosition> storedPositionWriter) {
+    this.storedPositionWriter = storedPositionWriter;
     this.directory = directory;
     this.background = background;
   }
@@ -64,5 +72,22 @@ final class WormholeStorage implements Storage {
           background.accept(onDurable, 1);
         },
         3);
+  }
+
+  @Override
+  public void writeSegment(
+      String name, int offset, byte[] bytes, StoredPosition stored, Runnable onDurable) {
+    write(name, offset, bytes, () -> writeStoredPosition(stored, onDurable));
+  }
+
+  @Override
+  public void replaceSegment(
+      String name, byte[] content, StoredPosition stored, Runnable onDurable) {
+    replace(name, content, () -> writeStoredPosition(stored, onDurable));
+  }
+
+  private void writeStoredPosition(StoredPosition stored, Runnable onDurable) {
+    storedPositionWriter.accept(stored);
+    onDurable.run();
   }
 }

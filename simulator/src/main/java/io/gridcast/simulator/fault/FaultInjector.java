@@ -24,6 +24,7 @@ public final class FaultInjector {
           FaultKind.EMPTY_HOST_DISK,
           FaultKind.STALE_HOST_DISK,
           FaultKind.DAMAGE_LOG_BLOCKS,
+          FaultKind.UNREADABLE_LOG_BLOCKS,
           FaultKind.FOREIGN_DISK);
   private static final List<FaultKind> LAST_COPY_FAULTS =
       List.of(
@@ -83,6 +84,7 @@ public final class FaultInjector {
           PARTITION_ONE_WAY,
           DEGRADE_CONTROL_CHANNEL,
           POWER_OFF_CELL,
+          LONG_OUTAGE,
           FORCE_COLD_START,
           STEP_CELL_CLOCK,
           SUSPEND_ALL_MACHINES,
@@ -118,6 +120,7 @@ public final class FaultInjector {
           STALE_HOST_DISK,
           DAMAGE_WORMHOLE_DISK,
           DAMAGE_LOG_BLOCKS,
+          UNREADABLE_LOG_BLOCKS,
           FOREIGN_DISK ->
           canLoseHostDisk(host);
       case CONSTANTLY_SLOW_DISK -> !hasConstantlySlowDisk;
@@ -160,6 +163,7 @@ public final class FaultInjector {
           STALE_HOST_DISK,
           DAMAGE_WORMHOLE_DISK,
           DAMAGE_LOG_BLOCKS,
+          UNREADABLE_LOG_BLOCKS,
           FOREIGN_DISK ->
           cutPower(kind, host);
       case CONSTANTLY_SLOW_DISK -> {
@@ -173,6 +177,7 @@ public final class FaultInjector {
       case FAIL_SYNCS -> faults.failSyncs(host);
       case FULL_DISK ->
           random.nextBoolean(0.5) ? faults.fillDisk(host) : faults.fillDiskAndReserve(host);
+      case FULL_DISK_IN_REPLACEMENT -> faults.fillDiskInReplacement(host);
       case PARTITION_HOST -> partitionHost(host);
       case DELAY_LINKS ->
           Faults.delayTraffic(environment.getLinks().getConditions(), host, drawDelayNanos());
@@ -223,6 +228,7 @@ public final class FaultInjector {
                       random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND));
       case ENDANGER_LAST_COPY -> endangerLastCopy(cell.getGroup(group), host, durationNanos);
       case FORCE_COLD_START -> forceColdStart(host, durationNanos);
+      case LONG_OUTAGE -> stopCellBeyondBound(host);
       case POWER_OFF_CELL -> cutCellPower(host, durationNanos);
       default -> throw new IllegalArgumentException("kind=" + kind + " is no fault of the cell");
     };
@@ -289,6 +295,21 @@ public final class FaultInjector {
     return Fault.INSTANT;
   }
 
+  /** The machine of {@code poweredHost} stays up, so the agreed time includes the outage. */
+  private Fault stopCellBeyondBound(int poweredHost) {
+    List<Fault> outages = new ArrayList<>();
+    for (int host : Faults.ALL_HOSTS) {
+      outages.add(
+          host == poweredHost || random.nextBoolean(0.5)
+              ? faults.killWormhole(host)
+              : cutPower(FaultKind.POWER_OFF_HOST, host));
+    }
+    faults.suspendAllMachines(
+        environment.getSettings().toCoreSettings(0).getExposureBound().toNanos()
+            + random.nextLogUniform(1_000_000, MAX_SUSPENSION_MICROS) * Nanos.MICROSECOND);
+    return Fault.combineFaults(outages);
+  }
+
   /** With every disk intact any 4 hosts hold all commits, so the checkers stay in force. */
   private Fault forceColdStart(int viaHost, long durationNanos) {
     isForcingStart = true;
@@ -323,6 +344,8 @@ public final class FaultInjector {
       cell.getHost(host).damageWormholeDisk(drawBitCount());
     } else if (kind == FaultKind.DAMAGE_LOG_BLOCKS) {
       cell.getHost(host).damageLogBlocks();
+    } else if (kind == FaultKind.UNREADABLE_LOG_BLOCKS) {
+      cell.getHost(host).makeLogBlocksUnreadable();
     } else if (kind == FaultKind.FOREIGN_DISK) {
       cell.getHost(host).attachForeignDisk(random);
       environment.getScheduler().scheduleAfter(0, outage::end);

@@ -21,6 +21,8 @@ public enum FaultKind {
   DAMAGE_WORMHOLE_DISK,
   /** Whole blocks inside the cell log are overwritten. */
   DAMAGE_LOG_BLOCKS,
+  /** Blocks inside the cell log fail every read until they are written again. */
+  UNREADABLE_LOG_BLOCKS,
   /** A wormhole runs for a while on the disk of another host, cell or history. */
   FOREIGN_DISK,
   SLOW_DISK,
@@ -29,6 +31,8 @@ public enum FaultKind {
   /** Syncs fail, and what they should have written stays readable in the page cache. */
   FAIL_SYNCS,
   FULL_DISK,
+  /** The disk fills, with root's reserve, while the wormhole replaces a file. */
+  FULL_DISK_IN_REPLACEMENT,
   /** One host's wall clock is wrong by up to an hour. */
   SKEW_CLOCK,
   /** All hosts' wall clocks are stepped by up to an hour, in either direction. */
@@ -37,6 +41,8 @@ public enum FaultKind {
   SUSPEND_ALL_MACHINES,
   /** Four to seven hosts lose power at once, and some return late or with a lost disk. */
   POWER_OFF_CELL,
+  /** All hosts stop for longer than the exposure bound, and not every machine reboots. */
+  LONG_OUTAGE,
   /** All hosts lose power, and an operator forces the four or five that return first to start. */
   FORCE_COLD_START,
   PARTITION_HOST,

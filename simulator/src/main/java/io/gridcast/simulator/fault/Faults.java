@@ -5,6 +5,7 @@ import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaDirectory;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.runtime.DatagramNetwork;
+import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Image;
@@ -91,6 +92,21 @@ public final class Faults {
     return Fault.combineFaults(
         List.of(
             fillDisk(host), applyChange(cell.getHost(host).getDevice()::changeReserveFaultCount)));
+  }
+
+  /** Like {@link #fillDiskAndReserve}, from the middle of the wormhole's next replacement on. */
+  public Fault fillDiskInReplacement(int host) {
+    List<Fault> fills = new ArrayList<>();
+    DiskDevice device = cell.getHost(host).getDevice();
+    device.armReplacementFault(
+        () -> {
+          environment.addCoverage("REPLACEMENT_FAILED", 1);
+          fills.add(fillDiskAndReserve(host));
+        });
+    return () -> {
+      device.armReplacementFault(() -> {});
+      fills.forEach(Fault::end);
+    };
   }
 
   public Fault slowDisk(int host, long extraSyncNanos) {

@@ -17,6 +17,7 @@ public final class DiskDevice {
   private boolean isFlushFailing;
   private long extraSyncNanos;
   private @Nullable Runnable armedFault;
+  private @Nullable Runnable replacementFault;
   private int operationsUntilFault;
   private int syncFaultCount;
   private int spaceFaultCount;
@@ -118,6 +119,20 @@ public final class DiskDevice {
   public void armFault(Runnable fault) {
     armedFault = fault;
     operationsUntilFault = random.nextInt(4);
+  }
+
+  /** Runs {@code fault} inside the next replacement of a file. */
+  public void armReplacementFault(Runnable fault) {
+    replacementFault = fault;
+  }
+
+  void beginReplacement() {
+    Runnable fault = replacementFault;
+    replacementFault = null;
+    if (fault != null) {
+      fault.run();
+    }
+    beginOperation();
   }
 
   /** Precedes every write and sync. Unwinds the calling process if a fault has killed it. */

@@ -71,7 +71,7 @@ public final class SimulatedDirectory implements Disk {
 
   /** Replaces a file atomically and durably, without blocking the caller. */
   public void replaceFile(String name, byte[] content) {
-    device.beginOperation();
+    device.beginReplacement();
     device.checkFreeSpace();
     device.checkWriteBack();
     files.put(name, new SimulatedFile(device, getBlockBytes(name), content));
@@ -129,6 +129,11 @@ public final class SimulatedDirectory implements Disk {
   /** Overwrites one random block of each file. */
   public void damageBlocks(SeededRandom random) {
     files.values().forEach(file -> file.damageBlock(random));
+  }
+
+  /** Fills one random block of each file with {@code value}. */
+  public void fillBlocks(byte value, SeededRandom random) {
+    files.values().forEach(file -> file.fillBlock(value, random));
   }
 
   /** The simulated state store is scaled down, and its file's blocks with it. */

@@ -212,9 +212,20 @@ final class SimulatedFile implements DiskFile {
 
   /** Fills one block with zeros or garbage, in the cache and on the disk. */
   void damageBlock(SeededRandom random) {
+    overwriteBlock(
+        random.nextBoolean(0.5) ? new byte[blockBytes] : random.nextBytes(blockBytes), random);
+  }
+
+  void fillBlock(byte value, SeededRandom random) {
+    byte[] data = new byte[blockBytes];
+    Arrays.fill(data, value);
+    overwriteBlock(data, random);
+  }
+
+  private void overwriteBlock(byte[] data, SeededRandom random) {
     int blockCount = Math.min(cached.size, durable.size) / blockBytes;
     if (blockCount > 0) {
-      byte[] data = random.nextBoolean(0.5) ? new byte[blockBytes] : random.nextBytes(blockBytes);
+
       Change change = new Change(random.nextInt(blockCount) * blockBytes, data);
       cached.applyChange(change);
       durable.applyChange(change);

@@ -34,8 +34,9 @@ public record AdminClient(Path socket, Duration timeout) {
    * Orders a rebuild, which waits for the group's rebuild position and the host's transfer limit.
    *
    * @param queueIfUnsafe whether to wait, instead of refusing, when too few other members remain
-   * @return the slot's {@code rebuildCount} now; the rebuild is done when the slot is a member with
-   *     a higher count and is no longer {@code ordered}
+   * @return the slot's {@code rebuildCount} before this rebuild, which may be one that an earlier
+   *     order has started; the rebuild is done when the slot is a member with a higher count and is
+   *     no longer {@code ordered}
    */
   public long orderRebuild(int group, int slot, boolean queueIfUnsafe) throws IOException {
     return sendRequest(

@@ -135,7 +135,7 @@ public final class Alarms {
       checkSlot(id, slot, facts.slots().get(slot.slot()));
     }
     if (group.stalled()) {
-      List<Integer> activeSlots = listSlots(group, Member.State.MEMBER, Progress.ACTIVE);
+      List<Integer> activeSlots = listSlots(group, true, Progress.ACTIVE);
       addAlarm(
           AlarmType.STALLED,
           id,
@@ -148,7 +148,7 @@ public final class Alarms {
 
   /** One of the blocked joiners must be correct, so that hostile ones cannot raise the alarm. */
   private void checkJoiners(GroupStatus group) {
-    List<Integer> blockedSlots = listSlots(group, Member.State.JOINING, Progress.BLOCKED);
+    List<Integer> blockedSlots = listSlots(group, false, Progress.BLOCKED);
     long memberCount =
         group.slots().stream().filter(slot -> slot.state() == Member.State.MEMBER).count();
     if (memberCount < Thresholds.QUORUM && blockedSlots.size() > Thresholds.MAX_HOSTILE) {
@@ -163,9 +163,11 @@ public final class Alarms {
     }
   }
 
-  private static List<Integer> listSlots(GroupStatus group, Member.State state, Progress progress) {
+  private static List<Integer> listSlots(GroupStatus group, boolean isMember, Progress progress) {
     return group.slots().stream()
-        .filter(slot -> slot.state() == state && slot.progress() == progress)
+        .filter(
+            slot ->
+                (slot.state() == Member.State.MEMBER) == isMember && slot.progress() == progress)
         .map(GroupStatus.Slot::slot)
         .toList();
   }

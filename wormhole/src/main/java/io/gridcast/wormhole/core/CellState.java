@@ -43,7 +43,7 @@ final class CellState {
   /** When the cell last started after an outage of unknown length. */
   long epochMicros;
 
-  private boolean admitsBoots;
+  private List<LogRecord.Boot> boots = List.of();
 
   private final Consumer<AuditEvent> auditLog;
   private long cellIndex;
@@ -61,7 +61,7 @@ final class CellState {
 
   void beginRecord(LogRecord record) {
     cellIndex = record.index();
-    admitsBoots = !record.boots().isEmpty();
+    boots = record.boots();
     previousMicros = nowMicros;
     nowMicros = record.timestampMicros();
     if (record.kind() != LogRecord.Kind.ORDINARY) {
@@ -76,10 +76,12 @@ final class CellState {
           groupCommand);
     } else if (command instanceof Command.BeginEpoch epoch && epoch.epochMicros() > epochMicros) {
       epochMicros = epoch.epochMicros();
-      groups.values().forEach(group -> group.postponeSchedule(nowMicros - previousMicros));
-      if (!admitsBoots) {
+      postponeSchedule(nowMicros - previousMicros, List.of());
+      if (boots.isEmpty()) {
         groups.values().forEach(this::announceEpoch);
       }
+    } else if (command instanceof Command.ResumeSchedule resume && !boots.isEmpty()) {
+      postponeSchedule(Math.max(0, nowMicros - previousMicros - resume.maxIdleMicros()), boots);
     } else if (command instanceof Command.SetTransferRate rate) {
       transferRates[rate.host()] = rate.bytesPerSecond();
     } else {
@@ -88,7 +90,9 @@ final class CellState {
   }
 
   int estimateSnapshotBytes() {
-    return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 4096).sum();
+    return groups.values().stream()
+        .mapToInt(group -> group.history.getEncodedSize() + group.usedKeys.getEncodedSize() + 4096)
+        .sum();
   }
 
   /** The entries, which are nearly all of it, are copied only when the result is encoded. */
@@ -127,6 +131,11 @@ final class CellState {
           .values()
           .forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
     }
+  }
+
+  private void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {
+    groups.values().forEach(group -> group.postponeSchedule(stepMicros, survivingBoots));
+    previousMicros = nowMicros; // A later command of this record must not repeat the step.
   }
 
   private void applyToGroup(GroupState group, GroupCommand command) {

@@ -50,6 +50,18 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /**
+   * In the record of a cold start: leaves the outage out of the ages of the replicas that it ended.
+   *
+   * @param maxIdleMicros the longest that a running cell appends no record
+   */
+  record ResumeSchedule(long maxIdleMicros) implements Command {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(33).putLong(maxIdleMicros);
+    }
+  }
+
   record CommitCheckpoint(int group, long viewNumber, Checkpoint checkpoint)
       implements GroupCommand {
     @Override
@@ -322,6 +334,7 @@ sealed interface Command extends Encodable {
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 26 -> new SetTransferRate(in.getSlot(), in.getLong());
       case 32 -> new BeginEpoch(in.getCounter());
+      case 33 -> new ResumeSchedule(in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };
   }

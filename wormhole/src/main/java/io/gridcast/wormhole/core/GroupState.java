@@ -13,6 +13,7 @@ import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.log.LogRecord;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -35,6 +36,8 @@ final class GroupState implements Encodable {
 
   /** The application versions of the retained entries, by the index of their activation. */
   final NavigableMap<Long, Digest> applications = new TreeMap<>();
+
+  final UsedKeys usedKeys = new UsedKeys();
 
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
@@ -88,6 +91,12 @@ final class GroupState implements Encodable {
         && applications.values().stream().allMatch(image::hasApplication);
   }
 
+  /** Until a group has had a member, no replica has voted or answered with any version. */
+  boolean hasHadMember() {
+    return countMembersExcept(-1) > 0
+        || Arrays.stream(slots).anyMatch(slot -> !slot.provenImage.equals(Image.NONE));
+  }
+
   boolean isThrottled() {
     return history.getLastIndex() - checkpoint.index() >= MAX_UNCHECKPOINTED_ENTRIES;
   }
@@ -102,11 +111,18 @@ final class GroupState implements Encodable {
     return shift <= 0 ? 0 : TimeUnit.SECONDS.toMicros(1) << shift;
   }
 
-  /** Keeps the slots' ages through a step of the agreed time, or all would be due at once. */
-  void postponeSchedule(long stepMicros) {
+  /**
+   * Keeps the slots' ages through a step of the agreed time, or all would be due at once. A replica
+   * that one of {@code survivingBoots} has run throughout does age.
+   */
+  void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {
     lastTurnMicros += stepMicros;
     for (SlotState slot : slots) {
-      slot.listOccupants().forEach(occupant -> occupant.createdAtMicros += stepMicros);
+      for (Occupant occupant : slot.listOccupants()) {
+        if (survivingBoots.stream().noneMatch(boot -> boot.bootId() == occupant.bootId)) {
+          occupant.createdAtMicros += stepMicros;
+        }
+      }
       slot.deadlineStartMicros += stepMicros;
     }
   }
@@ -181,6 +197,7 @@ final class GroupState implements Encodable {
     group.rebuildStartedAtMicros = decoder.getLong();
     group.rebuildFinishedAtMicros = decoder.getLong();
     group.reactiveRefillMicros = decoder.getLong();
+    group.usedKeys.restoreFrom(decoder);
 
     return group;
   }
@@ -200,6 +217,7 @@ final class GroupState implements Encodable {
         .putLong(lastTurnMicros)
         .putLong(rebuildStartedAtMicros)
         .putLong(rebuildFinishedAtMicros)
-        .putLong(reactiveRefillMicros);
+        .putLong(reactiveRefillMicros)
+        .put(usedKeys);
   }
 }

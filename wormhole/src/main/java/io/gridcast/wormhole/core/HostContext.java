@@ -14,4 +14,5 @@ record HostContext(
     CellState state,
     ReportOutbox outbox,
     Barriers barriers,
-    SharedFlush sharedFlush) {}
+    SharedFlush sharedFlush,
+    LaunchAdmission launchAdmission) {}

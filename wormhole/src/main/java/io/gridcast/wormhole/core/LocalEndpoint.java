@@ -23,6 +23,7 @@ final class LocalEndpoint {
   private final int endpoint;
   private final RepeatedCommand lifecycleCommand;
   private long startedIncarnation;
+  private long erasedIncarnation;
   private long startedAtNanos;
   private StopCause stopCause = StopCause.CRASHED;
   private long backoffNanos;
@@ -58,6 +59,7 @@ final class LocalEndpoint {
     Occupant occupant = slot.findOnEndpoint(endpoint);
     if (occupant == null || occupant.bootId != context.bootId()) {
       killProcess();
+      erasePartialCopy(occupant);
       return occupant != null
               && slot.mayLaunch(endpoint, context.bootId())
               && !group.isRestartSuppressed(context.host())
@@ -93,6 +95,21 @@ final class LocalEndpoint {
             new Command.Stop(groupId, context.host(), occupant.incarnation, stopCause), nowNanos);
   }
 
+  /**
+   * Frees the space of a rebuild that filled the disk, so that another can finish. It must be this
+   * boot's, since a booting host passes through old states.
+   */
+  private void erasePartialCopy(@Nullable Occupant occupant) {
+    if (occupant != null
+        && occupant.wipePending
+        && occupant.stopCause == StopCause.DISK_FULL
+        && occupant.lastBootId == context.bootId()
+        && occupant.incarnation != erasedIncarnation) {
+      erasedIncarnation = occupant.incarnation;
+      context.ports().eraseDirectory(groupId, endpoint);
+    }
+  }
+
   private long requestLaunch(GroupState group, Occupant occupant, long nowNanos) {
     // The first start of a boot is never delayed, so an operator can end the wait by a restart.
     long retryAtNanos =
@@ -100,6 +117,16 @@ final class LocalEndpoint {
     if (occupant.stopCause != StopCause.REPLAY
         && nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
       return Math.max(launchAtNanos, retryAtNanos);
+    }
+    // Each futile start would add entries, and so lengthen the retry delay that outlasts the fault.
+    if (occupant.stopCause == StopCause.DISK_FULL
+        && startedIncarnation != 0
+        && group.isThrottled()
+        && context.ports().isDiskFull()) {
+      return nowNanos + MAX_BACKOFF_NANOS;
+    }
+    if (!context.launchAdmission().tryAdmitLaunch(group, occupant, nowNanos)) {
+      return nowNanos + LaunchAdmission.SCAN_INTERVAL_NANOS;
     }
     long lastIncarnation = group.slots[context.host()].lastIncarnation;
     return lifecycleCommand.sendIfDue(

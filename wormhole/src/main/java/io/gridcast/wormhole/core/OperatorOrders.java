@@ -1,6 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -13,19 +15,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class OperatorOrders {
   private final HostContext context;
+  private final long maxJoinMicros;
   private final Set<Command> pending = new LinkedHashSet<>();
   private long repeatAtNanos;
   private long checkedPinCount;
   private Command.@Nullable SetTransferRate transferRate;
 
-  OperatorOrders(HostContext context) {
+  OperatorOrders(HostContext context, CoreSettings settings) {
     this.context = context;
+    maxJoinMicros =
+        settings.getRebuildDeadline().toMillis() * 1000 << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 
   long orderRebuild(GroupState group, int slot, boolean queueIfUnsafe) {
     if (slot < 0 || slot >= Thresholds.SLOT_COUNT) {
       throw new RefusedException("slot=" + slot + " is outside 0.." + (Thresholds.SLOT_COUNT - 1));
+    }
+    if (!group.slots[slot].ordered && isFulfillingOrder(group.slots[slot])) {
+      return group.slots[slot].rebuildCount - 1;
     }
     int otherCount = group.countMembersExcept(slot);
     if (otherCount < Thresholds.QUORUM && !queueIfUnsafe) {
@@ -39,7 +47,9 @@ final class OperatorOrders {
               + ", below quorum="
               + Thresholds.QUORUM);
     }
-    addOrder(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
+    if (!group.slots[slot].ordered) {
+      addOrder(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
+    }
     return group.slots[slot].rebuildCount;
   }
 
@@ -86,6 +96,20 @@ final class OperatorOrders {
       repeatAtNanos = nowNanos + context.outbox().retransmitNanos;
     }
     return repeatAtNanos;
+  }
+
+  /**
+   * A repeated order follows the rebuild that is under way, unless that one is on an outdated
+   * image, or has taken longer than any joiner may.
+   */
+  private boolean isFulfillingOrder(SlotState slot) {
+    Rollout rollout = context.state().rollout;
+    Occupant joiner = slot.getNewest();
+    return slot.rebuildKind == RebuildKind.ORDERED
+        && context.state().nowMicros - joiner.createdAtMicros < maxJoinMicros
+        && (joiner.incarnation == 0
+            || joiner.image.equals(rollout.pinnedImage)
+            || !rollout.failure.isEmpty());
   }
 
   private void checkProposedImage() {

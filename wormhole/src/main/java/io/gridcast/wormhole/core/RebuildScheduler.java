@@ -37,7 +37,8 @@ final class RebuildScheduler {
   /** Rebuilds that start together also load the hosts together, in each of their phases. */
   private static final long MAX_UNPLANNED_GAP_MICROS = TimeUnit.MILLISECONDS.toMicros(250);
 
-  private static final int MAX_JOIN_BACKOFF_SHIFT = 4;
+  /** A joiner gets at most T_D times 2 to this power. */
+  static final int MAX_JOIN_BACKOFF_SHIFT = 4;
 
   private record SlotId(int group, int slot) {}
 
@@ -135,7 +136,7 @@ final class RebuildScheduler {
       for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
         checkLiveness(group, slot);
         checkAccusations(group, slot);
-        if (isTransferring(group, slot)) {
+        if (admissions[slot].isTransferring(group, slot, nowMicros)) {
           admissions[slot].addJoiner(group.getStateBytes());
         }
       }
@@ -149,7 +150,7 @@ final class RebuildScheduler {
       if (state.rollout.canActivate(group)) {
         proposeCommand(new Command.Activate(group.id));
       }
-      if (group.hasQuorumExcept(-1)) {
+      if (countRunningMembers(group) >= Thresholds.QUORUM) {
         addPlannedCandidates(group, candidates);
         addUnplannedCandidates(group, candidates);
       }
@@ -162,6 +163,23 @@ final class RebuildScheduler {
         proposeRebuild(candidate);
       }
     }
+  }
+
+  /** After a cold start, the view still names the members that ended with their hosts' boots. */
+  private int countRunningMembers(GroupState group) {
+    int memberCount = 0;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      if (group.view.isMember(slot)
+          && group.slots[slot].current.bootId == log.getLastBootId(slot)) {
+        memberCount++;
+      }
+    }
+    return memberCount;
+  }
+
+  /** Nobody can join without a coordinator, so an outage restarts the time. */
+  private long getJoinMicros(Occupant joiner) {
+    return Math.min(nowMicros - joiner.launchedAtMicros, log.getNanosSinceOutage(nowNanos) / 1000);
   }
 
   private void checkLiveness(GroupState group, int slotIndex) {
@@ -185,9 +203,12 @@ final class RebuildScheduler {
                 group.id, slotIndex, occupant.incarnation, StopCause.HOST_UNREACHABLE));
       } else if (occupant.bootId != 0
           && group.getMemberState(slotIndex, occupant) != Member.State.MEMBER
-          && nowMicros - occupant.launchedAtMicros > deadlineMicros << shift) {
-        proposeCommand(
-            new Command.Stop(group.id, slotIndex, occupant.incarnation, StopCause.JOIN_TIMEOUT));
+          && getJoinMicros(occupant) > deadlineMicros << shift) {
+        StopCause cause =
+            occupant.bootId == log.getLastBootId(slotIndex)
+                ? StopCause.JOIN_TIMEOUT
+                : StopCause.HOST_RESTARTED;
+        proposeCommand(new Command.Stop(group.id, slotIndex, occupant.incarnation, cause));
       }
     }
     if (group.awaitsJoiner(slotIndex)
@@ -211,25 +232,6 @@ final class RebuildScheduler {
       proposeCommand(
           new Command.MarkSuspect(group.id, slotIndex, slot.current.incarnation, reason.get()));
     }
-  }
-
-  /**
-   * Returns whether the slot has a joiner that runs or is about to, and has not stalled. Progress
-   * is the joiner's own claim, so it counts for a limited time, which its own exit does not renew.
-   */
-  private boolean isTransferring(GroupState group, int slot) {
-    Occupant joiner = group.slots[slot].getNewest();
-    boolean isFirstAttempt =
-        joiner.stopCause == StopCause.HOST_RESTARTED
-            || joiner.stopCause == StopCause.HOST_UNREACHABLE;
-    long startMicros =
-        Math.max(
-            group.slots[slot].deadlineStartMicros,
-            isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
-    return group.awaitsJoiner(slot)
-        && (joiner.bootId != 0 || joiner.incarnation == 0)
-        && joiner.progress == Progress.ACTIVE
-        && nowMicros - startMicros < admissions[slot].getMaxTransferMicros(group.getStateBytes());
   }
 
   /**
@@ -317,7 +319,7 @@ final class RebuildScheduler {
       return true;
     }
     return (isPlanned || nowNanos >= nextUnplannedNanos)
-        && (isTransferring(candidate.group, slot)
+        && (admissions[slot].isTransferring(candidate.group, slot, nowMicros)
             || admissions[slot].requestRoom(candidate.group.getStateBytes()));
   }
 

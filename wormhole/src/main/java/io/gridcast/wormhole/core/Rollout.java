@@ -30,6 +30,9 @@ final class Rollout implements Encodable {
   /** The failure that stopped the pinned image's rollout, or empty. */
   String failure = "";
 
+  /** The last image that was pinned before {@code pinnedImage}, and whose rollout did not fail. */
+  private Image previousImage = Image.NONE;
+
   private int confirmedHostMask;
   private boolean proposalIgnoresFailures;
   private boolean ignoresFailures;
@@ -99,7 +102,11 @@ final class Rollout implements Encodable {
         return image;
       }
     }
-    return pinnedImage;
+    boolean mayRunPrevious =
+        !group.hasHadMember()
+            && !previousImage.equals(Image.NONE)
+            && pinnedImage.hasApplication(previousImage.manifest().getTargetApplication());
+    return mayRunPrevious ? previousImage : pinnedImage;
   }
 
   /**
@@ -154,6 +161,7 @@ final class Rollout implements Encodable {
     rollout.ignoresFailures = decoder.getBoolean();
     rollout.refusal = getText(decoder);
     rollout.failure = getText(decoder);
+    rollout.previousImage = Image.readFrom(decoder);
     return rollout;
   }
 
@@ -163,10 +171,14 @@ final class Rollout implements Encodable {
     encoder.putBoolean(proposalIgnoresFailures).putBoolean(ignoresFailures);
     putText(encoder, refusal);
     putText(encoder, failure);
+    encoder.put(previousImage);
   }
 
   private void endProposal(String reason) {
     if (reason.isEmpty()) {
+      if (failure.isEmpty() && !pinnedImage.equals(proposedImage)) {
+        previousImage = pinnedImage;
+      }
       pinnedImage = proposedImage;
       ignoresFailures = proposalIgnoresFailures;
       failure = "";

@@ -8,6 +8,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.core.Command.StopCause;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** The state machine's transitions for one slot: starts, stops, admissions and rebuilds. */
 final class SlotLifecycle {
@@ -72,6 +73,9 @@ final class SlotLifecycle {
           occupant.lastBootId != launch.bootId()
               || occupant.stopCause == StopCause.HOST_UNREACHABLE;
       occupant.image = cell.rollout.selectImage(group, index, occupant, hostReturned);
+      if (!group.canRun(occupant.image)) {
+        discardFirstApplication();
+      }
       occupant.incarnation = ++slot.lastIncarnation;
       occupant.lastBootId = launch.bootId();
       occupant.bootId = launch.bootId();
@@ -131,18 +135,35 @@ final class SlotLifecycle {
   }
 
   private void addJoiner(Occupant occupant, Command.Join join) {
-    if (group.view.hasKey(
-        index, join.key())) { // Peers and clients tell the two apart by their keys.
+    if (isKeyUsed(join.key())) {
       stopIncarnation(occupant, StopCause.CRASHED);
     } else if (group.applications.isEmpty()) {
       selectFirstApplication(occupant);
     }
     if (occupant.isRunning(join.incarnation())) {
+      group.usedKeys.addKey(join.key());
       occupant.wipePending = false;
       occupant.joinIndex = group.getNextIndex();
       occupant.requiredIndex = occupant.joinIndex;
       occupant.joinCheckpoint = group.checkpoint;
       commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
+    }
+  }
+
+  /** Peers and clients tell incarnations apart by their keys. */
+  private boolean isKeyUsed(VerificationKey key) {
+    return group.usedKeys.containsKey(key)
+        || IntStream.range(0, group.slots.length).anyMatch(other -> group.view.hasKey(other, key));
+  }
+
+  /** The group falls back before its first member, so the next joiner selects the version again. */
+  private void discardFirstApplication() {
+    group.applications.clear();
+    for (int otherIndex = 0; otherIndex < group.slots.length; otherIndex++) {
+      Occupant other = group.slots[otherIndex].current;
+      if (group.getMemberState(otherIndex, other) == Member.State.JOINING) {
+        new SlotLifecycle(cell, group, otherIndex).stopIncarnation(other, StopCause.REBUILD);
+      }
     }
   }
 
@@ -249,6 +270,10 @@ final class SlotLifecycle {
       }
     } else if (cause == StopCause.MALFORMED_CALL) {
       recordFault(occupant, cause.name());
+    } else if (cause == StopCause.DISK_FULL
+        && slot.rebuildKind != RebuildKind.NONE
+        && occupant.equals(slot.getNewest())) {
+      occupant.wipePending = true; // It has never voted, and its next launch needs admission.
     }
   }
 

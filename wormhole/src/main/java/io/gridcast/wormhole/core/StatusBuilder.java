@@ -23,6 +23,9 @@ import java.util.stream.IntStream;
 final class StatusBuilder {
   private static final long RECENT_COMMIT_MICROS = TimeUnit.SECONDS.toMicros(2);
 
+  /** A new joiner has started, and has reported a stall, within this time. */
+  private static final long STALL_REPORT_MICROS = TimeUnit.SECONDS.toMicros(15);
+
   private final CoreSettings settings;
   private final CellLog log;
   private final CellState state;
@@ -158,9 +161,18 @@ final class StatusBuilder {
         slot.overdue,
         slot.current.image.digest(),
         slot.provenImage.digest(),
-        slot.current.progress,
+        isRetryingJoin(group, index) ? Progress.BLOCKED : slot.current.progress,
         slot.current.endpoint,
         Optional.ofNullable(slot.successor).map(this::buildSuccessor));
+  }
+
+  /** A joiner that timed out stays blocked through its restart, so that its alarm has no gap. */
+  private boolean isRetryingJoin(GroupState group, int index) {
+    Occupant joiner = group.slots[index].current;
+    return joiner.stopCause == Command.StopCause.JOIN_TIMEOUT
+        && joiner.joinIndex > 0
+        && !group.view.isMember(index)
+        && (joiner.bootId == 0 || nowMicros - joiner.launchedAtMicros < STALL_REPORT_MICROS);
   }
 
   private GroupStatus.Successor buildSuccessor(Occupant successor) {

@@ -1,8 +1,10 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.core.Command.StopCause;
 
-/** Decides, for one scan of the scheduler, whether one host has room for another joiner. */
+/** Decides, for one scan of the groups, whether one host has room for another joiner. */
 final class TransferAdmission {
   /** The rate of a host that has not measured its own: about 1 Gbit/s. */
   private static final long DEFAULT_BYTES_PER_SECOND = 100_000_000;
@@ -26,8 +28,28 @@ final class TransferAdmission {
     maxBytes = bytesPerSecond * settings.getRebuildDeadline().toMillis() / 3000;
   }
 
+  /**
+   * Returns whether the slot has a joiner that runs or is about to, and has not stalled. Progress
+   * is the joiner's own claim, so it counts for a limited time, which its own exit does not renew.
+   */
+  boolean isTransferring(GroupState group, int slot, long nowMicros) {
+    Occupant joiner = group.slots[slot].getNewest();
+    boolean isFirstAttempt =
+        joiner.stopCause == StopCause.HOST_RESTARTED
+            || joiner.stopCause == StopCause.HOST_UNREACHABLE
+            || joiner.stopCause == StopCause.DISK_FULL;
+    long startMicros =
+        Math.max(
+            group.slots[slot].deadlineStartMicros,
+            isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
+    return group.awaitsJoiner(slot)
+        && (joiner.bootId != 0 || joiner.incarnation == 0)
+        && joiner.progress == Progress.ACTIVE
+        && nowMicros - startMicros < getMaxTransferMicros(group.getStateBytes());
+  }
+
   /** Returns for how long a state of {@code stateBytes} explains that its joiner is not ready. */
-  long getMaxTransferMicros(long stateBytes) {
+  private long getMaxTransferMicros(long stateBytes) {
     double transferMicros = 1e6 * stateBytes / bytesPerSecond;
     return deadlineMicros
         + (long) (MAX_SLOWDOWN * Math.min((double) deadlineMicros, transferMicros));

@@ -9,6 +9,7 @@ import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -71,8 +72,9 @@ public final class WormholeCore {
             state,
             outbox,
             barriers,
-            sharedFlush);
-    orders = new OperatorOrders(context);
+            sharedFlush,
+            new LaunchAdmission(settings, log, state, ports));
+    orders = new OperatorOrders(context, settings);
     settings.groups().forEach(group -> replicas.put(group, new LocalReplica(context, group)));
   }
 
@@ -319,7 +321,12 @@ public final class WormholeCore {
 
     @Override
     public byte[] encodeEpoch(long epochMicros) {
-      return new Command.BeginEpoch(epochMicros).encode();
+      // Each planned turn appends a record, and the groups' turns are spread evenly.
+      long maxIdleMicros = settings.rebuildInterval().toMillis() * 1000 / settings.groups().size();
+      return new Encoder(32)
+          .put(new Command.BeginEpoch(epochMicros))
+          .put(new Command.ResumeSchedule(maxIdleMicros))
+          .toBytes();
     }
 
     @Override

@@ -50,6 +50,8 @@ public final class CellLog {
   private long graceUntilNanos;
   private long queuedUntilNanos = Long.MIN_VALUE;
   private long runningSinceNanos;
+  private long currentAtNanos;
+  private long outageEndNanos;
 
   public CellLog(
       CoreSettings settings,
@@ -64,6 +66,8 @@ public final class CellLog {
     pollDeadlineNanos = nowNanos;
     graceUntilNanos = nowNanos;
     runningSinceNanos = nowNanos;
+    currentAtNanos = nowNanos;
+    outageEndNanos = nowNanos;
   }
 
   /**
@@ -151,6 +155,18 @@ public final class CellLog {
   public boolean isReachable(int host) {
     long silentNanos = node.ports.getNanos() - Math.max(getHeardAtNanos(host), runningSinceNanos);
     return silentNanos < node.settings.hostTimeout().toNanos();
+  }
+
+  /** Returns the time since this boot last lacked a coordinator for over a host timeout. */
+  public long getNanosSinceOutage(long nowNanos) {
+    return nowNanos - currentAtNanos > node.settings.hostTimeout().toNanos()
+        ? 0
+        : nowNanos - outageEndNanos;
+  }
+
+  /** Returns the boot from which {@code host} was last heard, or 0. */
+  public long getLastBootId(int host) {
+    return host == node.host ? node.bootId : node.peers.get(host).bootId;
   }
 
   /** Returns why {@code host} is not reachable. */
@@ -252,6 +268,10 @@ public final class CellLog {
       return sendProbesIfDue(nowNanos); // A cold start then need not wait for this host.
     }
     allowForLocalPause(nowNanos);
+    if (isCurrent()) {
+      outageEndNanos = nowNanos - getNanosSinceOutage(nowNanos);
+      currentAtNanos = nowNanos;
+    }
     if (coordinator != null && shouldStepDown(coordinator, nowNanos)) {
       node.logRoleChange(
           coordinator.isDiskStalled()

@@ -63,8 +63,12 @@ final class ReplicaDirectories {
     DataFile.syncDirectory(config.replicasDirectory());
   }
 
+  long getFreeBytes() {
+    return config.replicasDirectory().toFile().getUsableSpace();
+  }
+
   boolean isDiskFull() {
-    return config.replicasDirectory().toFile().getUsableSpace() < MIN_FREE_BYTES;
+    return getFreeBytes() < MIN_FREE_BYTES;
   }
 
   void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {

@@ -209,6 +209,11 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
+  public long getFreeBytes() {
+    return supervisor.directories.getFreeBytes();
+  }
+
+  @Override
   public boolean isDiskFull() {
     return supervisor.directories.isDiskFull();
   }

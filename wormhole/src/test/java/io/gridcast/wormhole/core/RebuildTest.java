@@ -369,6 +369,21 @@ class RebuildTest {
   }
 
   @Test
+  void repeatedOrderFollowsTheRebuildThatIsUnderWay() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    cell.replicaStartNanos = 6_000_000_000L;
+    for (int second = 0; second < 6; second++) {
+      assertThat(cell.hosts.get(1).core.orderRebuild(0, 6, false)).isZero();
+      cell.runFor(1000);
+    }
+    cell.runFor(1000);
+
+    assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
+    assertThat(cell.getEvents(REBUILD_FINISHED)).hasSize(1);
+    assertThat(cell.hosts.get(1).core.orderRebuild(0, 6, false)).isOne();
+  }
+
+  @Test
   void acceptsOrderDuringElectionButNotDuringOutage() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
     cell.linkFilter = (sender, receiver) -> false;

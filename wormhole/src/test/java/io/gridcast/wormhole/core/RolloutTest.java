@@ -160,6 +160,66 @@ class RolloutTest {
         .hasMessageContaining("pin a corrected image");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void outageDuringTheFirstJoinOnANewImageHaltsNoRollout(boolean hostsRestart) {
+    pinImage(NEW_IMAGE);
+    cell.waitUntil(
+        4000,
+        () ->
+            cell.hosts.stream()
+                .flatMap(host -> host.launches.stream())
+                .anyMatch(launch -> launch.image().equals(NEW_IMAGE.digest())));
+    if (hostsRestart) {
+      cell.hosts.forEach(SimulatedHost::crash);
+    } else {
+      cell.linkFilter = (sender, receiver) -> false;
+    }
+    cell.runFor(17_000);
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.startAllHosts().runFor(1000);
+
+    assertThat(getRollout().halted()).isFalse();
+    cell.waitUntil(25_000, () -> getVersions().contains(NEW_VERSION));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {100_000_000, 400_000_000})
+  void fallsBackToThePreviousPinBeforeTheFirstMember(long lifetimeNanos) {
+    SimulatedCell newCell =
+        new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 50));
+    newCell.replicaStartNanos = 5_000_000_000L;
+    newCell.hosts.forEach(SimulatedHost::start);
+    newCell.runFor(1000);
+    newCell.getCoordinator().core.pinImage(NEW_IMAGE, false);
+    newCell.runFor(500);
+    newCell.replicaStartNanos = 200_000_000;
+    for (SimulatedHost host : newCell.hosts) {
+      failNewImage(host, lifetimeNanos);
+      host.onReplicaStarted =
+          host.onReplicaStarted.andThen(
+              replica ->
+                  replica.reportsSyncs = replica.launch.image().equals(FIRST_IMAGE.digest()));
+    }
+    newCell.restartOnly(0, 7);
+    newCell.startAllHosts();
+
+    assertThat(newCell.getGroup(0).applications()).containsExactly(OLD_VERSION);
+    assertThat(newCell.getCoordinator().core.getStatus().rollout().halted()).isTrue();
+  }
+
+  @Test
+  void repeatedOrderReplacesAJoinerOnAnOutdatedImage() {
+    cell.hosts.get(2).onReplicaStarted = replica -> replica.reportsSyncs = false;
+    cell.getCoordinator().core.orderRebuild(0, 2, false);
+    cell.runFor(300);
+    pinImage(NEW_IMAGE);
+    cell.getCoordinator().core.orderRebuild(0, 2, false);
+    cell.runFor(400);
+
+    assertThat(cell.getReplica(0, 2).launch.image()).isEqualTo(NEW_IMAGE.digest());
+  }
+
   private static Image createImage(int stateVersion, Digest... versions) {
     ImageManifest manifest = new ImageManifest(stateVersion, List.of(versions));
     return new Image(Digest.compute(manifest.encode()), manifest);

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One host of a {@link SimulatedCell}: a core, its ports and its scripted replicas. */
@@ -48,6 +49,9 @@ final class SimulatedHost implements WormholePorts {
   int flushCount;
   long sentBytes;
   int erasedCount;
+  long freeBytes = Long.MAX_VALUE;
+  Supplier<VerificationKey> keySource =
+      () -> new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
   String imageError = "";
   Consumer<byte[]> onFrameSent = frame -> {};
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
@@ -193,7 +197,7 @@ final class SimulatedHost implements WormholePorts {
     (replicas.containsKey(launch.group()) ? successors : replicas).put(launch.group(), replica);
     launches.add(launch);
     onReplicaStarted.accept(replica);
-    VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
+    VerificationKey key = keySource.get();
     scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key, 0)));
     scheduleHeartbeat(replica);
   }
@@ -234,5 +238,15 @@ final class SimulatedHost implements WormholePorts {
   @Override
   public void recordAudit(AuditEvent event) {
     auditEvents.add(event);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return freeBytes == 0;
   }
 }
