@@ -2,15 +2,18 @@ package io.gridcast.wormhole.process;
 
 import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.log.CellLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,37 @@ class HostFaultTest {
                 || (cell.getClient(0).getStatus().cell().log().reachableHosts().size() == 7
                     && describeColdStart().matches(".*newerReplicaHosts=\\[\\d.*")));
     assertThat(cell.getClient(0).getStatus().cell().log().coordinatorHost()).isNegative();
+  }
+
+  /** On tmpfs, a lack of inodes is what makes a mkdir fail with ENOSPC. */
+  @Test
+  void erasesDirectoriesOnAFullDisk() throws Exception {
+    WormholeConfig config = cell.configs.get(0);
+    Path mountPoint = Files.createDirectories(config.replicasDirectory());
+    assumeTrue(
+        runProgram("mount", "-t", "tmpfs", "-o", "nr_inodes=16", "tmpfs", mountPoint.toString()),
+        "this user cannot mount a tmpfs");
+    try {
+      ReplicaDirectories directories = new ReplicaDirectories(config, Runnable::run);
+      List<ReplicaEndpoint> endpoints =
+          List.of(new ReplicaEndpoint(0, 0), new ReplicaEndpoint(0, 1));
+      for (ReplicaEndpoint endpoint : endpoints) {
+        directories.createDirectory(endpoint);
+      }
+      for (ReplicaEndpoint endpoint : endpoints) {
+        while (mountPoint.resolve("filler-" + UUID.randomUUID()).toFile().mkdir()) {
+          // Takes the remaining inodes.
+        }
+        directories.eraseDirectory(endpoint);
+        assertThat(config.getReplicaDirectory(endpoint)).doesNotExist();
+      }
+    } finally {
+      runProgram("umount", "--lazy", mountPoint.toString());
+    }
+  }
+
+  private static boolean runProgram(String... command) throws IOException, InterruptedException {
+    return new ProcessBuilder(command).start().waitFor() == 0;
   }
 
   private String describeColdStart() throws IOException {

@@ -73,7 +73,7 @@ final class SlotLifecycle {
           occupant.lastBootId != launch.bootId()
               || occupant.stopCause == StopCause.HOST_UNREACHABLE;
       occupant.image = cell.rollout.selectImage(group, index, occupant, hostReturned);
-      if (!group.canRun(occupant.image)) {
+      if (!occupant.image.equals(cell.rollout.pinnedImage) && !group.canRun(occupant.image)) {
         discardFirstApplication();
       }
       occupant.incarnation = ++slot.lastIncarnation;

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,6 +26,10 @@ final class ReplicaDirectories {
   private final Executor eraser;
 
   private final Path trashDirectory;
+
+  /** The next erasure's container. It exists beforehand, since a full disk refuses a mkdir. */
+  private final Path spareDirectory;
+
   private final AtomicInteger waitingTreeCount = new AtomicInteger();
 
   ReplicaDirectories(WormholeConfig config, Executor eraser) throws IOException {
@@ -32,10 +37,12 @@ final class ReplicaDirectories {
     this.eraser = eraser;
 
     trashDirectory = config.replicasDirectory().resolve("trash");
+    spareDirectory = config.replicasDirectory().resolve("spare");
     for (Path path : listDirectory(PrivateFiles.createDirectory(trashDirectory), "*")) {
       startErasure(path);
     }
     flushFile = new FlushFile(config.replicasDirectory().resolve("flush"), Duration.ofHours(1));
+    tryCreateSpareDirectory();
   }
 
   /** Marks the directory, which may be a disk of its own. Returns why it is not this cell's. */
@@ -71,16 +78,27 @@ final class ReplicaDirectories {
     return getFreeBytes() < MIN_FREE_BYTES;
   }
 
-  void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {
+  synchronized void eraseDirectory(ReplicaEndpoint endpoint) throws IOException {
     Path root = config.getReplicaDirectory(endpoint);
     if (Files.notExists(root)) {
       return;
     }
     TreeEraser.grantOwnerAccess(root);
     Path container =
-        Files.createTempDirectory(PrivateFiles.createDirectory(trashDirectory), "erased");
+        PrivateFiles.createDirectory(trashDirectory).resolve("erased-" + UUID.randomUUID());
+    Files.move(
+        PrivateFiles.createDirectory(spareDirectory), container, StandardCopyOption.ATOMIC_MOVE);
     Files.move(root, container.resolve("data"), StandardCopyOption.ATOMIC_MOVE);
     startErasure(container);
+    tryCreateSpareDirectory();
+  }
+
+  private synchronized void tryCreateSpareDirectory() {
+    try {
+      PrivateFiles.createDirectory(spareDirectory);
+    } catch (IOException ignored) {
+      // The disk is full. The end of an erasure frees space, and tries again.
+    }
   }
 
   private void startErasure(Path root) {
@@ -89,6 +107,7 @@ final class ReplicaDirectories {
         () -> {
           waitingTreeCount.decrementAndGet();
           TreeEraser.eraseTree(root, waitingTreeCount::get);
+          tryCreateSpareDirectory();
         });
   }
 
