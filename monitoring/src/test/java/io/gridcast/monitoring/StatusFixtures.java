@@ -69,7 +69,8 @@ final class StatusFixtures {
   /** Returns the report of a host whose replicas give {@code counterValue} for every counter. */
   static HostReport createReport(HostBundle host, long counterValue) {
     LogStatus log =
-        new LogStatus(0, true, false, false, 1, 9, Digest.ZERO, 9, List.of(), true, 0, Map.of());
+        new LogStatus(
+            0, false, true, false, false, 1, 9, Digest.ZERO, 9, List.of(), true, 0, Map.of());
     List<CellStatus.Alarm> alarms =
         host.getGroups().contains(SUSPECT_GROUP)
             ? List.of(

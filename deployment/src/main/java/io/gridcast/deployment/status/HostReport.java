@@ -55,8 +55,10 @@ public record HostReport(
     return isCoordinator() ? "coordinator" : "follower";
   }
 
-  /** Returns whether the wormhole hears a coordinator, so that its views are current. */
+  /**
+   * Returns whether the wormhole follows a coordinator that commits, so that its views are current.
+   */
   public boolean hasCoordinator() {
-    return status != null && status.cell().log().coordinatorHost() >= 0;
+    return status != null && status.cell().log().isCurrent();
   }
 }

@@ -28,7 +28,7 @@ public final class StatusCollector {
 
   /** A deposed coordinator has a lower term than the wormholes that replaced it. */
   private static final Comparator<CellStatus> PROGRESS_ORDER =
-      Comparator.<CellStatus, Boolean>comparing(cell -> cell.log().coordinatorHost() >= 0)
+      Comparator.<CellStatus, Boolean>comparing(cell -> cell.log().isCurrent())
           .thenComparingLong(cell -> cell.log().term())
           .thenComparingLong(cell -> cell.log().commitIndex());
 
@@ -68,7 +68,7 @@ public final class StatusCollector {
                 new GroupReport(
                     cell,
                     group,
-                    status.log().coordinatorHost() >= 0,
+                    status.log().isCurrent(),
                     group.slots().stream()
                         .map(
                             slot ->

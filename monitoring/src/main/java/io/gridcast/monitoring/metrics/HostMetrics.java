@@ -62,7 +62,7 @@ final class HostMetrics {
         "wormhole_has_coordinator",
         "1 if the wormhole hears a coordinator.",
         labels,
-        log.coordinatorHost() >= 0);
+        log.isCurrent());
     metrics.addFlag(
         "wormhole_is_coordinator", "1 on the cell's coordinator.", labels, status.isCoordinator());
     metrics.addGauge("wormhole_term", "The cell log's term.", labels, (double) log.term());

@@ -72,6 +72,13 @@ public final class Alarms {
           "no coordinator; reachableHosts=%s voter=%s diskEmpty=%s %s"
               .formatted(
                   log.reachableHosts(), log.voter(), log.diskEmpty(), diagnostics.coldStart()));
+    } else if (log.stalled()) {
+      addAlarm(
+          AlarmType.NO_COORDINATOR,
+          -1,
+          -1,
+          "host=%s hears coordinatorHost=%s, but its log is stalled at commitIndex=%s"
+              .formatted(host, log.coordinatorHost(), log.commitIndex()));
     }
     diagnostics
         .unreachableHosts()

@@ -4,6 +4,8 @@ import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -14,6 +16,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,6 +114,36 @@ class HostFaultTest {
     } finally {
       runProgram("umount", "--lazy", mountPoint.toString());
     }
+  }
+
+  @Test
+  void auditLinesThatMetAFullDiskAreWrittenLater(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("audit.log");
+    Executor worker = EventLoop.startWorker("audit");
+    AuditLog log = new AuditLog(file, worker);
+    Files.createSymbolicLink(file, Path.of("/dev/full"));
+    List<AuditEvent> events =
+        LongStream.range(1, 4)
+            .mapToObj(
+                index ->
+                    new AuditEvent(
+                        index,
+                        index,
+                        AuditEvent.Type.VIEW,
+                        0,
+                        0,
+                        1,
+                        index,
+                        RebuildKind.NONE,
+                        "DOWN"))
+            .toList();
+    events.subList(0, 2).forEach(log::recordEvent);
+    CompletableFuture.runAsync(() -> {}, worker).join();
+    Files.delete(file);
+    log.recordEvent(events.get(2));
+
+    waitUntil(() -> Files.readAllLines(file).contains(events.get(2).formatLine()));
+    assertThat(Files.readAllLines(file)).map(AuditEvent::parseLine).isEqualTo(events);
   }
 
   private static boolean runProgram(String... command) throws IOException, InterruptedException {

@@ -116,6 +116,7 @@ class AlarmsTest {
         new CellStatus(
             new LogStatus(
                 0,
+                false,
                 true,
                 false,
                 false,

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The cell as one wormhole's core sees it. It is current only while there is a coordinator.
+ * The cell as one wormhole's core sees it. It is current only while {@link LogStatus#isCurrent}
+ * holds.
  *
  * @param exposureBoundMillis the longest that a compromise lasts, or 0 without a schedule
  * @param alarms the conditions that need an operator now, most of which {@code AdminClient} adds

@@ -10,7 +10,7 @@ import java.util.Optional;
  *
  * @param forkEvidence why this wormhole halted, or empty
  * @param coldStart the disks that keep this host from a cold start
- * @param unreachableHosts the cause for each host that is not reachable
+ * @param unreachableHosts the cause for each host that is not reachable, or does not keep up
  * @param rolloutFailure why the rollout halted, or empty
  * @param transferRates each host's measured bytes per second, or 0
  * @param groups in the order of {@link CellStatus#groups}

@@ -8,6 +8,7 @@ import java.util.Map;
  * One wormhole's part in the cell log.
  *
  * @param coordinatorHost the coordinator that this host hears, possibly itself, or -1
+ * @param stalled whether this host has known of a record for a host timeout without applying it
  * @param voter whether this boot has been admitted to quorums
  * @param diskEmpty whether this host's disk was lost and has not caught up since
  * @param commitHash the hash of the chain through {@code commitIndex}
@@ -18,6 +19,7 @@ import java.util.Map;
  */
 public record LogStatus(
     int coordinatorHost,
+    boolean stalled,
     boolean voter,
     boolean diskEmpty,
     boolean halted,
@@ -29,6 +31,11 @@ public record LogStatus(
     boolean clockKnown,
     long clockOffsetMicros,
     Map<Event, Long> counts) {
+  /** Returns whether this host follows a log that commits, so that its views are current. */
+  public boolean isCurrent() {
+    return coordinatorHost >= 0 && !stalled;
+  }
+
   /** Countable events. Elections and cold starts are counted by the host that wins them. */
   public enum Event {
     ELECTION_WON,

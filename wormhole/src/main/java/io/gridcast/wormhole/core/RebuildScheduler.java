@@ -123,7 +123,7 @@ final class RebuildScheduler {
     Arrays.setAll(admissions, host -> new TransferAdmission(settings, state.transferRates[host]));
     if (state.rollout.hasProposal()
         && IntStream.range(0, Thresholds.SLOT_COUNT)
-            .filter(log::isReachable)
+            .filter(host -> log.isReachable(host) && log.describeStall(host).isEmpty())
             .noneMatch(state.rollout::awaitsHost)) {
       queue.addCommand(new Command.CommitPin(state.rollout.pinCount));
     }

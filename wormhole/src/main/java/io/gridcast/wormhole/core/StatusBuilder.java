@@ -67,6 +67,8 @@ final class StatusBuilder {
     for (int host = 0; host < Thresholds.SLOT_COUNT; host++) {
       if (!log.isReachable(host)) {
         unreachableHosts.put(host, log.describeFailure(host));
+      } else if (!log.describeStall(host).isEmpty()) {
+        unreachableHosts.put(host, log.describeStall(host));
       }
     }
     return new Diagnostics(

@@ -175,6 +175,18 @@ public final class CellLog {
     return failure.isEmpty() ? "is silent on the control channel" : failure;
   }
 
+  /** Returns why a host that is reachable does not keep up with the log, or an empty string. */
+  public String describeStall(int host) {
+    long nowNanos = node.ports.getNanos();
+    Probe probe = node.peers.get(host).probe;
+    if (host == node.host ? node.isSyncHung(nowNanos) : probe != null && probe.syncHung()) {
+      return "has a sync that hangs; check its disks";
+    }
+    return probe != null && probe.stalled() && !node.commits.isStalled(nowNanos)
+        ? "has fallen behind the cell log"
+        : "";
+  }
+
   /** Returns the disks that keep this host from a cold start. */
   public String describeColdStart() {
     return election.evaluateColdStart(node.ports.getNanos()).toString();
@@ -213,6 +225,7 @@ public final class CellLog {
     node.counts.put(Event.LOG_SYNCED, node.store.files.getSyncCount());
     return new LogStatus(
         node.coordinatorHost,
+        node.commits.isStalled(node.ports.getNanos()),
         node.voter,
         node.store.isDiskEmpty(),
         !node.forkEvidence.isEmpty(),
@@ -287,6 +300,9 @@ public final class CellLog {
     }
     long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
     updateRole(nowNanos);
+    long announcedIndex = follower == null ? 0 : follower.announcedCommitIndex;
+    node.commits.recordProgress(
+        node.commitIndex, Math.max(node.store.getLastIndex(), announcedIndex), nowNanos);
     node.compactLog();
     node.startSync(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, node.links.sendPingsIfDue(nowNanos));

@@ -18,6 +18,7 @@ sealed interface ControlMessage extends Encodable {
    * Sent to every peer at a low rate: liveness, the clock, and all that a cold start needs.
    *
    * @param coldCandidate whether a rule lets the sender form a term
+   * @param stalled see {@link CommitMonitor}
    * @param heardHostMask bit i is set if the sender has a recent probe from host i
    * @param earlierStored what the sender had synced before its log was rolled back, if it was
    */
@@ -32,6 +33,8 @@ sealed interface ControlMessage extends Encodable {
       boolean syncingPromise,
       boolean coldCandidate,
       boolean halted,
+      boolean syncHung,
+      boolean stalled,
       int heardHostMask,
       Watermark watermark,
       StoredPosition earlierStored,
@@ -43,6 +46,7 @@ sealed interface ControlMessage extends Encodable {
       encoder.putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
+      encoder.putBoolean(syncHung).putBoolean(stalled);
       encoder.putByte(heardHostMask).put(watermark).put(earlierStored).put(last);
     }
   }
@@ -180,6 +184,8 @@ sealed interface ControlMessage extends Encodable {
               decoder.getLong(),
               decoder.getLong(),
               decoder.getLong(),
+              decoder.getBoolean(),
+              decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),
               decoder.getBoolean(),

@@ -90,6 +90,8 @@ final class Election {
         syncingPromise,
         coldCandidateSinceNanos != NEVER,
         !node.forkEvidence.isEmpty(),
+        node.isSyncHung(nowNanos),
+        node.commits.isStalled(nowNanos),
         getRecentProbes(nowNanos).keySet().stream().mapToInt(host -> 1 << host).sum(),
         node.watermark,
         node.earlierStored,

@@ -16,6 +16,9 @@ final class Follower {
 
   final long term;
 
+  /** The coordinator's commit index, which may be far beyond the records that it has sent. */
+  long announcedCommitIndex;
+
   private final LogNode node;
   private final int coordinatorHost;
   private final long[] peerAckIndexes = new long[Thresholds.SLOT_COUNT];
@@ -58,6 +61,7 @@ final class Follower {
     peerAckDueAtNanos = nowNanos + node.heartbeatNanos * 3 / 2;
     LogStore store = node.store;
     termStartIndex = append.termStartIndex();
+    announcedCommitIndex = Math.max(announcedCommitIndex, append.commitIndex());
     admitIndex = Math.max(admitIndex, append.admitIndex());
     if (node.commitIndex >= termStartIndex && store.getPosition(node.commitIndex).term() < term) {
       haltOnFork(termStartIndex);

@@ -32,6 +32,7 @@ final class LogNode {
   final LogStore store;
   final Peers peers;
   final LinkMonitor links;
+  final CommitMonitor commits;
   final AgreedClock clock;
   final ChannelBudget budget;
   final int host;
@@ -85,6 +86,7 @@ final class LogNode {
     heartbeatNanos = timeoutNanos * 2 / 5;
     probeNanos = timeoutNanos * 10;
     peers = new Peers(ports.getNanos());
+    commits = new CommitMonitor(settings.hostTimeout().toNanos());
     clock = new AgreedClock(ports, storage);
     budget = new ChannelBudget(settings.controlBytesPerSecond(), ports);
     forkEvidence = new String(storage.read(FORK_FILE_NAME), StandardCharsets.UTF_8);
@@ -180,6 +182,12 @@ final class LogNode {
   /** Returns how long the last sync took, or the one in progress if that is longer. */
   long getSyncNanos(long nowNanos) {
     return Math.max(lastSyncNanos, Math.min(nowNanos, syncEndNanos) - syncStartNanos);
+  }
+
+  /** Returns whether the sync in progress has taken longer than a host timeout. */
+  boolean isSyncHung(long nowNanos) {
+    return syncEndNanos == Long.MAX_VALUE
+        && nowNanos - syncStartNanos > settings.hostTimeout().toNanos();
   }
 
   /** Halts for good: after a restart the commit index is gone, and the fork would go unseen. */

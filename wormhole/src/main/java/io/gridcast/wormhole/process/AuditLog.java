@@ -2,22 +2,36 @@ package io.gridcast.wormhole.process;
 
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Appends audit events in the background, leaving out those that an earlier boot wrote. */
 final class AuditLog {
   private static final long MAX_FILE_BYTES = 8 << 20;
 
+  private static final int MAX_UNWRITTEN_LINES = 16_384;
+  private static final long RETRY_DELAY_MILLIS = 500;
+
   private final BoundedFile file;
   private final Executor worker;
   private final @Nullable AuditEvent lastOfEarlierBoot;
+
+  /** Lines that wait for a failed write to be repeated. Only the worker uses it. */
+  private final Deque<String> unwrittenLines = new ArrayDeque<>();
+
+  private long droppedLineCount;
+  private boolean isFailing;
 
   AuditLog(Path path, Executor worker) throws IOException {
     this.file = new BoundedFile(path, MAX_FILE_BYTES);
@@ -29,7 +43,58 @@ final class AuditLog {
     if (lastOfEarlierBoot == null
         || event.cellIndex() > lastOfEarlierBoot.cellIndex()
         || event.timestampMicros() > lastOfEarlierBoot.timestampMicros()) {
-      worker.execute(() -> file.appendLine(event.formatLine()));
+      worker.execute(() -> addLine(event.formatLine()));
+    }
+  }
+
+  private void addLine(String line) {
+    if (unwrittenLines.size() == MAX_UNWRITTEN_LINES) {
+      droppedLineCount++;
+    } else if (unwrittenLines.add(line) && unwrittenLines.size() == 1) {
+      writeLines();
+    }
+  }
+
+  private void writeLines() {
+    try {
+      for (; !unwrittenLines.isEmpty(); unwrittenLines.remove()) {
+        appendWholeLine(unwrittenLines.element());
+      }
+    } catch (IOException e) {
+      if (!isFailing) {
+        System.err.println("wormhole: cannot append to file=" + file.path() + ", retrying: " + e);
+      }
+      isFailing = true;
+      CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS, worker)
+          .execute(this::writeLines);
+      return;
+    }
+    if (isFailing) {
+      System.err.println(
+          "wormhole: file="
+              + file.path()
+              + " is written again; droppedLineCount="
+              + droppedLineCount);
+    }
+    isFailing = false;
+    droppedLineCount = 0;
+  }
+
+  /** A line that a full disk has cut short is removed, so that its repetition can be parsed. */
+  private void appendWholeLine(String line) throws IOException {
+    file.rotateIfFull();
+    try (FileChannel channel =
+        FileChannel.open(file.path(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+      long size = channel.size();
+      ByteBuffer bytes = StandardCharsets.UTF_8.encode(line + "\n");
+      try {
+        while (bytes.hasRemaining()) {
+          channel.write(bytes);
+        }
+      } catch (IOException e) {
+        channel.truncate(size);
+        throw e;
+      }
     }
   }
 

@@ -12,9 +12,7 @@ record BoundedFile(Path path, long maxBytes) {
   /** A failure is reported and survived: ordering and rebuilds matter more than their log. */
   void appendBytes(byte[] bytes) {
     try {
-      if (Files.exists(path) && Files.size(path) >= maxBytes) {
-        Files.move(path, Path.of(path + ".1"), StandardCopyOption.ATOMIC_MOVE);
-      }
+      rotateIfFull();
       Files.write(path, bytes, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     } catch (IOException e) {
       System.err.println("wormhole: cannot append to file=" + path + ": " + e);
@@ -23,5 +21,11 @@ record BoundedFile(Path path, long maxBytes) {
 
   void appendLine(String line) {
     appendBytes((line + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  void rotateIfFull() throws IOException {
+    if (Files.exists(path) && Files.size(path) >= maxBytes) {
+      Files.move(path, Path.of(path + ".1"), StandardCopyOption.ATOMIC_MOVE);
+    }
   }
 }
