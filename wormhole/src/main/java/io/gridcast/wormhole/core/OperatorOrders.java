@@ -24,7 +24,8 @@ final class OperatorOrders {
   OperatorOrders(HostContext context, CoreSettings settings) {
     this.context = context;
     maxJoinMicros =
-        settings.getRebuildDeadline().toMillis() * 1000 << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
+        (settings.getRebuildDeadline().toMillis() * 1000)
+            << RebuildScheduler.MAX_JOIN_BACKOFF_SHIFT;
     addOrder(new Command.ProposePin(0, context.ports().getConfiguredImage(), false));
   }
 

@@ -3,8 +3,10 @@ package io.gridcast.wormhole.core;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.Progress;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,18 +29,36 @@ class OutageTest {
   }
 
   @Test
-  void replicaThatSurvivedAnOutageAgesAndWaitsForTheOthersToRestart() {
+  void replicaThatSurvivedAnOutageAges() {
     SimulatedCell cell = SimulatedCell.startCell(1, 4, 6);
     cell.hosts.subList(1, 7).forEach(SimulatedHost::crash);
     cell.runFor(60_000);
     cell.hosts.subList(1, 7).forEach(SimulatedHost::start);
     cell.waitUntil(5000, () -> cell.findCoordinator().isPresent());
     cell.runFor(100);
-    assertThat(cell.getEvents(REBUILD_STARTED)).as("with 1 running member").isEmpty();
+
     assertThat(cell.getGroup(0).slots().get(0).ageMillis()).isGreaterThan(60_000);
 
     cell.runFor(700);
     assertThat(cell.getEvents(REBUILD_STARTED)).filteredOn(event -> event.slot() == 0).hasSize(4);
+  }
+
+  @Test
+  void startsNoRebuildBeforeAQuorumHasRestarted() {
+    // Without a snapshot, a host can request its launch only after the term's first commit.
+    SimulatedCell cell =
+        new SimulatedCell(
+                1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ofSeconds(6)))
+            .startAllHosts();
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.runFor(6000);
+    cell.hosts.forEach(SimulatedHost::start);
+    cell.waitUntil(5000, () -> cell.findCoordinator().isPresent());
+    cell.runFor(100);
+    assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
+
+    cell.runFor(500);
+    assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
   }
 
   @ParameterizedTest
