@@ -8,6 +8,7 @@
 
 **Fix.** `ImageApplications` loads the other versions in the background, newest first. A failure is reported only when that version is needed.
 
-**Cost.** Each replica spends the time and memory to load up to 16 versions.
+**Cost.** Each replica spends the time and memory to load up to 16 versions. It loads none ahead once a quarter of the heap is in use, so the stall remains for an
+application with very large constants.
 
 **Test.** `ImageApplicationsTest`.

@@ -13,4 +13,7 @@ family is normalized too: the messages of `substring` and `charAt` differ betwee
 
 **Test.** The cases `wrapped cast`, `future cast`, `substring` and `character` of `CallBudgetTest`.
 
+The first fix passed its test on JDK 17 and still diverged on mixed hosts. JDK 25's reflection reads the stack trace of a `ClassCastException`, and took the
+replacement, which was created by reflection, for a wrong argument. The replacement now has no stack trace.
+
 An exception in the arguments of `super(...)` is not covered, since the verifier forbids one handler for both parts.

@@ -112,6 +112,23 @@ final class CallCharges {
 
   private static final int BUFFER_STEPS = 4096;
 
+  /** Each takes about a microsecond, whatever its operands. */
+  private static final Pattern SLOW_METHODS =
+      compilePatterns(
+          "java/(lang/String|util/Formatter|io/Print\\w+)#(format|formatted|printf)\\(",
+          "java/(text/\\w+|time/[\\w/]+)#(format|parse)\\(",
+          "java/util/regex/Pattern#(compile|matches)\\(",
+          "java/lang/String#(matches|replaceAll|replaceFirst)\\(",
+          "javax?/(security|crypto)/[^#]+#(getInstance|init|digest|doFinal)");
+
+  private static final int SLOW_METHOD_STEPS = 200;
+
+  private static final Pattern PUBLIC_KEY_METHODS =
+      compilePatterns(
+          "java/security/Signature#(sign|verify)\\(", "javax/crypto/KeyAgreement#doPhase");
+
+  private static final int PUBLIC_KEY_STEPS = 100_000;
+
   private static final Pattern NONLINEAR =
       compilePatterns(
           "java/lang/String\\w*#(repeat|indent|join)\\(",
@@ -151,6 +168,10 @@ final class CallCharges {
     InsnList probes = new InsnList();
     if (target.matchesPattern(BUFFERED_CONSTRUCTORS)) {
       probes.add(callProbe("chargeSteps", BUFFER_STEPS));
+    } else if (target.matchesPattern(SLOW_METHODS)) {
+      probes.add(callProbe("chargeSteps", SLOW_METHOD_STEPS));
+    } else if (target.matchesPattern(PUBLIC_KEY_METHODS)) {
+      probes.add(callProbe("chargeSteps", PUBLIC_KEY_STEPS));
     }
     chargeCount(probes);
     if (target.matchesPattern(NONLINEAR)) {

@@ -73,7 +73,9 @@ public class JdkChargesTest {
   /** A step stands for 4 bytes, but a map's entry takes 56 and garbage counts too. */
   private static final int MAX_BYTES_PER_STEP = 96;
 
-  private static final int MAX_CONSTANT_BYTES = 12_000;
+  /** Covers an exception with its stack trace, and is less than any sample. */
+  private static final int MAX_CONSTANT_BYTES = 16_000;
+
   private static final String CALLER_NAME = "Caller";
   private static final List<Integer> NUMBERS = IntStream.range(0, ELEMENT_COUNT).boxed().toList();
   private static final String TEXT = "12".repeat(ELEMENT_COUNT);

@@ -40,6 +40,8 @@ public final class ExceptionNormalizer {
     }
     try {
       Throwable normalized = type.getConstructor(String.class).newInstance(type.getSimpleName());
+      // From JDK 18, reflection takes an exception with its own frames on top for a wrong argument.
+      normalized.setStackTrace(new StackTraceElement[0]);
       lastThrown = normalized; // It passes each enclosing method's handler.
       return normalized;
     } catch (ReflectiveOperationException e) {

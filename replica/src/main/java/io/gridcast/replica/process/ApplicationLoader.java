@@ -38,7 +38,14 @@ public final class ApplicationLoader {
   /** Runs {@code loading} in the background, or in the thread that needs its result before then. */
   static <T> Supplier<T> startTask(Callable<T> loading) {
     FutureTask<T> task = new FutureTask<>(loading);
-    BACKGROUND.execute(task);
+    BACKGROUND.execute(
+        () -> {
+          // Copies of an application with large constants must not exhaust the heap.
+          Runtime runtime = Runtime.getRuntime();
+          if (runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4) {
+            task.run();
+          }
+        });
     return () -> {
       task.run(); // It has no effect on a task that has started.
       try {
