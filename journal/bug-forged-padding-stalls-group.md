@@ -8,4 +8,5 @@ Found by an independent tester (a model). Fixed.
 
 **Fix.** Every member charges the unanswered bytes of a batch as it applies it, as in [forged-obsolete-proposals-are-free](bug-forged-obsolete-proposals-are-free.md), whose test has this case.
 A first version charged them at the vote, and missed the batches that others had committed by then.
+At the plain price and with a credit of 16 MiB, the first burst still made 91 of 300 messages late, so committed padding costs 16 times as much.
 Exempting fetches from their budget was rejected: credit from small batches would then pay for fetches of large ones.

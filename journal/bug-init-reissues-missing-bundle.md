@@ -8,4 +8,4 @@ Found by an independent tester (a model). Fixed.
 
 **Fix.** `InventoryClients` issues a bundle only to a client with no roster entry and no revocation, and names the others.
 
-**Test.** `DeploymentTest.issuesNoBundleAgainThatWasMovedOrRevoked`, which failed before.
+**Test.** `DeploymentTest.issuesNoBundleAgainThatWasMovedOrRevoked`, which failed before. The original script reads the second bundle, so it was repeated with a missing one accepted.

@@ -129,15 +129,16 @@ class OrderingAttackTest {
       requests.add(scenario.signUpdate(accomplice, 2, 0));
     }
     for (int count = 0;
-        count < 250 && scenario.getReplica(0).getCounter(ReplicaCounter.ACCUSATIONS) == 0;
+        count < 250 && scenario.sumCounter(ReplicaCounter.ACCUSATIONS) < Thresholds.QUORUM;
         count++) {
       scenario.injectProposal(
           6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000 + count, requests));
       scenario.cell.runFor(20 * Nanos.MILLISECOND);
     }
 
-    assertThat(List.of(ReplicaCounter.REJECTED_OVER_BUDGET, ReplicaCounter.ACCUSATIONS))
-        .allMatch(counter -> scenario.getReplica(0).getCounter(counter) > 0);
+    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isPositive();
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS))
+        .isGreaterThanOrEqualTo(Thresholds.QUORUM);
   }
 
   @Test

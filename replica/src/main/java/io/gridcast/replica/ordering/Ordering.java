@@ -176,9 +176,10 @@ public final class Ordering {
     if (!batch.isDirect()) {
       proposalVoter.addLateCredit(batch.proposer());
       proposalVoter.chargeProposal(batch, commitNanos);
-      // A joiner counts no answers, and an older batch may be that of the slot's last incarnation.
-      if (context.isMember() && nowNanos - commitNanos < OrderingLimits.BURST_NANOS) {
-        proposalVoter.chargeObsoleteBytes(batch, answeredBytes, nowNanos);
+      // An older batch may be that of the slot's previous incarnation.
+      if (nowNanos - commitNanos < OrderingLimits.BURST_NANOS) {
+        proposalVoter.chargeObsoleteBytes(
+            batch, answeredBytes, OrderingLimits.COMMITTED_PADDING_PRICE_FACTOR, nowNanos);
       }
     }
     if (answeredCount < batch.requests().size()) {

@@ -183,7 +183,7 @@ final class ProposalVoter {
         voter.closeVote(proposal.encoded.digest());
       }
       chargeProposal(batch, nowNanos);
-      chargeObsoleteBytes(batch, 0, nowNanos);
+      chargeObsoleteBytes(batch, 0, 1, nowNanos);
 
       return false;
     }
@@ -213,14 +213,15 @@ final class ProposalVoter {
    * Charges for the requests of {@code batch} beyond its {@code answeredBytes}. No signature is
    * checked for a request that cannot apply, so they could be any padding.
    */
-  void chargeObsoleteBytes(Batch batch, int answeredBytes, long nowNanos) {
+  void chargeObsoleteBytes(Batch batch, int answeredBytes, int priceFactor, long nowNanos) {
     Source source = sources[batch.proposer()];
     source.obsoleteByteCredit += answeredBytes;
     for (SignedRequest signed : batch.requests()) {
       source.obsoleteByteCredit -= signed.body().length;
     }
     if (source.obsoleteByteCredit < 0) {
-      peers.chargeUnproductiveFrame(batch.proposer(), (int) -source.obsoleteByteCredit, nowNanos);
+      peers.chargeUnproductiveFrame(
+          batch.proposer(), priceFactor * (int) -source.obsoleteByteCredit, nowNanos);
       source.obsoleteByteCredit = 0;
     }
   }
