@@ -38,3 +38,6 @@ Two cases remain. After a break between the outstation's receipt of an acknowled
 of the count, new events without time tags that equal the last ones are indistinguishable from a
 replay. They are dropped, and the interrogation corrects the value. And a kill between an
 interrogation's alarm and the event that it overtook raises that alarm twice.
+
+Both were changed later: see [B2](bug-b2-new-alarm-taken-for-replay.md) and
+[B10](bug-b10-alarm-twice-after-restart.md).

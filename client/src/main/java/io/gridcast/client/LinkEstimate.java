@@ -43,6 +43,9 @@ final class LinkEstimate {
   /** An outage says nothing about load. */
   private static final long MAX_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+  /** Two requests in a row that take longer show that the link has slowed. */
+  private static final long SLOWDOWN_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final long hedgeDelayNanos;
   private final RecentMinimum minLatency = new RecentMinimum();
   private final RecentMinimum minByteCost = new RecentMinimum();
@@ -79,6 +82,14 @@ final class LinkEstimate {
     long excessNanos = Math.max(0, latencyNanos - 3 * hedgeDelayNanos - MARGIN_NANOS);
     long cost = Math.min(MAX_NANOS_PER_BYTE, excessNanos / wireBytes);
     long largeCost = excessNanos > DEADLINE_NANOS ? cost : 0;
+    long sentAtNanos = nowNanos - latencyNanos;
+    if (sentAtNanos >= countedAtNanos
+        && copyCount == Thresholds.SLOT_COUNT // No member can delay such a request.
+        && Math.min(latencyNanos, countedLatencyNanos) > SLOWDOWN_LATENCY_NANOS) {
+      // The faster link's estimate would send 7 copies, and resend them, for up to 10 minutes.
+      minByteCost.clearSamples();
+      minLargeByteCost.clearSamples();
+    }
     minByteCost.addSample(cost, nowNanos);
     minLargeByteCost.addSample(
         requestBytes + replyBytes >= LARGE_FRAME_BYTES ? largeCost : Long.MAX_VALUE, nowNanos);
@@ -89,7 +100,6 @@ final class LinkEstimate {
     long sampleNanos =
         Math.min(latencyNanos, MAX_SAMPLE_NANOS + getTransferNanos(FULL_PACKET_BYTES));
     minLatency.addSample(sampleNanos, nowNanos);
-    long sentAtNanos = nowNanos - latencyNanos;
     if (sentAtNanos >= countedAtNanos) { // One outage delays all overlapping requests.
       sampleCount++;
       countedAtNanos = nowNanos;

@@ -21,6 +21,11 @@ final class RecentMinimum {
     minimum = Math.min(minimum, value);
   }
 
+  void clearSamples() {
+    periodMinimum = Long.MAX_VALUE;
+    minimum = Long.MAX_VALUE;
+  }
+
   long getOrDefault(long defaultValue) {
     return minimum == Long.MAX_VALUE ? defaultValue : minimum;
   }

@@ -49,6 +49,19 @@ class LinkEstimateTest {
     assertThat(estimate.getProposalTimeoutNanos(0)).isGreaterThan(2000 * NANOS_PER_MILLI);
   }
 
+  @Test
+  void sustainedLatencyReplacesRateOfFasterLink() {
+    for (int count = 0; count < 4; count++) {
+      addOverlappingSamples(5);
+    }
+    addOverlappingSamples(2000);
+    assertThat(estimate.getRecipientCount(1000, 16)).as("after one outage").isEqualTo(7);
+    addOverlappingSamples(2000);
+    assertThat(estimate.getRecipientCount(1000, 16)).isEqualTo(1);
+    addOverlappingSamples(5);
+    assertThat(estimate.getRecipientCount(1000, 16)).isEqualTo(7);
+  }
+
   private void addOverlappingSamples(long latencyMillis) {
     nowNanos += latencyMillis * NANOS_PER_MILLI;
     for (int index = 0; index < 4; index++) {

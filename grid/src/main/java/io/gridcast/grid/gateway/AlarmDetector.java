@@ -38,6 +38,8 @@ final class AlarmDetector {
 
     /** Whether no change report can have been missed since {@code lastReading}. */
     boolean isMonitored;
+
+    boolean isPolled;
   }
 
   private final Map<PointId, PointHistory> histories = new HashMap<>();
@@ -63,6 +65,14 @@ final class AlarmDetector {
   boolean isChange(PointUpdate update) {
     Reading lastReading = getHistory(update.point()).lastReading;
     return lastReading != null && !lastReading.equals(new Reading(update));
+  }
+
+  /**
+   * Returns whether {@code update} repeats the present reading of a point that has one. A point
+   * that is never polled may be an event, which reports the same value each time.
+   */
+  boolean isUnchangedStatus(PointUpdate update) {
+    return getHistory(update.point()).isPolled && !isChange(update);
   }
 
   /**
@@ -107,6 +117,7 @@ final class AlarmDetector {
     Reading reading = new Reading(update);
     history.lastReading = reading;
     history.isMonitored = true;
+    history.isPolled = true;
     if (alarm) {
       history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
       history.untaggedAlarms.clear();

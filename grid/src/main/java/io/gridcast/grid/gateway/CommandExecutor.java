@@ -10,6 +10,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.wormhole.api.BootClock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +25,14 @@ final class CommandExecutor {
   /** How long another gateway gets to take over, or to report a result, before this one reports. */
   private static final long TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A sample of the agreed time with a shorter round trip is not worth repeating. */
+  private static final long MIN_RESAMPLED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final GatewaySettings settings;
   private final GroupCalls group;
   private final GatewayRole role;
   private final Consumer<String> log;
+  private final ExpiredCommands expiredCommands;
 
   CommandExecutor(
       GatewaySettings settings, GroupCalls group, GatewayRole role, Consumer<String> log) {
@@ -35,6 +40,7 @@ final class CommandExecutor {
     this.group = group;
     this.role = role;
     this.log = log;
+    expiredCommands = new ExpiredCommands(group);
   }
 
   /** Returns whether this gateway has reported a result. */
@@ -57,6 +63,10 @@ final class CommandExecutor {
     if (connection != null && command.action() != Command.Action.OPERATE) {
       connection.discardSelection(issued); // Also if this command ends at its claim.
     }
+    if (expiredCommands.takeCompletion(issued)) {
+      log.accept(label + "it has expired, and has a result");
+      return true;
+    }
     role.setWaitingCommand(true);
     try {
       CommandResult result = obtainResult(issued, arrivalNanos);
@@ -75,6 +85,15 @@ final class CommandExecutor {
     return false;
   }
 
+  /**
+   * Completes the first of {@code queuedCommands} together, if the last claim shows that they have
+   * expired.
+   */
+  void completeExpiredCommands(Stream<GridEvent.CommandIssued> queuedCommands)
+      throws InterruptedException {
+    expiredCommands.completeCommands(queuedCommands, role.getLeaseId());
+  }
+
   /** Returns null if the command already has a result. */
   private @Nullable CommandResult obtainResult(GridEvent.CommandIssued issued, long arrivalNanos)
       throws InterruptedException {
@@ -89,6 +108,7 @@ final class CommandExecutor {
         CommandClaim.Receipt claim =
             group.callFencedUpdate(new CommandClaim(number, leaseId, issued.expiryMicros()));
         if (claim != null) {
+          expiredCommands.recordClaim(claim);
           return handleClaim(issued, claim, leaseId, claimNanos);
         }
         role.requestLeaseCheck(); // If this gateway has lost the lease unawares, the renewal fails.
@@ -100,6 +120,40 @@ final class CommandExecutor {
       }
       deadlineNanos = claimNanos + PROBE_DELAY_NANOS;
     }
+  }
+
+  /**
+   * Returns a time that is no later than the expiry. A claim is timestamped after its submission,
+   * so that time is early by up to the claim's round trip. If that exceeds what is left, a repeated
+   * claim, which is not granted, gives a better sample.
+   */
+  private long computeExpiry(
+      GridEvent.CommandIssued issued, CommandClaim.Receipt grant, long leaseId, long claimNanos)
+      throws InterruptedException {
+    long remainingNanos = computeRemainingNanos(issued, grant);
+    long latestNanos = BootClock.getNanos() + remainingNanos;
+    long expiryNanos = claimNanos + remainingNanos;
+    long delayNanos = BootClock.getNanos() - claimNanos;
+    while (delayNanos > Math.max(MIN_RESAMPLED_DELAY_NANOS, expiryNanos - BootClock.getNanos())
+        && BootClock.getNanos() < latestNanos) {
+      long sampleNanos = BootClock.getNanos();
+      CommandClaim.Receipt sample =
+          group.callFencedUpdate(
+              new CommandClaim(issued.commandNumber(), leaseId, issued.expiryMicros()));
+      if (sample == null || sample.status() != CommandClaim.Status.ALREADY_CLAIMED) {
+        break;
+      }
+      delayNanos = BootClock.getNanos() - sampleNanos;
+      latestNanos =
+          Math.min(latestNanos, BootClock.getNanos() + computeRemainingNanos(issued, sample));
+      expiryNanos = Math.max(expiryNanos, sampleNanos + computeRemainingNanos(issued, sample));
+    }
+    return Math.min(expiryNanos, latestNanos);
+  }
+
+  private static long computeRemainingNanos(
+      GridEvent.CommandIssued issued, CommandClaim.Receipt claim) {
+    return TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.timestampMicros());
   }
 
   private boolean hasResult(long number) throws InterruptedException {
@@ -126,10 +180,7 @@ final class CommandExecutor {
                 "an earlier attempt was interrupted, and the command is not repeated");
       }
       case GRANTED -> {
-        // The claim was timestamped after claimNanos, so this deadline can only be early.
-        long expiryNanos =
-            claimNanos
-                + TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.timestampMicros());
+        long expiryNanos = computeExpiry(issued, claim, leaseId, claimNanos);
         CommandExchange exchange = new CommandExchange(issued, expiryNanos, settings);
         OutstationConnection connection = role.getConnection();
         // Between two leases, another gateway may have reported this command and sent the next.

@@ -27,6 +27,9 @@ public final class Gateway implements AutoCloseable {
   private static final long MAX_RECONNECT_DELAY_MILLIS = 8_000;
   private static final long ACKNOWLEDGE_RETRY_MILLIS = 500;
 
+  /** While further events wait, one acknowledgement covers up to this many. */
+  private static final int MAX_UNACKNOWLEDGED_EVENTS = 32;
+
   /** The outstation may refuse connections until the replaced gateway has closed its own. */
   private static final long TAKEOVER_RECONNECT_DELAY_MILLIS = 500;
 
@@ -163,23 +166,34 @@ public final class Gateway implements AutoCloseable {
   private void processEvents() throws InterruptedException {
     CommandExecutor executor = new CommandExecutor(settings, group, role, log);
     long unacknowledgedSequence = 0;
+    int unacknowledgedCount = 0;
+    boolean reported = false;
     while (true) {
       // A full outbox yields no further event, so a postponed acknowledgement cannot wait for one.
       QueuedEvent next = events.poll(ACKNOWLEDGE_RETRY_MILLIS, TimeUnit.MILLISECONDS);
       if (stopping) {
         return;
       }
-      boolean reported = false;
       if (next != null) {
-        reported =
+        reported |=
             next.event() instanceof GridEvent.CommandIssued issued
                 && executor.executeCommand(issued, next.arrivalNanos());
         unacknowledgedSequence = next.outboxSequence();
+        executor.completeExpiredCommands(
+            events.stream()
+                .map(QueuedEvent::event)
+                .filter(GridEvent.CommandIssued.class::isInstance)
+                .map(GridEvent.CommandIssued.class::cast));
+        if (++unacknowledgedCount < MAX_UNACKNOWLEDGED_EVENTS && !events.isEmpty()) {
+          continue;
+        }
       }
       // A standby's acknowledgement could remove a probe before the active gateway has seen it.
       if (reported || (unacknowledgedSequence > 0 && role.getConnection() != null)) {
         group.acknowledgeOutbox(unacknowledgedSequence);
         unacknowledgedSequence = 0;
+        unacknowledgedCount = 0;
+        reported = false;
       }
     }
   }

@@ -36,7 +36,7 @@ final class OutstationConnection {
   private static final int MAX_LOGGED_MALFORMED = 16;
 
   /** How long a stop waits for commits and for the outstation to confirm their acknowledgement. */
-  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int TIMER_RESOLUTION_MILLIS = 10;
 

@@ -249,7 +249,8 @@ final class TelemetryPublisher {
 
   private CompletableFuture<Long> publishReport(ChangeReport report, Verdict replayVerdict) {
     PointUpdate update = report.update();
-    if (replayVerdict == Verdict.REPEAT) {
+    if (replayVerdict == Verdict.REPEAT
+        || (replayVerdict == Verdict.POSSIBLE_REPEAT && alarms.isUnchangedStatus(update))) {
       staleValues.recordReplay(update, BootClock.getNanos());
       return NO_COMMIT;
     }

@@ -26,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * group may still apply. Reports get their numbers at submission, so a final refusal leaves no gap.
  */
 final class UpdateQueue {
-  /** Takes about {@code TARGET_LATENCY_NANOS} at 64 kbit/s. */
-  private static final int MIN_WINDOW = 128;
+  /** Takes about 1 s at 64 kbit/s while the client still sends each request to all members. */
+  private static final int MIN_WINDOW = 16;
+
+  /** Takes about 1 s at 64 kbit/s. */
+  private static final int MAX_DRAINED_VALUES = 128;
 
   private static final int MAX_WINDOW = 8192;
   private static final long TARGET_LATENCY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -35,7 +38,7 @@ final class UpdateQueue {
   /** A few updates may pass within a traffic shaper's burst, which overstates the rate. */
   private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** The link may have slowed since the last measurement that supports the window. */
+  /** The link may have slowed since the window was last in use. */
   private static final long WINDOW_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Entry(
@@ -63,7 +66,10 @@ final class UpdateQueue {
   private long committedReportCount;
   private long submittedReportCount;
   private int window = MIN_WINDOW;
-  private long windowMeasuredAtNanos;
+  private long windowUsedAtNanos;
+
+  /** The lowest latency so far, which no smaller window reduces. */
+  private long baseLatencyNanos = TARGET_LATENCY_NANOS;
 
   /** Bounds the updates in flight after a refused report, whose successors are all sent again. */
   private int recoveryWindow = MAX_WINDOW;
@@ -110,7 +116,7 @@ final class UpdateQueue {
     if (isRecovering && inFlight.isEmpty() && nowNanos >= retryAtNanos) {
       requeueRetries();
     }
-    if (inFlight.size() < MIN_WINDOW && nowNanos - windowMeasuredAtNanos > WINDOW_LIFETIME_NANOS) {
+    if (nowNanos - windowUsedAtNanos > WINDOW_LIFETIME_NANOS) {
       window = MIN_WINDOW;
     }
     while (!isRecovering
@@ -123,13 +129,14 @@ final class UpdateQueue {
         submitEntry(entry, nowNanos);
       }
     }
+    if (inFlight.size() >= window / 2) {
+      windowUsedAtNanos = nowNanos;
+    }
   }
 
-  /**
-   * Limits the other updates to one window, since the next connection interrogates their points.
-   */
+  /** Limits the other updates to a few, since the next connection interrogates their points. */
   void limitToReports() {
-    remainingValueCount = MIN_WINDOW;
+    remainingValueCount = MAX_DRAINED_VALUES;
   }
 
   boolean hasUpdatesInFlight() {
@@ -220,13 +227,13 @@ final class UpdateQueue {
   /** A timely commit gives only a lower bound on the throughput, so it never shrinks the window. */
   private void resizeWindow(Submission submission, long nowNanos) {
     long latencyNanos = nowNanos - submission.submittedAtNanos();
+    baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+    long targetNanos = TARGET_LATENCY_NANOS + baseLatencyNanos;
     long capacity =
-        submission.inFlightCount()
-            * TARGET_LATENCY_NANOS
-            / Math.max(MIN_LATENCY_NANOS, latencyNanos);
-    if (capacity >= window || latencyNanos > TARGET_LATENCY_NANOS) {
+        submission.inFlightCount() * targetNanos / Math.max(MIN_LATENCY_NANOS, latencyNanos);
+    if (capacity >= window || latencyNanos > targetNanos) {
       window = (int) Math.min(MAX_WINDOW, Math.max(MIN_WINDOW, capacity));
-      windowMeasuredAtNanos = nowNanos;
+      windowUsedAtNanos = nowNanos;
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,49 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
     Thread.sleep(PROBE_TIMEOUT_MILLIS);
     active.uplink.isCut = false;
     assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayOfClaimIsSubtractedOnce(boolean expiresBeforeGrantArrives) throws Exception {
+    GatewayProcess active = startActiveGateway();
+    AtomicBoolean isFirst = new AtomicBoolean(true);
+    active.failingUpdates =
+        update -> {
+          if (update instanceof CommandClaim && isFirst.getAndSet(false)) {
+            active.uplink.isCut = true;
+            group.advanceTime(597_000_000);
+          }
+          return false;
+        };
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> group.getGroupStream().stream().anyMatch(CommandClaim.class::isInstance));
+    Thread.sleep(3_100);
+    group.advanceTime(expiresBeforeGrantArrives ? 3_000_000 : 0);
+    active.uplink.isCut = false;
+
+    assertThat(awaitStatus(number))
+        .isEqualTo(expiresBeforeGrantArrives ? Status.EXPIRED : Status.SUCCEEDED);
+  }
+
+  @Test
+  void backlogOfExpiredCommandsTakesFewRoundTrips() throws Exception {
+    Command setPoint =
+        new Command(3, PointId.ofNumber(7), Action.DIRECT_OPERATE, Command.Type.SET_POINT, 1);
+    for (int count = 0; count < 250; count++) {
+      issueCommand(setPoint.withLifetime(1_000));
+    }
+    group.applyUpdate(GatewayFixture.SUBSTATION, new CommandClaim(100));
+    group.advanceTime(1_000_000);
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    new GatewayProcess(outstation.getPort(), process -> process.uplink.delayMillis = 50);
+
+    // One at a time, their claims and results take 50 s.
+    assertWithinTimeout("the valid command has a result", () -> findResult(number) != null);
+    assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
+    for (int expired = 1; expired <= 250; expired++) {
+      assertThat(awaitStatus(expired)).isEqualTo(expired == 100 ? Status.UNKNOWN : Status.EXPIRED);
+    }
   }
 
   @Test

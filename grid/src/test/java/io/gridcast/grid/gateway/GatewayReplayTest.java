@@ -77,6 +77,27 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void dropsLateReplayThatEqualsInterrogatedStatus() throws Exception {
+    setPosition(1);
+    replayLateAfterKill();
+    assertThat(listAlarms()).containsExactly("500=1.0", "501=1.0");
+  }
+
+  @Test
+  void flagsLateReplayOfPointThatIsNotInterrogated() throws Exception {
+    replayLateAfterKill();
+    assertThat(listAlarms()).containsExactly("500=1.0", "501=1.0", "500=1.0?");
+  }
+
+  /** The frames are those of a second event after an acknowledged first one. */
+  @Test
+  @ExpectedFailure("takeover-replay-without-tag-raised-twice")
+  void dropsLateReplayOfPointThatIsNotInterrogated() throws Exception {
+    replayLateAfterKill();
+    assertThat(listAlarms()).containsExactly("500=1.0", "501=1.0");
+  }
+
+  @Test
   void raisesLaterReportWithUnchangedTimeTag() throws Exception {
     reportChangesWithOneTimeTag();
     reconnectGateway();
@@ -123,7 +144,7 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
     startActiveGateway().gateway.close();
     outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "01"));
-    IntStream.range(0, 30).forEach(index -> outstation.sendEvents(createAsdu(1, 3, 7, "01")));
+    IntStream.range(0, 13).forEach(index -> outstation.sendEvents(createAsdu(1, 3, 7, "01")));
     outstation.sendEvents(
         createAsdu(31, 3, 500, "00" + createTimeTag(0)),
         createAsdu(31, 3, 500, "01" + createTimeTag(60)));
@@ -232,6 +253,19 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     Thread.sleep(250);
     outstation.closeConnection();
     return process;
+  }
+
+  private void replayLateAfterKill() throws Exception {
+    outstation.buffersEvents = false;
+    GatewayProcess first = startActiveGateway();
+    outstation.discardInput();
+    outstation.sendEvents(PULSE[0]);
+    waitUntilPublished();
+    first.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 501, "01"), PULSE[0]);
+    waitUntilPublished();
   }
 
   private void reportChangesWithOneTimeTag() throws Exception {

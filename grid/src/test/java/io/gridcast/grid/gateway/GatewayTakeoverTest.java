@@ -47,6 +47,18 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void invalidationKeepsNewerWriteOfOtherPublisher() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 7, "01"), createAsdu(1, 3, 8, "01"));
+    waitUntilPublished();
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(7), 230));
+    outstation.close();
+    waitUntil(() -> isInvalidatedInStream(8));
+    process.gateway.close();
+    assertThat(hasGoodValue(7, 230)).isTrue();
+  }
+
+  @Test
   void stopReleasesLeaseWithSilentOutstation() throws Exception {
     GatewayProcess process = startActiveGateway();
     outstation.discardInput();

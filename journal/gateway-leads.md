@@ -1,0 +1,14 @@
+# Suspected gateway bugs that needed no change in the gateway
+
+An independent tester (a model) listed them from reading.
+
+**Acknowledgements and claims after a restore.** `ClientGroupPort` has no logic of its own for them. Claims
+and results name their command's expiry, and the client binds an acknowledgement to its listener's history.
+The port's listener ends at a change of history, which discards the queued commands. This was checked by
+reading, not on a restored cell.
+
+**Set points are rounded.** 16777217 is sent as the nearest 32-bit float, and 1e-50 as 0. So is 0.1, and a
+refusal would break ordinary values. The manual now says so.
+
+**Type 20 in a sequence advances the address by 1.** The standard's text was not available, and no source that
+advances it by 16 was found. It is unchanged.
