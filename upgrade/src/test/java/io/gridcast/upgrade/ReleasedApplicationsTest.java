@@ -8,11 +8,15 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.replica.budget.Probes;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.config.ImageDigest;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +108,25 @@ class ReleasedApplicationsTest {
     assertThat(applications.getConvertedImage().digest())
         .isEqualTo(bundleImage.store().buildImage(null));
     assertThat(notes).isEmpty();
+  }
+
+  @Test
+  void replicaHasEveryProbeThatAnApplicationOfTheSecondReleaseCanCall() throws Exception {
+    openCell(ReleaseFixture.V0_2_0, "permits");
+    List<URL> jars = new ArrayList<>();
+    for (Path jar : FileTrees.listDirectory(bundleImage.getDirectory())) {
+      jars.add(jar.toUri().toURL());
+    }
+
+    try (URLClassLoader release =
+        new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+      assertThat(listSignatures(Probes.class))
+          .containsAll(listSignatures(release.loadClass(Probes.class.getName())));
+    }
+  }
+
+  private static List<String> listSignatures(Class<?> type) {
+    return Stream.of(type.getMethods()).map(Method::toString).toList();
   }
 
   private ReleasedLog openCell(ReleaseFixture fixture, String name) throws Exception {
