@@ -3,11 +3,10 @@ package io.gridcast.wormhole.core;
 import static io.gridcast.wormhole.admin.AuditEvent.Type.REBUILD_STARTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.Progress;
-import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Outages of the cell, of a host or of its disk space start no more rebuilds than can finish. */
 class OutageTest {
   private static final long STATE_BYTES = 100 << 20;
+  private static final int MESSAGE_TYPE_OFFSET = 1 + 4 * Long.BYTES;
+  private static final int REPORTS_TYPE = 7;
 
   @Test
   void agesLeaveOutAnOutageThatNoReplicaSurvived() {
@@ -45,19 +46,21 @@ class OutageTest {
 
   @Test
   void startsNoRebuildBeforeAQuorumHasRestarted() {
-    // Without a snapshot, a host can request its launch only after the term's first commit.
-    SimulatedCell cell =
-        new SimulatedCell(
-                1, host -> CoreSettings.createDefault(host, List.of(0), Duration.ofSeconds(6)))
-            .startAllHosts();
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 6);
     cell.hosts.forEach(SimulatedHost::crash);
     cell.runFor(6000);
+    AtomicBoolean isReport = new AtomicBoolean();
+    cell.hosts.forEach(
+        host ->
+            host.onFrameSent = frame -> isReport.set(frame[MESSAGE_TYPE_OFFSET] == REPORTS_TYPE));
+    cell.linkFilter = (sender, receiver) -> !isReport.get();
     cell.hosts.forEach(SimulatedHost::start);
     cell.waitUntil(5000, () -> cell.findCoordinator().isPresent());
-    cell.runFor(100);
+    cell.runFor(250);
     assertThat(cell.getEvents(REBUILD_STARTED)).isEmpty();
 
-    cell.runFor(500);
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.runFor(1000);
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
   }
 

@@ -1,0 +1,24 @@
+# Leads on disks and outages
+
+These came from reading the code, or from the simulator. Each was tried, unless it says otherwise.
+
+| lead | result |
+| --- | --- |
+| A last write that is destroyed whole on enough hosts drops a commit. | Reproduced with 4 hosts, and fixed by the [stored position](bug-restore-recent-cell-log.md). |
+| A stop by SIGKILL writes no watermark. | True, and harmless with the stored position. |
+| Hours of full disks throttle a group, and its rejoining takes minutes. | Reproduced: after 5.5 minutes of futile starts, a throttled group was not back within 6 s. Such a group's replica now waits for space. `OutageTest.throttledGroupRejoinsWithinSecondsAfterFullDisks`. |
+| An erasure needs a `mkdir`, which a full disk refuses. | Reproduced and [fixed](bug-returning-host-fills-disk.md). An erasure that fails for another reason is still repeated only at the next boot or wipe. |
+| `data_missing` vanishes after a join timeout. | Reproduced. A joiner that timed out now counts as blocked for the first 15 s of its next attempt. `OutageTest.blockedJoinerStaysBlockedThroughItsTimeout`. |
+| `image_refused` shows only on its own host. | True, and unchanged. The others raise `overdue` with `lastStop=IMAGE_REFUSED`. |
+| The control network's unit fails if its interface comes late. | From reading. It now waits for the interface. It was not run under systemd. |
+| `start` does not check the socket buffer limit. | The default limit [suffices now](bug-dead-hosts-fill-control-socket.md). |
+| Seeds 16176 and 35379 fail the check of an epoch's time. | The checker was wrong; see below. |
+
+## Seeds 16176 and 35379
+
+Both reported an epoch that began behind the true time, by 3.478 s and by 300.2 s. In both, all machines were suspended
+between the first view's timestamp and its delivery, for 3.477 s and 300.1 s. No host that had applied the view knew the agreed time
+yet, so the checker compared the old timestamp with the present. The coordinator's clock was right: 0.5 ms ahead in one, and 4 ms
+behind its wall clock in the other.
+
+The checker now samples each coordinator's clock at its election, and uses that in this case. Its limits are unchanged.
