@@ -48,6 +48,19 @@ public final class ClientCore {
       Verifier verifier,
       RandomGenerator random,
       long nowNanos) {
+    this(
+        access, settings, network, signer, verifier, random, new RedialLimiter(nowNanos), nowNanos);
+  }
+
+  ClientCore(
+      GroupAccess access,
+      ClientSettings settings,
+      Network network,
+      Signer signer,
+      Verifier verifier,
+      RandomGenerator random,
+      RedialLimiter limiter,
+      long nowNanos) {
     Credential credential = access.credential();
     if (!credential.key().equals(signer.getKey())) {
       throw new IllegalArgumentException(
@@ -58,7 +71,8 @@ public final class ClientCore {
     lease = new Lease(access.descriptor(), verifier, random);
 
     LinkEstimate estimate = new LinkEstimate(settings.hedgeDelayNanos());
-    links = new ReplicaLinks(credential, network, lease, estimate, random, new LinkEvents());
+    links =
+        new ReplicaLinks(credential, network, lease, estimate, random, limiter, new LinkEvents());
     renewer = new LeaseRenewer(lease, links, estimate, random);
     pipeline =
         new RequestPipeline(

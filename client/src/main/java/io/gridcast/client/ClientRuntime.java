@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transport.EventLoop;
+import io.gridcast.wormhole.api.BootClock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,6 +37,7 @@ public final class ClientRuntime implements AutoCloseable {
   private final Executor listenerExecutor;
   private final Runnable executorShutdown;
   private final SecureRandom random;
+  private final RedialLimiter redialLimiter = new RedialLimiter(BootClock.getNanos());
 
   // Guarded by this.
   private final Set<CoreDriver> drivers = new LinkedHashSet<>();
@@ -139,6 +141,7 @@ public final class ClientRuntime implements AutoCloseable {
               access,
               settings,
               random,
+              redialLimiter,
               callbackExecutor,
               listenerExecutor);
       nextLoopIndex = (nextLoopIndex + 1) % loops.size();

@@ -53,6 +53,7 @@ final class CoreDriver {
       GroupAccess access,
       ClientSettings settings,
       SecureRandom random,
+      RedialLimiter limiter,
       Executor callbackExecutor,
       Executor listenerExecutor) {
     long nowNanos = BootClock.getNanos();
@@ -65,7 +66,14 @@ final class CoreDriver {
     try {
       core =
           new ClientCore(
-              access, settings, network, identity, new Ed25519Verifier(), random, nowNanos);
+              access,
+              settings,
+              network,
+              identity,
+              new Ed25519Verifier(),
+              random,
+              limiter,
+              nowNanos);
     } catch (IllegalArgumentException e) {
       network.close();
       throw e;

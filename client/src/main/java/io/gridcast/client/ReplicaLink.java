@@ -3,6 +3,9 @@ package io.gridcast.client;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +21,7 @@ final class ReplicaLink {
   private static final long MAX_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_PENALTY_DOUBLINGS = 3;
+  private static final long PACED_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** A link that lasted this long resets the backoff. */
   private static final long STABLE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -28,9 +32,15 @@ final class ReplicaLink {
   final int endpoint;
 
   private final RandomGenerator random;
+  private final RedialLimiter limiter;
   private @Nullable Link link;
   private @Nullable VerificationKey remoteKey;
   private long openedAtNanos;
+  private long dialedAtNanos;
+
+  /** Whether the previous dial failed slowly, so that the next needs the limiter's consent. */
+  private boolean isPaced;
+
   private long dialAtNanos = Long.MIN_VALUE;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private long answerDueNanos = Long.MAX_VALUE;
@@ -44,7 +54,8 @@ final class ReplicaLink {
 
   private int heldBytes;
 
-  ReplicaLink(int endpoint, RandomGenerator random) {
+  ReplicaLink(int endpoint, RandomGenerator random, RedialLimiter limiter) {
+    this.limiter = limiter;
     this.endpoint = endpoint;
     this.random = random;
   }
@@ -110,12 +121,35 @@ final class ReplicaLink {
     isTimeoutExtended = true;
   }
 
-  void onDial(Link dialed) {
-    link = dialed;
+  void dialIfDue(int slot, Network network, LinkListener listener, long nowNanos) {
+    if (nowNanos < dialAtNanos) {
+      return;
+    }
+    if (isPaced && !limiter.tryStartDial(nowNanos)) {
+      dialAtNanos = nowNanos + PACED_RETRY_NANOS + random.nextLong(PACED_RETRY_NANOS);
+      return;
+    }
+    link = network.connect(Member.getAddressIndex(slot, endpoint), listener);
+    dialedAtNanos = nowNanos;
     dialAtNanos = Long.MAX_VALUE;
   }
 
+  /** Call it before {@link #close} if the network has closed the link. */
+  void onClose(long nowNanos) {
+    if (remoteKey == null) {
+      finishDial(false, nowNanos);
+    }
+  }
+
+  private void finishDial(boolean isOpen, long nowNanos) {
+    if (isPaced) {
+      limiter.recordDial(isOpen, nowNanos - dialedAtNanos, nowNanos);
+    }
+    isPaced = !isOpen && nowNanos - dialedAtNanos >= RedialLimiter.QUICK_NANOS;
+  }
+
   void onOpen(VerificationKey key, long nowNanos) {
+    finishDial(true, nowNanos);
     remoteKey = key;
     openedAtNanos = nowNanos;
     digestThreshold = ClientFrame.DigestThreshold.NONE;
@@ -174,6 +208,7 @@ final class ReplicaLink {
   /** Forgets the slot's failures and dials at once, since a view has changed its occupant. */
   void resetBackoff(long nowNanos) {
     penaltyCount = 0;
+    isPaced = false;
     backoffNanos = MIN_BACKOFF_NANOS;
     maxSilenceNanos = MIN_SILENCE_NANOS;
     answerDueNanos = Long.MAX_VALUE;

@@ -85,6 +85,7 @@ final class ReplicaLinks implements LinkListener {
       Lease lease,
       LinkEstimate estimate,
       RandomGenerator random,
+      RedialLimiter limiter,
       Listener listener) {
     this.network = network;
     this.lease = lease;
@@ -93,8 +94,8 @@ final class ReplicaLinks implements LinkListener {
     this.listener = listener;
     this.isAwaited = listener::awaitsReply;
     this.helloFrame = new ClientFrame.Hello(credential).encode();
-    Arrays.setAll(links, slot -> new ReplicaLink(0, random));
-    standby = new StandbyLinks(random);
+    Arrays.setAll(links, slot -> new ReplicaLink(0, random, limiter));
+    standby = new StandbyLinks(random, limiter);
   }
 
   int getOpenMask() {
@@ -176,10 +177,7 @@ final class ReplicaLinks implements LinkListener {
       if (nowNanos >= getDropAtNanos(slot)) {
         dropLink(slot, 0, nowNanos);
       }
-      if (nowNanos >= links[slot].getDialAtNanos()) {
-        links[slot].onDial(
-            network.connect(Member.getAddressIndex(slot, links[slot].endpoint), this));
-      }
+      links[slot].dialIfDue(slot, network, this, nowNanos);
     }
     standby.dialDueLinks(network, this, nowNanos);
   }
@@ -276,9 +274,12 @@ final class ReplicaLinks implements LinkListener {
   public void onClose(Link link, long nowNanos) {
     int standbySlot = standby.findSlot(link);
     if (standbySlot >= 0) {
+      standby.getLink(standbySlot).onClose(nowNanos);
       standby.getLink(standbySlot).close(0, nowNanos);
     } else {
-      dropLink(findSlot(link), 0, nowNanos);
+      int slot = findSlot(link);
+      links[slot].onClose(nowNanos);
+      dropLink(slot, 0, nowNanos);
     }
   }
 

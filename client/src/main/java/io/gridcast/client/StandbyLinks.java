@@ -22,8 +22,8 @@ final class StandbyLinks {
   private boolean isSearching = true;
   private int requiredMask = (1 << Thresholds.SLOT_COUNT) - 1;
 
-  StandbyLinks(RandomGenerator random) {
-    Arrays.setAll(links, slot -> new ReplicaLink(1, random));
+  StandbyLinks(RandomGenerator random, RedialLimiter limiter) {
+    Arrays.setAll(links, slot -> new ReplicaLink(1, random, limiter));
   }
 
   ReplicaLink getLink(int slot) {
@@ -86,9 +86,8 @@ final class StandbyLinks {
 
   void dialDueLinks(Network network, LinkListener listener, long nowNanos) {
     for (int slot = 0; requiredMask != 0 && slot < links.length; slot++) {
-      if (Slots.contains(requiredMask, slot) && nowNanos >= links[slot].getDialAtNanos()) {
-        links[slot].onDial(
-            network.connect(Member.getAddressIndex(slot, links[slot].endpoint), listener));
+      if (Slots.contains(requiredMask, slot)) {
+        links[slot].dialIfDue(slot, network, listener, nowNanos);
       }
     }
   }

@@ -1,0 +1,48 @@
+package io.gridcast.client;
+
+import io.gridcast.wormhole.api.TokenBucket;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Paces the dials that follow a slow failure, for all clients that share a link. Handshakes that
+ * time out together on a thin link would otherwise be repeated together, and keep it full. A dial
+ * that ends quickly shows that the link has room, and earns further ones. It is thread-safe.
+ */
+final class RedialLimiter {
+  /** A dial that takes longer has waited in a queue, or for an unreachable host. */
+  static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A handshake and its lease take 3.5 KB, so this uses two thirds of 64 kbit/s. */
+  private static final double DIALS_PER_SECOND = 1.5;
+
+  private static final int BURST_DIALS = 7;
+  private static final int CREDITS_PER_QUICK_HANDSHAKE = 4;
+
+  /** Well within the handshake's timeout. A credit also lasts this long. */
+  private static final long TIMELY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final TokenBucket dials;
+  private long creditCount;
+  private long creditExpiryNanos = Long.MIN_VALUE;
+
+  RedialLimiter(long nowNanos) {
+    dials = new TokenBucket(DIALS_PER_SECOND, BURST_DIALS, nowNanos);
+  }
+
+  synchronized boolean tryStartDial(long nowNanos) {
+    if (creditCount > 0 && nowNanos < creditExpiryNanos) {
+      creditCount--;
+      return true;
+    }
+    return dials.tryTake(1, nowNanos);
+  }
+
+  /** Records the end of a dial that {@link #tryStartDial} allowed. */
+  synchronized void recordDial(boolean isOpen, long durationNanos, long nowNanos) {
+    if (durationNanos < (isOpen ? TIMELY_NANOS : QUICK_NANOS)) {
+      creditCount = nowNanos < creditExpiryNanos ? creditCount : 0;
+      creditCount += isOpen && durationNanos < QUICK_NANOS ? CREDITS_PER_QUICK_HANDSHAKE : 1;
+      creditExpiryNanos = nowNanos + TIMELY_NANOS;
+    }
+  }
+}
