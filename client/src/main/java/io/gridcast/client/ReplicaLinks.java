@@ -228,6 +228,9 @@ final class ReplicaLinks implements LinkListener {
         return;
       }
       exchangeLinks(standbySlot, nowNanos); // Only a member sends, so the view may be obsolete.
+      if (!links[standbySlot].isFor(link)) {
+        return; // The lease request has overflowed its queue, which dropped it.
+      }
     }
     int slot = findSlot(link);
     links[slot].onFrame();

@@ -63,6 +63,10 @@ final class CoreFixture implements Network {
   final MemoryLink[] clientLinks = new MemoryLink[Thresholds.SLOT_COUNT];
   final int[] dialCounts = new int[Thresholds.SLOT_COUNT];
   int verificationCount;
+
+  /** How long a dial to an unreachable address takes to fail. */
+  long dialTimeoutNanos;
+
   private int messageCount;
 
   CoreFixture() {
@@ -164,6 +168,8 @@ final class CoreFixture implements Network {
     if (isListening && replica.isReachable) {
       replicaEnd.scheduleEvent(target -> target.onOpen(replicaEnd, scheduler.nowNanos));
       clientEnd.scheduleEvent(target -> target.onOpen(clientEnd, scheduler.nowNanos));
+    } else if (dialTimeoutNanos > 0) {
+      scheduler.schedule(dialTimeoutNanos, replicaEnd::close);
     } else {
       replicaEnd.close();
     }

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
@@ -17,11 +18,15 @@ import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -172,6 +177,143 @@ class GroupClientTest {
   }
 
   @Test
+  void consumerFromNowAcknowledgesNoEarlierEvent() {
+    GroupClient client = runtime.connect(bundle, 0);
+    runInGroup(() -> group.emitEvents(3));
+    client.consumeOutbox(
+        StreamStart.NOW,
+        new EventRecorder() {
+          @Override
+          public void onStart(long nextSequence) {
+            runInGroup(() -> group.emitEvents(1));
+          }
+        });
+
+    assertThat(waitForAcknowledged()).containsExactly(4L);
+  }
+
+  @Test
+  void consumerFromCursorAcknowledgesWhatItsPredecessorHandled() {
+    GroupClient client = runtime.connect(bundle, 0);
+    runInGroup(() -> group.emitEvents(4));
+    StreamCursor start =
+        StreamCursor.create(bundle.getGroup(0), group.historyId, StreamId.OUTBOX, 3);
+    StreamCursor saved = start.advancePast(callGroup(() -> group.events.get(3)));
+    client.consumeOutbox(StreamStart.at(StreamCursor.parse(saved.toString())), event -> {});
+
+    assertThat(waitForAcknowledged()).containsExactly(3L, 4L);
+  }
+
+  @Test
+  void acknowledgementOvertakesBacklogOfUpdates() {
+    GroupClient client = runtime.connect(bundle, 0);
+    runInGroup(() -> group.emitEvents(1));
+    SendOptions options = new SendOptions(Duration.ofMinutes(1), Duration.ofMinutes(1), false);
+    int updateCount = 10_000;
+    client.consumeOutbox(
+        StreamStart.OLDEST,
+        event -> {
+          runInGroup(() -> group.commitNanos = () -> 100 * ScriptedGroup.MILLI);
+          for (int count = 0; count < updateCount; count++) {
+            CompletableFuture<Result> unused = client.update(new byte[4], options);
+          }
+        });
+
+    waitForAcknowledged();
+    List<Operation.Kind> kinds =
+        callGroup(() -> group.appliedOperations.stream().map(Operation::kind).toList());
+    assertThat(kinds.indexOf(Operation.Kind.ACKNOWLEDGE)).isLessThan(updateCount);
+  }
+
+  @Test
+  void completesFuturesAndCallsListenersBesideManyBlockedListeners() throws InterruptedException {
+    int listenerCount = 8;
+    Semaphore permits = new Semaphore(0);
+    CountDownLatch blocked = new CountDownLatch(listenerCount);
+    runInGroup(() -> group.emitEvents(1));
+    try {
+      GroupClient client = null;
+      for (int index = 0; index < listenerCount; index++) {
+        client = runtime.connect(bundle, 0);
+        client.subscribe(
+            StreamId.ROLE,
+            StreamStart.at(1),
+            event -> {
+              blocked.countDown();
+              permits.acquireUninterruptibly();
+            });
+        long remainingCount = listenerCount - index - 1;
+        long deadlineNanos = System.nanoTime() + 20 * ScriptedGroup.SECOND;
+        while (blocked.getCount() > remainingCount && System.nanoTime() < deadlineNanos) {
+          Thread.sleep(1);
+        }
+        assertThat(blocked.getCount()).as("listeners without a call").isEqualTo(remainingCount);
+      }
+      assertThat(client.update(new byte[4])).succeedsWithin(Duration.ofSeconds(20));
+    } finally {
+      permits.release(listenerCount);
+    }
+  }
+
+  @Test
+  void withholdsQueuedEventOnceAnEpochHasBegun() throws InterruptedException {
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore permits = new Semaphore(0);
+    BlockingQueue<String> calls = new LinkedBlockingQueue<>();
+    long expiryMicros = callGroup(group::getCellMicros) + 600_000_000;
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new EventListener() {
+          @Override
+          public void onStart(long nextSequence) {
+            calls.add("start");
+            permits.acquireUninterruptibly();
+          }
+
+          @Override
+          public void onEvent(Event event) {
+            calls.add("event");
+          }
+
+          @Override
+          public void onExpired(Event event) {
+            calls.add("expired");
+          }
+        });
+    assertThat(calls.take()).isEqualTo("start");
+    client.query(new byte[4]).join(); // The members have the subscription.
+    long issuedMicros =
+        callGroup(
+            () -> {
+              group.emitEvent(Event.Kind.APPLICATION, expiryMicros, new byte[1]);
+              return group.getCellMicros();
+            });
+    client.query(new byte[4]).join(); // The event is queued.
+    runInGroup(
+        () -> {
+          group.epochMicros = group.getCellMicros();
+          Arrays.stream(group.replicas).forEach(ScriptedReplica::disconnect);
+        });
+    while (!client.mayHaveExpired(issuedMicros, expiryMicros)) {
+      Thread.sleep(1);
+    }
+
+    permits.release();
+    assertThat(calls.take()).isEqualTo("expired");
+  }
+
+  @Test
+  void acknowledgesNoNumberOfEarlierHistoryWithoutListener() {
+    GroupClient client = runtime.connect(bundle, 0);
+    client.whenReady().join();
+    changeHistory(client);
+
+    assertThatThrownBy(() -> client.acknowledge(1).join())
+        .hasCauseInstanceOf(HistoryChangedException.class);
+  }
+
+  @Test
   void endsSubscriptionAtGapThatListenerDoesNotHandle() {
     runInGroup(
         () -> {
@@ -270,6 +412,30 @@ class GroupClientTest {
     for (int index = 0; index < 1000; index++) {
       assertThat(new Decoder(futures.get(index).join().value()).getInt())
           .isEqualTo(firstNumber + index);
+    }
+  }
+
+  /** Returns the sequence numbers that the first acknowledgement covers. */
+  private List<Long> waitForAcknowledged() {
+    while (true) {
+      Optional<Acknowledgement> first =
+          callGroup(
+              () ->
+                  group.appliedOperations.stream()
+                      .filter(operation -> operation.kind() == Operation.Kind.ACKNOWLEDGE)
+                      .map(
+                          operation ->
+                              Decoder.decode(operation.payload(), Acknowledgement::readFrom))
+                      .findFirst());
+      if (first.isPresent()) {
+        return callGroup(
+            () ->
+                group.events.stream()
+                    .filter(first.get()::coversEvent)
+                    .map(Event::sequence)
+                    .toList());
+      }
+      LockSupport.parkNanos(ScriptedGroup.MILLI);
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,20 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Publishes JSON Lines with many in flight, and writes one result for each line, in input order.
  */
 final class PublishStream {
-  /** With the minimum charge this allows 2,048 lines in flight, well within the client's limits. */
-  private static final int WINDOW_CHARACTERS = 2 << 20;
-
-  private static final int MIN_CHARGE = 1024;
 
   private record PendingLine(
-      long lineNumber, int charge, CompletableFuture<Supplier<ObjectNode>> result) {}
+      long lineNumber, int length, CompletableFuture<Supplier<ObjectNode>> result) {}
 
   private static final PendingLine END_OF_INPUT = new PendingLine(0, 0, new CompletableFuture<>());
 
   private final Connection connection;
   private final JsonOutput output;
   private final PrintWriter errors;
-  private final Semaphore window = new Semaphore(WINDOW_CHARACTERS);
+  private final PublishWindow window;
   private final BlockingQueue<PendingLine> pendingLines = new LinkedBlockingQueue<>();
 
   // Guarded by this.
@@ -43,6 +38,7 @@ final class PublishStream {
     this.connection = connection;
     this.output = new JsonOutput(output);
     this.errors = errors;
+    window = new PublishWindow(connection.getSendOptions().expiry());
   }
 
   /**
@@ -56,7 +52,7 @@ final class PublishStream {
     long failedCount = 0;
     for (PendingLine line = takeLine(); !line.equals(END_OF_INPUT); line = takeLine()) {
       failedCount += reportLine(line) ? 0 : 1;
-      window.release(line.charge());
+      window.releaseLine(line.length());
     }
     output.flushLines();
     synchronized (this) {
@@ -117,19 +113,30 @@ final class PublishStream {
         }
       }
       pendingLines.add(END_OF_INPUT);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       stopReading("cannot read standard input: " + e.getMessage());
     }
   }
 
   /** Returns false, without submitting, once the stream has stopped. */
   private boolean submitLine(
-      long lineNumber, int length, Supplier<CompletableFuture<Supplier<ObjectNode>>> submission) {
-    int charge = Math.max(length, MIN_CHARGE);
-    window.acquireUninterruptibly(charge);
+      long lineNumber, int length, Supplier<CompletableFuture<Supplier<ObjectNode>>> submission)
+      throws InterruptedException {
+    window.acquireLine(length);
+    long startNanos = System.nanoTime();
     synchronized (this) {
       if (stopCause == null) {
-        pendingLines.add(new PendingLine(lineNumber, charge, submission.get()));
+        pendingLines.add(
+            new PendingLine(
+                lineNumber,
+                length,
+                submission
+                    .get()
+                    .thenApply(
+                        result -> {
+                          window.recordLatency(length, System.nanoTime() - startNanos);
+                          return result;
+                        })));
         lastSubmittedLine = lineNumber;
       }
       return stopCause == null;

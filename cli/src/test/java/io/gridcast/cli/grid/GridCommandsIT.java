@@ -2,7 +2,9 @@ package io.gridcast.cli.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.api.ClientId;
+import io.gridcast.cli.GridcastCommand;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.config.Inventory;
@@ -12,19 +14,27 @@ import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
+import java.io.File;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.openmuc.j60870.ie.IeDoubleCommand;
 
 /** Runs the client commands against a local cell. Each test uses its own substation. */
@@ -225,6 +235,108 @@ class GridCommandsIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "20, --from 3 --count 1, 1 2",
+    "21, --from now --count 1, 1 2 3",
+    "22, --topic billing, 1 2 3"
+  })
+  void watchAcknowledgesOnlyWhatItPrints(int substation, String options, String pendingNumbers)
+      throws Exception {
+    String send = "command --expiry 600 1 on --substation " + substation;
+    for (int count = 0; count < 3; count++) {
+      runCommand(send);
+    }
+    Path cursor = directory.resolve(substation + ".cursor");
+    try (CommandRun watch =
+        startCommand(
+                "watch --acknowledge --substation " + substation + " " + options,
+                "--cursor",
+                cursor.toString())
+            .waitForNotice("following")) {
+      runCommand(send);
+      while (options.contains("--topic")
+          && !Files.readString(cursor).contains("\"next_sequence\":5")) {
+        Thread.sleep(10);
+      }
+      if (options.contains("--count")) {
+        watch.expectExitCode(0);
+      }
+    }
+    runCommand(send);
+    // The cursor remembers what was skipped.
+    runCommand(
+        "watch --acknowledge --count 1 --substation " + substation, "--cursor", cursor.toString());
+
+    String[] numbers = pendingNumbers.split(" ");
+    List<String> lines =
+        runCommand("watch --count " + numbers.length + " --substation " + substation).getLines();
+    for (int index = 0; index < numbers.length; index++) {
+      assertThat(lines.get(index)).contains("\"command\":" + numbers[index] + ",");
+    }
+  }
+
+  @Test
+  void watchRepeatsAndTruncatesNoLineAfterSigtermWithFullPipe() throws Exception {
+    Path cursor = directory.resolve("group.cursor");
+    String input = "{\"point\": 1, \"value\": 1}\n".repeat(2000);
+    CommandRun.runWithInput(input, () -> startCommand("publish --substation 23")).expectExitCode(0);
+    Process watch = createProcess("watch --from oldest --cursor " + cursor).start();
+    List<String> lines;
+    try {
+      for (int byteCount = 0; byteCount < 60_000; byteCount = watch.getInputStream().available()) {
+        Thread.sleep(10);
+      }
+      Thread.sleep(200); // The pipe fills.
+      assertThat(watch.toHandle().destroy()).isTrue();
+      watch.waitFor();
+      String output = new String(watch.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      assertThat(output).endsWith("}\n");
+      lines = output.lines().toList();
+    } finally {
+      watch.destroyForcibly();
+    }
+
+    long lastSequence =
+        new ObjectMapper().readTree(lines.get(lines.size() - 1)).get("sequence").asLong();
+    assertThat(runCommand("watch --count 1 --cursor " + cursor).getLines().get(0))
+        .startsWith("{\"sequence\":" + (lastSequence + 1) + ",");
+  }
+
+  @Test
+  void readFailsIfItsOutputCannotBeWritten() throws Exception {
+    runCommand("publish --substation 24 1 1");
+    Process read =
+        createProcess("read --substation 24 1").redirectOutput(new File("/dev/full")).start();
+    assertThat(read.waitFor()).isEqualTo(2);
+    assertThat(read.getErrorStream())
+        .asString(StandardCharsets.UTF_8)
+        .contains("cannot be written");
+  }
+
+  @Test
+  void readHistoryHasNoHoleAfterAlarmsDisplacedItsNextPage() throws Exception {
+    String alarms = "{\"point\": 1, \"value\": 1, \"alarm\": true}\n";
+    CommandRun.runWithInput(alarms.repeat(200), () -> startCommand("publish --substation 25"))
+        .expectExitCode(0);
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    try (ClientRuntime runtime = ClientRuntime.start(1, callbacks::add)) {
+      GridClient grid = connectClient(runtime, ClientId.ofConsole(0));
+      callbacks.take().run(); // The client is ready.
+      CompletableFuture<List<HistoryEntry>> history = grid.readHistory(25);
+      Runnable firstPage = callbacks.take();
+      CommandRun.runWithInput(alarms.repeat(1100), () -> startCommand("publish --substation 25"))
+          .expectExitCode(0);
+      firstPage.run();
+      while (!history.isDone()) {
+        callbacks.take().run();
+      }
+      assertThat(history.join())
+          .extracting(HistoryEntry::sequence)
+          .isEqualTo(LongStream.rangeClosed(277, 1300).boxed().toList());
+    }
+  }
+
   @Test
   void timesOutAndSaysSoWhenGroupIsNotRunning() throws Exception {
     Path idle = directory.resolve("idle");
@@ -238,6 +350,19 @@ class GridCommandsIT {
                   new CommandRun(command + " --substation 0 --timeout 0.3 --dir", idle.toString()));
       assertThat(run.expectExitCode(2).getErrors()).contains("timed out").hasLineCount(1);
     }
+  }
+
+  private static ProcessBuilder createProcess(String commandLine) {
+    List<String> words =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin/java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                GridcastCommand.class.getName()));
+    words.addAll(List.of(commandLine.split(" ")));
+    words.addAll(List.of("--timeout", "60", "--dir", directory.resolve("cell").toString()));
+    return new ProcessBuilder(words);
   }
 
   private static GridClient connectClient(ClientRuntime runtime, ClientId client)

@@ -42,6 +42,9 @@ class ValuesTest {
         "1e999",
         "1e-999",
         "9007199254740993",
+        "9007199254740993.0",
+        "9.007199254740993e15",
+        "12345678901234567890.0",
         "5 kV"
       })
   void refusesNumberAndQuotesIt(String input) {

@@ -57,6 +57,22 @@ class CommandsTest {
   }
 
   @Test
+  void refusesClaimAndResultOfAnotherCommandWithTheSameNumber() {
+    long expiryMicros = group.applyUpdate(CONSOLE, DIRECT).expiryMicros();
+    CommandClaim claim = new CommandClaim(1);
+    CommandResult result = new CommandResult(1, Status.SUCCEEDED, "");
+
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, claim.withExpiry(expiryMicros - 1)))
+        .hasMessageContaining("names another command");
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, result.withExpiry(expiryMicros - 1)))
+        .hasMessageContaining("names another command");
+    assertThat(group.applyUpdate(SUBSTATION, claim.withExpiry(expiryMicros)).status())
+        .isEqualTo(CommandClaim.Status.GRANTED);
+    assertThat(group.applyUpdate(SUBSTATION, result.withExpiry(expiryMicros)))
+        .isEqualTo(CommandResult.Receipt.DELIVERED);
+  }
+
+  @Test
   void groupStreamOmitsClaimsAndResultsWithoutEffect() {
     group.applyUpdate(CONSOLE, DIRECT);
     CommandResult first = new CommandResult(1, Status.FAILED, "");

@@ -29,12 +29,18 @@ final class ClientAccount {
   final List<ClientLink> links = new ArrayList<>();
   final TokenBucket frameBudget;
 
+  /**
+   * Pays for resent requests first, or they would displace the new ones of a client that is late.
+   */
+  final TokenBucket resendBudget;
+
   /** Covers what the client sends, and what it has sent again to it. */
   final TokenBucket byteBudget;
 
   ClientAccount(ClientId client, long nowNanos) {
     this.client = client;
     this.frameBudget = new TokenBucket(FRAMES_PER_SECOND, FRAME_BURST, nowNanos);
+    this.resendBudget = new TokenBucket(FRAMES_PER_SECOND, FRAME_BURST, nowNanos);
     this.byteBudget = new TokenBucket(BYTES_PER_SECOND, BYTE_BURST, nowNanos);
   }
 
@@ -46,6 +52,7 @@ final class ClientAccount {
   boolean isIdle(long nowNanos) {
     return links.isEmpty()
         && frameBudget.getWaitNanos(FRAME_BURST, nowNanos) == 0
+        && resendBudget.getWaitNanos(FRAME_BURST, nowNanos) == 0
         && byteBudget.getWaitNanos(BYTE_BURST, nowNanos) == 0;
   }
 

@@ -117,14 +117,18 @@ public final class Clients {
       closeLink(sender); // It must not spend the budget of the client's new key.
       return true;
     }
-    account.frameBudget.take(isRevoked ? REVOKED_FRAME_COST : 1, nowNanos);
+
     account.byteBudget.take(bytes.length, nowNanos);
+    boolean isResend = false;
     try {
-      dispatchFrame(sender, Decoder.decode(bytes, ClientFrame::readFrom), nowNanos);
+      isResend = dispatchFrame(sender, Decoder.decode(bytes, ClientFrame::readFrom), nowNanos);
     } catch (MalformedDataException e) {
       context.getCounters().increment(ReplicaCounter.REJECTED_MALFORMED);
       account.frameBudget.take(MALFORMED_FRAME_COST, nowNanos);
       closeLink(sender);
+    }
+    if (isRevoked || !isResend || !account.resendBudget.tryTake(1, nowNanos)) {
+      account.frameBudget.take(isRevoked ? REVOKED_FRAME_COST : 1, nowNanos);
     }
     if ((account.getWaitNanos(nowNanos) > 0 || !hasPoolRoom(account, nowNanos))
         && pausedAccounts.add(account)) {
@@ -208,11 +212,12 @@ public final class Clients {
     return ordering.hasRoom(account.client, account.links.size(), nowNanos);
   }
 
-  private void dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
+  /** Returns whether the frame is a request that is already pending or answered. */
+  private boolean dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
     if (frame instanceof ClientFrame.Submit submit) {
-      submitRequest(sender, submit.request(), false, nowNanos);
+      return submitRequest(sender, submit.request(), false, nowNanos);
     } else if (frame instanceof ClientFrame.CompactSubmit submit) {
-      submitRequest(
+      return submitRequest(
           sender,
           submit.expand(sender.credential, sender.getOpenSession()),
           submit.needsProposal(),
@@ -230,24 +235,29 @@ public final class Clients {
     } else if (frame instanceof ClientFrame.Unsubscribe request) {
       subscriptions.unsubscribe(sender, request.stream());
     }
+    return false;
   }
 
-  private void submitRequest(
+  private boolean submitRequest(
       ClientLink sender, SignedRequest signed, boolean needsProposal, long nowNanos) {
     Request request = signed.request();
     if (!request.credential().equals(sender.credential)) {
       context.getCounters().increment(ReplicaCounter.REJECTED_UNAUTHORIZED);
-      return;
+      return false;
     }
     if (!context.isMember() || !roster.synchronizeState(nowNanos)) {
-      return;
+      return false;
     }
     sender.session = request.session();
     if (!executor.getSessions().getSequenceStatus(request).canApply()) {
       sendStoredReply(sender, request, signed.getId(), false);
-    } else if (!ordering.addRequest(signed, needsProposal, nowNanos)) {
-      context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
+      return true;
     }
+    if (ordering.addRequest(signed, needsProposal, nowNanos)) {
+      return false;
+    }
+    context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
+    return true;
   }
 
   private void fetchReply(ClientLink sender, ClientFrame.FetchReply fetch) {

@@ -7,11 +7,18 @@ final class Allowance {
 
   private long paidNanos = NEVER;
   private long penaltyEndNanos = NEVER;
+  private long penaltyNanos;
 
   void charge(long costNanos, long nowNanos) {
     paidNanos = Math.max(paidNanos, nowNanos) + costNanos;
-    if (getReadyNanos() > nowNanos) {
-      penaltyEndNanos = getReadyNanos() + OrderingLimits.PENALTY_NANOS;
+    // Debt at the penalized price, or from the backlog that it causes, must not renew the penalty:
+    // a client within its ordinary limit would never recover.
+    if (getReadyNanos() > nowNanos && nowNanos >= getProbationEndNanos()) {
+      penaltyNanos =
+          isRemembered(nowNanos)
+              ? Math.min(2 * penaltyNanos, OrderingLimits.MAX_PENALTY_NANOS)
+              : OrderingLimits.PENALTY_NANOS;
+      penaltyEndNanos = getReadyNanos() + penaltyNanos;
     }
   }
 
@@ -29,6 +36,15 @@ final class Allowance {
   }
 
   boolean isIdle(long nowNanos) {
-    return paidNanos <= nowNanos && !isPenalized(nowNanos);
+    return paidNanos <= nowNanos && !isRemembered(nowNanos);
+  }
+
+  private long getProbationEndNanos() {
+    return penaltyEndNanos + OrderingLimits.PROBATION_NANOS;
+  }
+
+  /** Returns whether a debt now would continue the last offence. */
+  private boolean isRemembered(long nowNanos) {
+    return nowNanos < getProbationEndNanos() + OrderingLimits.PENALTY_NANOS;
   }
 }

@@ -62,6 +62,12 @@ public final class OrderingLimits {
   /** How long an exceeded allowance pays the penalized price under contention. */
   static final long PENALTY_NANOS = 5000 * MILLISECOND;
 
+  /** The penalty doubles up to this for a client that exceeds its allowance again. */
+  static final long MAX_PENALTY_NANOS = 8 * PENALTY_NANOS;
+
+  /** How long a client pays the ordinary price after a penalty, to clear its backlog. */
+  static final long PROBATION_NANOS = 4000 * MILLISECOND;
+
   /** The debt for a wrong signature, which limits a client to 2 wasted checks a second. */
   static final long SUSPENSION_NANOS = 500 * MILLISECOND;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation.Kind;
@@ -165,6 +166,54 @@ class StreamsTest {
     fixture.commitOperations(QUIET, Kind.ACKNOWLEDGE, 1, new Encoder(8).putLong(100).toBytes());
     assertThat(fixture.readStream(outbox)).extracting(Event::sequence).containsExactly(257L);
     assertThat(fixture.executor.getStreams().getExtent(outbox).firstSequence()).isEqualTo(257);
+  }
+
+  @Test
+  void acknowledgementRemovesOnlyTheEventsThatItNames() {
+    List<Event> events = sendEvents(5);
+
+    acknowledgeEvents(Acknowledgement.createExact(List.of(events.get(1), events.get(3))));
+    assertThat(readOutbox()).extracting(Event::sequence).containsExactly(1L, 3L, 5L);
+    acknowledgeEvents(new Acknowledgement(2, 4, events.get(3).timestampMicros(), List.of()));
+    assertThat(readOutbox()).extracting(Event::sequence).containsExactly(1L, 5L);
+  }
+
+  @Test
+  void acknowledgementOfAnotherHistoryRemovesNothing() {
+    List<Event> events = sendEvents(3);
+    Event last = events.get(2);
+    Event shifted =
+        new Event(
+            last.sequence(),
+            last.logIndex(),
+            last.timestampMicros(),
+            last.expiryMicros(),
+            last.kind(),
+            last.topic(),
+            last.sender(),
+            new byte[] {7});
+
+    // After a replay the event has the same time, and after a restore a later one.
+    acknowledgeEvents(Acknowledgement.createExact(List.of(events.get(0), shifted)));
+    acknowledgeEvents(new Acknowledgement(1, 3, last.timestampMicros() - 1, List.of()));
+
+    assertThat(readOutbox()).hasSize(3);
+  }
+
+  private List<Event> sendEvents(int count) {
+    for (int index = 0; index < count; index++) {
+      fixture.nowMicros += 1000;
+      assertThat(sendEvent(5_000_000)).isTrue();
+    }
+    return readOutbox();
+  }
+
+  private List<Event> readOutbox() {
+    return fixture.readStream(StreamKey.resolve(StreamId.OUTBOX, QUIET));
+  }
+
+  private void acknowledgeEvents(Acknowledgement acknowledgement) {
+    fixture.commitOperations(QUIET, Kind.ACKNOWLEDGE, 1, acknowledgement.encode());
   }
 
   private boolean sendEvent(long lifetimeMicros) {

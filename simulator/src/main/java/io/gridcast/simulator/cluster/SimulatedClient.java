@@ -297,6 +297,7 @@ public final class SimulatedClient {
 
     @Override
     public void onHistoryChange(StreamCursor cursor) {
+      environment.addCoverage("HISTORY_CHANGE", 1);
       checker.restartAt(cursor.nextSequence());
     }
 

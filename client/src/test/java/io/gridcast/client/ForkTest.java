@@ -1,0 +1,200 @@
+package io.gridcast.client;
+
+import static io.gridcast.client.ScriptedGroup.MILLI;
+import static io.gridcast.client.ScriptedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.api.Fork;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A client of a group whose log forks, at a cold start or a replay, under the same history id. */
+class ForkTest {
+  private final CoreFixture fixture = CoreFixture.createConnected();
+  private final ScriptedGroup group = fixture.group;
+  private final EventRecorder recorder =
+      new EventRecorder() {
+        @Override
+        public void onStart(StreamCursor start) {
+          cursor = start;
+          super.onStart(start);
+        }
+
+        @Override
+        public void onEvent(Event event) {
+          cursor = cursor.advancePast(event);
+          super.onEvent(event);
+        }
+      };
+  private StreamCursor cursor;
+
+  @Test
+  void powerFailuresInvalidateNoClientAndNoCursor() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor firstCursor = cursor;
+    int failureCount = 2 * Fork.MAX_COUNT;
+    for (int count = 0; count < failureCount; count++) {
+      forkLog(group.logIndex);
+      commitEvents(1);
+    }
+    CoreFixture.Call bound = fixture.submit(SendOptions.DEFAULT.withHistoryNumber(1));
+    fixture.runFor(SECOND);
+    assertThat(bound.result).isNotNull();
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, failureCount + 1));
+
+    assertThat(resumeAt(cursor)).containsExactly("start " + (failureCount + 2));
+    assertThat(resumeAt(firstCursor)).isEqualTo(EventRecorder.listCalls(2, failureCount + 1));
+  }
+
+  @Test
+  void runningSubscriberIsToldOfRestoreToShorterStream() {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = group.logIndex;
+    commitEvents(5);
+    recorder.calls.clear();
+
+    forkLog(backupIndex);
+    commitEvents(2);
+
+    assertThat(recorder.calls).containsExactly("history change 1", "event 1", "event 2");
+  }
+
+  @Test
+  void subscriberThatSawNothingAfterTheBackupContinues() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    long backupIndex = group.logIndex;
+    group.logIndex += 10;
+
+    forkLog(backupIndex);
+    commitEvents(1);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 2));
+  }
+
+  @Test
+  void runningClientOpensNewSessionAfterRestore() {
+    long backupIndex = group.logIndex;
+    CoreFixture.Call first = fixture.submit();
+    fixture.runFor(100 * MILLI);
+
+    forkLog(backupIndex);
+    CoreFixture.Call next = fixture.submit(SendOptions.DEFAULT.withExpiry(Duration.ofHours(1)));
+    CoreFixture.Call bound = fixture.submit(SendOptions.DEFAULT.withBasis(first.result.position()));
+    fixture.runFor(SECOND);
+
+    assertThat(next.result).isNotNull();
+    assertThat(next.result.position().historyNumber()).isEqualTo(2);
+    assertThat(bound.failure).isInstanceOf(HistoryChangedException.class);
+  }
+
+  @Test
+  void refusesCursorOfWithdrawnEventWhoseSuccessorIsNotRetained() {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = group.logIndex;
+    commitEvents(3);
+    StreamCursor saved = cursor;
+    fixture.core.unsubscribe(StreamId.ROLE);
+
+    forkLog(backupIndex);
+    commitEvents(5);
+    group.firstSequence = 4;
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void replayInvalidatesOnlyCursorsThatWereSavedBeforeIt() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor checkpointCursor = cursor;
+    long checkpointIndex = group.logIndex;
+    commitEvents(2);
+    StreamCursor saved = cursor;
+    List<Event> replayed = List.copyOf(group.events.subList(1, 3)); // They keep their times.
+    fixture.core.unsubscribe(StreamId.ROLE);
+
+    forkLog(checkpointIndex);
+    group.events.addAll(replayed);
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+    assertThat(resumeAt(checkpointCursor)).isEqualTo(EventRecorder.listCalls(2, 3));
+    assertThat(resumeAt(cursor)).containsExactly("start 4");
+  }
+
+  @Test
+  void branchThatIsNoAncestorIsWithdrawnWhateverItsTimes() {
+    List<Fork> forks = List.of(new Fork(10, 1000), new Fork(50, 2000));
+    assertThat(new BranchPosition(1500, 20, 3000).isWithdrawn(forks)).isTrue();
+    assertThat(new BranchPosition(1000, 20, 1500).isWithdrawn(forks)).isFalse();
+  }
+
+  @Test
+  void resumesFromCursorTextOfEarlierRelease() {
+    commitEvents(3);
+    forkLog(group.logIndex);
+    String text =
+        "v1/%s/%s/0/console-0/ROLE/3/%d"
+            .formatted(
+                fixture.access.getDeploymentId(),
+                group.historyId,
+                group.events.get(1).timestampMicros());
+
+    assertThat(resumeAt(StreamCursor.parse(text))).isEqualTo(EventRecorder.listCalls(3, 3));
+  }
+
+  @Test
+  void messageExpiresWithTheEpochOfItsBasis() {
+    CoreFixture.Call read = fixture.submit();
+    fixture.runFor(100 * MILLI);
+    group.epochMicros = group.getCellMicros();
+    group.forkLog(group.logIndex);
+    fixture.runFor(MILLI);
+
+    CoreFixture.Call queued = fixture.submit(SendOptions.DEFAULT.withBasis(read.result.position()));
+    fixture.runFor(2 * SECOND);
+
+    assertThat(queued.failure).isInstanceOf(ExpiredException.class);
+  }
+
+  /** A hypervisor hides the pause from the client's monotonic clock. */
+  @Test
+  @ExpectedFailure("frozen-client-delivers-expired")
+  void frozenClientWithholdsEventThatExpiredMeanwhile() {
+    subscribe(StreamStart.OLDEST);
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 1_000_000, new byte[1]);
+    group.cellOffsetMicros += 60_000_000;
+    fixture.runFor(100 * MILLI);
+
+    assertThat(recorder.calls).containsExactly("start 1", "expired 1");
+  }
+
+  private void subscribe(StreamStart start) {
+    fixture.core.subscribe(StreamId.ROLE, start, recorder, recorder::recordFailure);
+    fixture.runFor(100 * MILLI);
+  }
+
+  /** Returns the calls of a new subscription from the text of {@code saved}. */
+  private List<String> resumeAt(StreamCursor saved) {
+    fixture.core.unsubscribe(StreamId.ROLE);
+    recorder.calls.clear();
+    subscribe(StreamStart.at(StreamCursor.parse(saved.toString())));
+    return List.copyOf(recorder.calls);
+  }
+
+  private void commitEvents(int count) {
+    group.logIndex++;
+    group.emitEvents(count);
+    fixture.runFor(100 * MILLI);
+  }
+
+  private void forkLog(long lastIndex) {
+    group.forkLog(lastIndex);
+    fixture.runFor(3 * SECOND);
+  }
+}

@@ -1,0 +1,76 @@
+package io.gridcast.client;
+
+import static io.gridcast.client.ScriptedGroup.MILLI;
+import static io.gridcast.client.ScriptedGroup.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.StreamId;
+import java.time.Duration;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+/** What a client repeats when its link is congested. */
+class RetryLoadTest {
+  private final CoreFixture fixture = new CoreFixture();
+  private final ScriptedGroup group = fixture.group;
+
+  @Test
+  void pacesDialsThatTimeOutAndConnectsSoonAfterwards() {
+    fixture.dialTimeoutNanos = SECOND;
+    Arrays.stream(group.replicas).forEach(replica -> replica.isReachable = false);
+    fixture.runFor(60 * SECOND);
+    // 14 first dials, a burst of 7, and 1.5 a second.
+    assertThat(Arrays.stream(fixture.dialCounts).sum()).isBetween(100, 14 + 7 + 90);
+
+    fixture.dialTimeoutNanos = 0;
+    Arrays.stream(group.replicas).forEach(replica -> replica.isReachable = true);
+    fixture.runFor(3 * SECOND);
+    assertThat(fixture.getStatus().connectedMemberCount()).isEqualTo(7);
+  }
+
+  @Test
+  void fetchesNoEventAgainWhenLeaseReturnsOverTheSameLinks() {
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.ROLE, StreamStart.OLDEST, recorder, recorder::recordFailure);
+    group.emitEvents(1);
+    fixture.runFor(SECOND);
+    group.isSigning = false;
+    while (fixture.getStatus().leased()) {
+      // Other frames show that the links are alive, as a large copy does.
+      Arrays.stream(group.replicas)
+          .forEach(replica -> replica.injectFrame(new ReplicaFrame.ViewNotice(0)));
+      fixture.runFor(100 * MILLI);
+    }
+    group.emitEvents(1);
+    Arrays.stream(group.replicas).forEach(replica -> replica.receivedFrames.clear());
+
+    group.isSigning = true;
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 2));
+    assertThat(Arrays.stream(group.replicas).flatMap(replica -> replica.receivedFrames.stream()))
+        .noneMatch(
+            frame ->
+                frame instanceof ClientFrame.Subscribe request
+                    && request.restart()
+                    && request.nextSequence() <= 2);
+  }
+
+  @Test
+  void firstMessageOutlivesDelayOfFirstLease() {
+    Arrays.stream(group.replicas).forEach(replica -> replica.sendDelayNanos = 3 * SECOND);
+    fixture.runFor(2900 * MILLI);
+    Arrays.stream(group.replicas).forEach(replica -> replica.sendDelayNanos = 0);
+    while (!fixture.getStatus().isReady()) {
+      fixture.runFor(MILLI);
+    }
+
+    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(2)));
+    fixture.runFor(200 * MILLI);
+
+    assertThat(call.failure).isNull();
+    assertThat(call.result).isNotNull();
+  }
+}
