@@ -173,6 +173,7 @@ class DivergenceScenarioTest {
                     .startsWith(expectedValues)
                     .endsWith(3, 4));
     assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
+scenario.waitUntil("the clients' notice", () -> scenario.getCoverage("HISTORY_CHANGE") > 0);
     assertThat(Alarms.listAlarms(scenario.getStatus())).isEmpty();
     assertThat(getGroupStatus(1).view()).isEqualTo(otherView);
     assertThat(getGroupStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));

@@ -36,7 +36,7 @@ class PowerFailureScenarioTest {
       scenario.waitForConvergence();
     }
 
-    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100);
+    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100); assertThat(scenario.getCoverage("HISTORY_CHANGE")).isZero();
   }
 
   @Test
