@@ -1,6 +1,7 @@
 package io.gridcast.cli;
 
 import io.gridcast.cli.grid.ControlCommand;
+import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
@@ -21,7 +22,9 @@ import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.cli.operations.UpgradeCommand;
 import io.gridcast.deployment.ToolCommand;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -69,6 +72,11 @@ public final class GridcastCommand {
     CommandLine commandLine = new CommandLine(new GridcastCommand());
     (selected.isEmpty() ? subcommands : selected).forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(double.class, new DecimalConverter())
+        .registerConverter(Double.class, new DecimalConverter())
+        // Before JDK 18, the default character set replaces non-ASCII text without a UTF-8 locale.
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setParameterExceptionHandler((error, unused) -> reportError(error.getCommandLine(), error))

@@ -79,7 +79,8 @@ public final class ClientCore {
             credential, signer, lease, links, estimate, completions, random, nowNanos);
 
     subscriptions =
-        new Subscriptions(access, links, estimate, lease, completions, this::addInternalMessage);
+        new Subscriptions(
+            access, links, estimate, lease, completions, this::addInternalMessage, nowNanos);
     statusSupplier = () -> getStatus(polledAtNanos);
     polledAtNanos = nowNanos;
   }

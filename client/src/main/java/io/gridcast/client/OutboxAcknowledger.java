@@ -18,6 +18,7 @@ final class OutboxAcknowledger {
   private final ClientCore core;
   private final SendOptions options;
   private final List<Event> unsentEvents = new ArrayList<>();
+  private long firstUnsentAtNanos;
   private int inFlightCount;
   private boolean isDeferred;
 
@@ -29,11 +30,14 @@ final class OutboxAcknowledger {
   /** Acknowledges what the process that saved {@code cursor} may have handled last. */
   void acknowledgeEarlier(StreamCursor cursor) {
     if (cursor.firstSequence() < cursor.nextSequence()) {
-      submitOperation(Operations.createAcknowledge(cursor), true);
+      submitOperation(Operations.createAcknowledge(cursor), true, BootClock.getNanos());
     }
   }
 
   void acknowledge(Event event) {
+    if (unsentEvents.isEmpty()) {
+      firstUnsentAtNanos = BootClock.getNanos();
+    }
     unsentEvents.add(event);
     sendIfDue();
   }
@@ -45,11 +49,11 @@ final class OutboxAcknowledger {
           unsentEvents.subList(0, Math.min(unsentEvents.size(), Acknowledgement.MAX_EVENTS));
       Operation operation = Operations.createAcknowledge(Acknowledgement.createExact(events));
       events.clear();
-      submitOperation(operation, !isBusy);
+      submitOperation(operation, !isBusy, firstUnsentAtNanos); // Its deferral counts from the call.
     }
   }
 
-  private void submitOperation(Operation operation, boolean isDeferrable) {
+  private void submitOperation(Operation operation, boolean isDeferrable, long submittedAtNanos) {
     ResultListener listener =
         new ResultListener() {
           @Override
@@ -62,13 +66,14 @@ final class OutboxAcknowledger {
           public void onFailure(GridcastException failure) {
             inFlightCount--;
             if (failure instanceof ExpiredException || failure instanceof OutcomeUnknownException) {
-              submitOperation(operation, false); // An acknowledgement is idempotent.
+              submitOperation(
+                  operation, false, BootClock.getNanos()); // An acknowledgement is idempotent.
             } else {
               sendIfDue();
             }
           }
         };
-    PendingMessage message = new PendingMessage(operation, options, BootClock.getNanos(), listener);
+    PendingMessage message = new PendingMessage(operation, options, submittedAtNanos, listener);
     message.isDeferrable = isDeferrable;
     message.isUnordered = true; // Behind a backlog of updates it would let the outbox fill.
     inFlightCount++;

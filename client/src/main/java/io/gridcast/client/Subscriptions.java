@@ -114,7 +114,9 @@ final class Subscriptions {
       LinkEstimate estimate,
       Lease lease,
       Completions completions,
-      Consumer<PendingMessage> submitter) {
+      Consumer<PendingMessage> submitter,
+      long nowNanos) {
+    this.polledAtNanos = nowNanos;
     this.access = access;
     this.links = links;
     this.estimate = estimate;
@@ -131,13 +133,29 @@ final class Subscriptions {
     if (entries[stream.ordinal()] != null) {
       throw new IllegalStateException("stream=" + stream + " already has a subscription");
     }
-    entries[stream.ordinal()] = new Entry(stream, start, listener, failureListener);
+    Entry entry = new Entry(stream, start, listener, failureListener);
+    entries[stream.ordinal()] = entry;
+    if (!start.isFirstSequence()) {
+      submitLocate(entry, false); // At once, so that it precedes the caller's later messages.
+    }
+  }
+
+  /**
+   * The read is ordered, so neither a hostile nor a lagging member can understate the stream's end.
+   */
+  private void submitLocate(Entry entry, boolean isRepeated) {
+    entry.needsLocate = false;
+    PendingMessage message =
+        new PendingMessage(
+            Operations.createLocate(entry.stream), SendOptions.DEFAULT, polledAtNanos, entry);
+    message.isUnordered = isRepeated; // The queued messages may be later than the subscription.
+    submitter.accept(message);
   }
 
   /** Discards every position and copy of the previous history. */
   void beginHistory() {
     for (Entry entry : entries) {
-      if (entry != null) {
+      if (entry != null && lease.getHistoryCount() > 1) {
         replaceEntry(entry);
       }
     }
@@ -238,15 +256,12 @@ final class Subscriptions {
   }
 
   private long pollEntry(Entry entry, long nowNanos) {
-    if (entry.needsLocate && lease.findHistoryId() != null) {
+    if (entry.needsLocate && (lease.findHistoryId() != null || !entry.start.isFirstSequence())) {
       entry.needsLocate = false;
       if (entry.start.isFirstSequence()) {
         entry.startFollower(1, 1, 0, StreamCursor.NO_TIMESTAMP);
       } else {
-        // Ordered, so neither a hostile nor a lagging member can understate the stream's end.
-        submitter.accept(
-            new PendingMessage(
-                Operations.createLocate(entry.stream), SendOptions.DEFAULT, nowNanos, entry));
+        submitLocate(entry, true);
       }
     }
     if (entry.follower == null) {

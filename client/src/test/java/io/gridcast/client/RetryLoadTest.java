@@ -5,13 +5,16 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import java.time.Duration;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a client repeats when its link is congested. */
+/** What a client sends first, and what it repeats, while it connects or its link is congested. */
 class RetryLoadTest {
   private final CoreFixture fixture = new CoreFixture();
   private final ScriptedGroup group = fixture.group;
@@ -56,6 +59,26 @@ class RetryLoadTest {
                 frame instanceof ClientFrame.Subscribe request
                     && request.restart()
                     && request.nextSequence() <= 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void locatesStartBeforeTheCallersLaterMessage(boolean isConnected) {
+    if (isConnected) {
+      fixture.runFor(SECOND);
+    }
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.GROUP, StreamStart.NOW, recorder, recorder::recordFailure);
+    fixture.submit();
+    fixture.runFor(SECOND);
+
+    assertThat(
+            fixture.getReplica(0).receivedFrames.stream()
+                .filter(ClientFrame.Submit.class::isInstance)
+                .flatMap(
+                    frame -> ((ClientFrame.Submit) frame).request().request().operations().stream())
+                .map(Operation::kind))
+        .containsExactly(Operation.Kind.LOCATE_STREAM, Operation.Kind.UPDATE);
   }
 
   @Test

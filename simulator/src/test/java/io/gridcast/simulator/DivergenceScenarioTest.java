@@ -2,6 +2,7 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
@@ -11,6 +12,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedImages;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
@@ -127,6 +129,22 @@ class DivergenceScenarioTest {
   }
 
   /** Restarts group 0 outside the simulator's checks of agreement, and applies the update 1. */
+  @Test
+  void replayIsAChangeOfHistoryForTheGroupsRunningClient() {
+    installFault(replica -> replica.getSlot() % 3);
+    SimulatedClient subscriber =
+        new SimulatedClient(scenario.environment, scenario.group, ClientId.ofSubstation(1000));
+    scenario.waitUntil("the lease", () -> subscriber.getStatus().isReady());
+    sendUpdate(TRIGGER);
+    sendUpdate(2);
+    waitForAlarm(AlarmType.DIVERGED);
+
+    replayAndExpect(1, TRIGGER, 2);
+
+    scenario.waitUntil("the notice", () -> scenario.getCoverage("HISTORY_CHANGE") > 0);
+    assertThat(scenario.getCoverage("HISTORY_CHANGE")).as("group 1 has none").isOne();
+  }
+
   private void installFault(ToIntFunction<SimulatedReplica> fault) {
     scenario.workload.getClients(0).forEach(checked -> checked.getProcess().kill());
     scenario.group.setWrapperFactory(
@@ -173,7 +191,7 @@ class DivergenceScenarioTest {
                     .startsWith(expectedValues)
                     .endsWith(3, 4));
     assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(stopped.lastIndex());
-scenario.waitUntil("the clients' notice", () -> scenario.getCoverage("HISTORY_CHANGE") > 0);
+
     assertThat(Alarms.listAlarms(scenario.getStatus())).isEmpty();
     assertThat(getGroupStatus(1).view()).isEqualTo(otherView);
     assertThat(getGroupStatus(1).applications()).containsExactly(SimulatedImages.getVersion(0));

@@ -36,7 +36,8 @@ class PowerFailureScenarioTest {
       scenario.waitForConvergence();
     }
 
-    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100); assertThat(scenario.getCoverage("HISTORY_CHANGE")).isZero();
+    assertThat(scenario.getCoverage("SHARED_FLUSH")).isGreaterThan(100);
+    assertThat(scenario.getCoverage("HISTORY_CHANGE")).isZero();
   }
 
   @Test

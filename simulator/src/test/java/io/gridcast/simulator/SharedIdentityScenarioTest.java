@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** As many processes as may share one identity, beside other clients' small requests. */
 class SharedIdentityScenarioTest {
-  private static final int CALLS_PER_SECOND = Integer.getInteger("r", 280);
+  private static final int CALLS_PER_SECOND = 320;
 
   private record Client(SimulatedProcess process, ClientCore core) {}
 
@@ -41,7 +41,7 @@ class SharedIdentityScenarioTest {
   void latencyRecoversFromBurstWhileRateIsWithinLimit() {
     startClients();
     sendMessages(CALLS_PER_SECOND / 4, 1);
-    sendMessages(Integer.getInteger("b", 10) * CALLS_PER_SECOND, 1);
+    sendMessages(10 * CALLS_PER_SECOND, 1);
     sendMessages(CALLS_PER_SECOND, 13); // A penalty and its probation.
     maxLatencyNanos = 0;
     sendMessages(CALLS_PER_SECOND, 3);

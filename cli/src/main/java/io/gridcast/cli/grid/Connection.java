@@ -5,6 +5,7 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.GroupClient;
+import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** A command's connection to one group. */
 final class Connection implements AutoCloseable {
@@ -61,6 +63,11 @@ final class Connection implements AutoCloseable {
     } catch (CompletionException e) {
       throw new IOException(describeFailure(Objects.requireNonNullElse(e.getCause(), e)), e);
     }
+  }
+
+  /** Returns whether a call that is idempotent can succeed when it is repeated. */
+  static boolean isTransient(@Nullable Throwable failure) {
+    return failure instanceof ExpiredException || failure instanceof OutcomeUnknownException;
   }
 
   String describeFailure(Throwable failure) {

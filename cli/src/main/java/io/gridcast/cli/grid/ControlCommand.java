@@ -7,9 +7,11 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -127,7 +129,7 @@ public final class ControlCommand extends GridSubcommand {
     if (!waitForResult && !selectBeforeOperate) {
       return true;
     }
-    CommandResult result = pollResult(connection, command.substation(), receipt);
+    CommandResult result = pollResult(connection, command, receipt);
     if (result.status() == CommandResult.Status.SUCCEEDED) {
       getOutput().println(label + " succeeded");
       return true;
@@ -140,15 +142,41 @@ public final class ControlCommand extends GridSubcommand {
     return false;
   }
 
+  /** Returns null if the query has timed out or expired. */
+  private static @Nullable Committed<Optional<CommandState>> pollCommand(
+      Connection connection, GridQuery.ReadCommand query) throws IOException {
+    try {
+      return connection.awaitResult(connection.getGridClient().submitQuery(query));
+    } catch (IOException e) {
+      if (e.getCause() instanceof CompletionException completion
+          && Connection.isTransient(completion.getCause())) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
   /** Polls instead of consuming the outbox, which another process of this console may own. */
   private static CommandResult pollResult(
-      Connection connection, int substation, Command.Receipt receipt)
+      Connection connection, Command command, Command.Receipt receipt)
       throws IOException, InterruptedException {
+    int substation = command.substation();
     GridQuery.ReadCommand query = new GridQuery.ReadCommand(substation, receipt.commandNumber());
     long timeoutMicros = connection.getSendOptions().timeout().toMillis() * 1000;
+    long deadlineNanos =
+        BootClock.getNanos() + (command.lifetimeMillis() * 1000L + timeoutMicros) * 1000;
     while (true) {
-      Committed<Optional<CommandState>> read =
-          connection.awaitResult(connection.getGridClient().submitQuery(query));
+      Committed<Optional<CommandState>> read = pollCommand(connection, query);
+      if (read == null) {
+        // The command is committed, so a failed poll says nothing about it.
+        if (BootClock.getNanos() < deadlineNanos) {
+          continue;
+        }
+        return new CommandResult(
+            receipt.commandNumber(),
+            CommandResult.Status.UNKNOWN,
+            "timed out: it has expired and may have been carried out, but the group does not answer");
+      }
       if (read.value().filter(receipt::matchesCommand).isEmpty()) {
         throw new IOException(
             "outcome unknown: the group no longer has command "

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -20,7 +20,7 @@ public final class StandardOutput extends PrintWriter {
   }
 
   StandardOutput(FileChannel channel) {
-    super(Channels.newOutputStream(channel), true, Charset.defaultCharset());
+    super(Channels.newOutputStream(channel), true, StandardCharsets.UTF_8);
     this.channel = channel;
   }
 

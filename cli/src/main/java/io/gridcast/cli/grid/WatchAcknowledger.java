@@ -1,8 +1,6 @@
 package io.gridcast.cli.grid;
 
-import io.gridcast.client.ExpiredException;
 import io.gridcast.client.GroupClient;
-import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.Result;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.protocol.Acknowledgement;
@@ -56,9 +54,7 @@ final class WatchAcknowledger {
     return call.get()
         .exceptionallyCompose(
             failure -> {
-              if (!isFinishing
-                  && (failure instanceof ExpiredException
-                      || failure instanceof OutcomeUnknownException)) {
+              if (!isFinishing && Connection.isTransient(failure)) {
                 return callUntilAnswered(call);
               }
               failureAction.run();

@@ -338,6 +338,47 @@ class GridCommandsIT {
   }
 
   @Test
+  void sendCommandCopiesAttachmentsAndKeepsOrderWhateverTheOrderOfCallbacks() throws Exception {
+    BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
+    try (ClientRuntime runtime = ClientRuntime.start(1, callbacks::add)) {
+      GridClient grid = connectClient(runtime, ClientId.ofConsole(0));
+      callbacks.take().run(); // The client is ready.
+      Command command =
+          new Command(
+                  26, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
+              .withLifetime(600_000);
+      byte[] buffer = {1};
+      CompletableFuture<Command.Receipt> first = grid.sendCommand(command.withAttachment(buffer));
+      buffer[0] = 2;
+      CompletableFuture<Command.Receipt> second = grid.sendCommand(command.withAttachment(buffer));
+      Runnable firstRead = callbacks.take();
+      callbacks.take().run();
+      firstRead.run();
+      while (!first.isDone() || !second.isDone()) {
+        callbacks.take().run();
+      }
+    }
+    assertThat(runCommand("watch --substation 26 --count 2").getLines())
+        .satisfiesExactly(
+            line -> assertThat(line).contains("AQ=="), line -> assertThat(line).contains("Ag=="));
+  }
+
+  @Test
+  void printsNamesInUtf8WhateverTheDefaultCharset() throws Exception {
+    runCommand("publish --substation 27 Süd 1");
+    ProcessBuilder read = createProcess("read --substation 27");
+    read.command().addAll(1, List.of("-Dfile.encoding=US-ASCII"));
+    assertThat(read.start().getInputStream()).asString(StandardCharsets.UTF_8).startsWith("Süd\t");
+  }
+
+  @Test
+  void refusesSecondsWithSuffix() throws Exception {
+    assertThat(
+            startCommand("command --substation 28 1 on --expiry 1d").expectExitCode(2).getErrors())
+        .contains("'1d' is not a finite decimal number");
+  }
+
+  @Test
   void timesOutAndSaysSoWhenGroupIsNotRunning() throws Exception {
     Path idle = directory.resolve("idle");
     Deployment.createDevelopment(

@@ -48,6 +48,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,26 @@ class HistoryChangeIT {
       }
     }
     checkLoad(loadedSubstation);
+  }
+
+  @Test
+  void waitingCommandOutlastsFailedPollsAndNeverSaysNotSent() throws Exception {
+    CommandRun waiter;
+    do { // On a loaded machine the command itself can time out.
+      waiter =
+          new CommandRun(
+              "command 1 on --wait --expiry 5 --timeout 3 --substation 20 --dir",
+              directory.resolve("cell").toString());
+      while (waiter.getLines().isEmpty() && waiter.getErrors().isEmpty()) {
+        Thread.sleep(10);
+      }
+    } while (waiter.getLines().isEmpty());
+    cell.close();
+    try {
+      assertThat(waiter.expectExitCode(1).getErrors()).contains("status=unknown");
+    } finally {
+      startCell();
+    }
   }
 
   /** Sends commands to a substation whose worker reports each late, by its number alone. */

@@ -60,6 +60,8 @@ class ProvisioningIT {
       runCommand("client revoke --substation 2", 0);
       Files.delete(fleet.resolve("clients/substation-4.bundle"));
       runCommand("client add --substation 4", 0);
+      // The replaced key is told of its revocation also while its successor is connected.
+      connectClient(fleet.resolve("clients/substation-4.bundle"), 0).listPoints(4).join();
       runCommand("client add --substation 100", 0);
       checkRoster(hosts.resolve("clients"));
       runCommand("publish --substation 4 --alarm trip 1", 0);

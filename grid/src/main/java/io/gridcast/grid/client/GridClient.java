@@ -2,6 +2,7 @@ package io.gridcast.grid.client;
 
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
+import io.gridcast.client.MessagePosition;
 import io.gridcast.client.RejectedException;
 import io.gridcast.client.Result;
 import io.gridcast.client.SendOptions;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /**
@@ -36,6 +38,8 @@ public final class GridClient {
   private final GroupClient group;
   private final SendOptions options;
   private final DeliveredCommands deliveredCommands;
+  private final AtomicReference<CompletableFuture<Void>> lastCommandSubmission =
+      new AtomicReference<>(CompletableFuture.completedFuture(null));
 
   public GridClient(GroupClient group) {
     this(group, SendOptions.DEFAULT);
@@ -124,20 +128,23 @@ public final class GridClient {
   /**
    * Sends a command that expires no later than its lifetime after this call, however long its
    * commit takes. It reads the agreed time first, so it costs two round trips, and messages that
-   * are submitted before its future completes may overtake it.
+   * are submitted before its future completes may overtake it, except this object's later calls of
+   * this method.
    */
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
     long callNanos = BootClock.getNanos();
-    return new GridClient(group, options.withUrgent(true))
-        .submitQuery(new GridQuery.ReadCommand(command.substation(), 0))
-        .thenCompose(
-            read -> {
-              // The read was timestamped before now, so this is no later than the time of the call.
-              long callMicros =
-                  read.position().timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
-              return new GridClient(group, options.withBasis(read.position()))
-                  .submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
-            })
+    Command copy = command.withAttachment(command.attachment().clone());
+    CompletableFuture<Void> submitted = new CompletableFuture<>();
+    CompletableFuture<Void> predecessor = lastCommandSubmission.getAndSet(submitted);
+    CompletableFuture<Committed<Optional<CommandState>>> timeRead =
+        new GridClient(group, options.withUrgent(true))
+            .submitQuery(new GridQuery.ReadCommand(copy.substation(), 0));
+    // Futures complete in any order, and `on` must not overtake an earlier `off`.
+    return predecessor
+        .thenCombine(
+            timeRead, (unused, read) -> submitWithDeadline(copy, read.position(), callNanos))
+        .whenComplete((commit, failure) -> submitted.complete(null))
+        .thenCompose(commit -> commit)
         .thenApply(Committed::value);
   }
 
@@ -168,6 +175,14 @@ public final class GridClient {
    */
   public Subscription consumeOutbox(GridEventListener listener) {
     return group.consumeOutbox(StreamStart.OLDEST, listener);
+  }
+
+  private CompletableFuture<Committed<Command.Receipt>> submitWithDeadline(
+      Command command, MessagePosition timeRead, long callNanos) {
+    // The read was timestamped before now, so this is no later than the time of the call.
+    long callMicros = timeRead.timestampMicros() - (BootClock.getNanos() - callNanos) / 1000;
+    return new GridClient(group, options.withBasis(timeRead))
+        .submitUpdate(command.withDeadline(command.computeExpiry(callMicros)));
   }
 
   private <R> CompletableFuture<Committed<R>> sendUpdate(

@@ -53,6 +53,10 @@ public final class Clients {
   private final Subscriptions subscriptions;
   private final Map<Link, ClientLink> links = new LinkedHashMap<>();
   private final Map<ClientId, ClientAccount> accounts = new HashMap<>();
+
+  /** A revoked key is told so on a budget of its own, which spares that of the client's new key. */
+  private final Map<ClientId, ClientAccount> revokedAccounts = new HashMap<>();
+
   private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
 
   private long announcedViewNumber;
@@ -76,8 +80,8 @@ public final class Clients {
       return false;
     }
     ClientAccount account =
-        accounts.computeIfAbsent(
-            credential.client(), client -> new ClientAccount(client, nowNanos));
+        (isRevoked(credential) ? revokedAccounts : accounts)
+            .computeIfAbsent(credential.client(), client -> new ClientAccount(client, nowNanos));
     if (account.links.size() == ClientAccount.MAX_LINKS) {
       // The oldest link of the lowest generation goes, so a revoked key cannot displace its
       // successor.
@@ -108,13 +112,14 @@ public final class Clients {
       return false;
     }
     ClientAccount account = sender.account;
-    boolean isRevoked = context.isMember() && executor.getSessions().isRevoked(sender.credential);
+    boolean isRevoked = isRevoked(sender.credential);
     boolean hasSuccessor =
         isRevoked
+            && account.equals(accounts.get(account.client))
             && account.links.stream()
                 .anyMatch(other -> other.credential.generation() > sender.credential.generation());
     if (hasSuccessor) {
-      closeLink(sender); // It must not spend the budget of the client's new key.
+      closeLink(sender); // It must not spend the budget of the client's new key, and will redial.
       return true;
     }
 
@@ -194,6 +199,11 @@ public final class Clients {
    */
   public void removeIdleAccounts(long nowNanos) {
     accounts.values().removeIf(account -> account.isIdle(nowNanos));
+    revokedAccounts.values().removeIf(account -> account.isIdle(nowNanos));
+  }
+
+  private boolean isRevoked(Credential credential) {
+    return context.isMember() && executor.getSessions().isRevoked(credential);
   }
 
   private boolean resumeAccount(ClientAccount account, long nowNanos) {
