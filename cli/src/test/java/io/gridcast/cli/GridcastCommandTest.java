@@ -32,7 +32,7 @@ class GridcastCommandTest {
         "dev --dir D --groups many|'many' is not an int",
         "dev --dir D --base-port 65530|base port=65530",
         "dev --dir D --rebuild-interval -1|rebuild_interval_s=-1.0",
-        "dev --dir D --rebuild-interval NaN|rebuild_interval_s=NaN",
+        "dev --dir D --rebuild-interval NaN|is not a finite decimal number",
         "dev --dir D --rebuild-interval 1|cannot meet their deadline",
         "dev --dir D --application none.jar|application=none.jar is not a file",
         "dev --dir pom.xml|is not a directory",

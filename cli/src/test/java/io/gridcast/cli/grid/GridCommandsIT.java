@@ -339,6 +339,7 @@ class GridCommandsIT {
 
   @Test
   void sendCommandCopiesAttachmentsAndKeepsOrderWhateverTheOrderOfCallbacks() throws Exception {
+    runCommand("publish --substation 26 1 1");
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     try (ClientRuntime runtime = ClientRuntime.start(1, callbacks::add)) {
       GridClient grid = connectClient(runtime, ClientId.ofConsole(0));
@@ -357,6 +358,7 @@ class GridCommandsIT {
       while (!first.isDone() || !second.isDone()) {
         callbacks.take().run();
       }
+      assertThat(first.join().commandNumber()).isLessThan(second.join().commandNumber());
     }
     assertThat(runCommand("watch --substation 26 --count 2").getLines())
         .satisfiesExactly(

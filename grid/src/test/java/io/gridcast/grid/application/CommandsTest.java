@@ -16,6 +16,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +71,18 @@ class CommandsTest {
         .isEqualTo(CommandClaim.Status.GRANTED);
     assertThat(group.applyUpdate(SUBSTATION, result.withExpiry(expiryMicros)))
         .isEqualTo(CommandResult.Receipt.DELIVERED);
+  }
+
+  /** A process that starts after a format has nothing but the number. */
+  @Test
+  @ExpectedFailure("number-only-claim-in-new-process")
+  void refusesNumberThatWasReadInAnotherHistory() {
+    long number = new InMemoryGroup().applyUpdate(CONSOLE, DIRECT).commandNumber();
+    group.applyUpdate(CONSOLE, createCommand(3, 8, Action.DIRECT_OPERATE, 0));
+
+    assertThatThrownBy(
+            () -> group.applyUpdate(SUBSTATION, new CommandResult(number, Status.SUCCEEDED, "")))
+        .isInstanceOf(RuntimeException.class);
   }
 
   @Test
