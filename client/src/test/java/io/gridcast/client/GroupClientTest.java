@@ -242,7 +242,7 @@ class GroupClientTest {
               blocked.countDown();
               permits.acquireUninterruptibly();
             });
-        long remainingCount = listenerCount - index - 1;
+        int remainingCount = listenerCount - index - 1;
         long deadlineNanos = System.nanoTime() + 20 * ScriptedGroup.SECOND;
         while (blocked.getCount() > remainingCount && System.nanoTime() < deadlineNanos) {
           Thread.sleep(1);
