@@ -215,7 +215,7 @@ class GroupClientTest {
         event -> {
           runInGroup(() -> group.commitNanos = () -> 100 * ScriptedGroup.MILLI);
           for (int count = 0; count < updateCount; count++) {
-            CompletableFuture<Result> unused = client.update(new byte[4], options);
+            assertThat(client.update(new byte[4], options)).isNotCompletedExceptionally();
           }
         });
 
