@@ -131,6 +131,7 @@ public final class GridClient {
    * are submitted before its future completes may overtake it, except this object's later calls of
    * this method.
    */
+  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
     long callNanos = BootClock.getNanos();
     Command copy = command.withAttachment(command.attachment().clone());
