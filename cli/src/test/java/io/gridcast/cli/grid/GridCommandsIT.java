@@ -268,7 +268,7 @@ class GridCommandsIT {
     runCommand(
         "watch --acknowledge --count 1 --substation " + substation, "--cursor", cursor.toString());
 
-    String[] numbers = pendingNumbers.split(" ");
+    String[] numbers = pendingNumbers.split(" ", -1);
     List<String> lines =
         runCommand("watch --count " + numbers.length + " --substation " + substation).getLines();
     for (int index = 0; index < numbers.length; index++) {

@@ -111,27 +111,9 @@ class HistoryChangeIT {
         .toList()
         .forEach(CompletableFuture::join);
     CommandRun waiter = startCommand("command breaker off --wait --expiry 600", substation);
-    String watch =
-        "watch --count 1 --acknowledge --cursor " + directory.resolve(outage + ".cursor");
-    startCommand(watch.replace(" --acknowledge", ""), substation).expectExitCode(0);
-    BlockingQueue<GridEvent> commands = new LinkedBlockingQueue<>();
-    worker
-        .getGroupClient()
-        .subscribe(
-            StreamId.OUTBOX,
-            StreamStart.OLDEST,
-            new GridEventListener() {
-              @Override
-              public void onGridEvent(Event event, GridEvent content) {
-                commands.add(content);
-              }
-
-              @Override
-              public void onHistoryChange(StreamCursor cursor) {}
-
-              @Override
-              public void onGap(long firstMissing, long nextSequence) {}
-            });
+    String watch = "watch --count 1 --cursor " + directory.resolve(outage + ".cursor");
+    startCommand(watch, substation).expectExitCode(0);
+    BlockingQueue<GridEvent> commands = subscribeToCommands(worker);
     GridEvent.CommandIssued breaker = (GridEvent.CommandIssued) commands.take();
     BlockingQueue<Runnable> callbacks = new LinkedBlockingQueue<>();
     try (ClientRuntime slowRuntime = ClientRuntime.start(1, callbacks::add)) {
@@ -167,7 +149,8 @@ class HistoryChangeIT {
           assertThatThrownBy(client.submitUpdate(new CommandClaim(breaker))::join)
               .hasCauseInstanceOf(RejectedException.class);
         }
-        assertThat(startCommand(watch, substation).expectExitCode(2).getLines()).isEmpty();
+        assertThat(startCommand(watch + " --acknowledge", substation).expectExitCode(2).getLines())
+            .isEmpty();
         assertThat(startCommand("watch --count 1", substation).expectExitCode(0).getLines().get(0))
             .contains("earth-switch");
         assertThat(worker.submitUpdate(new CommandClaim(earthSwitch)).join().value().status())
@@ -199,6 +182,28 @@ class HistoryChangeIT {
     } finally {
       startCell();
     }
+  }
+
+  private static BlockingQueue<GridEvent> subscribeToCommands(GridClient worker) {
+    BlockingQueue<GridEvent> commands = new LinkedBlockingQueue<>();
+    worker
+        .getGroupClient()
+        .subscribe(
+            StreamId.OUTBOX,
+            StreamStart.OLDEST,
+            new GridEventListener() {
+              @Override
+              public void onGridEvent(Event event, GridEvent content) {
+                commands.add(content);
+              }
+
+              @Override
+              public void onHistoryChange(StreamCursor cursor) {}
+
+              @Override
+              public void onGap(long firstMissing, long nextSequence) {}
+            });
+    return commands;
   }
 
   /** Sends commands to a substation whose worker reports each late, by its number alone. */
