@@ -11,8 +11,6 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Request;
-import io.gridcast.protocol.link.Link;
-import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.storage.BatchLog;
@@ -76,16 +74,7 @@ class DeliveryTest {
 
   @BeforeEach
   void startJoiner() {
-    Network network =
-        new Network() {
-          @Override
-          public Link connect(int slot, LinkListener listener) {
-            throw new AssertionError("the view has no peer in slot=" + slot);
-          }
-
-          @Override
-          public void flush() {}
-        };
+    Network network = new UnusedNetwork();
     stateService =
         new StateService(
             0,

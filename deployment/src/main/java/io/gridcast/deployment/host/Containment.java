@@ -87,11 +87,13 @@ final class Containment implements AutoCloseable {
           log.accept(bundle.host().name() + ": " + message);
           alarms.raiseAlarm(CellStatus.AlarmType.RESOURCE_LIMIT, group, message, ALARM_DURATION);
         };
+    // A short timeout, so that a wormhole that hangs does not suspend the measurements.
+    AdminClient statusClient = new AdminClient(adminClient.socket(), MONITOR_INTERVAL);
     ResourceMonitor monitor =
         new ResourceMonitor(
             bundle,
             adminClient,
-            () -> adminClient.getStatus().cell(),
+            () -> statusClient.getStatus().cell(),
             this::readChargedMemoryBytes,
             onKill);
     DiskGovernor governor =

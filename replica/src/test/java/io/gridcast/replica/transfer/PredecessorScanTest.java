@@ -2,9 +2,8 @@ package io.gridcast.replica.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.protocol.link.Link;
-import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.replica.UnusedNetwork;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.replica.storage.MemoryDisk;
 import io.gridcast.replica.storage.StoreOptions;
@@ -29,16 +28,7 @@ class PredecessorScanTest {
         new RandomAccessFile(predecessorDirectory.resolve(NodeFile.FILE_NAME).toFile(), "rw")) {
       file.setLength(16L << 30);
     }
-    Network network =
-        new Network() {
-          @Override
-          public Link connect(int slot, LinkListener listener) {
-            throw new AssertionError("the view has no peer in slot=" + slot);
-          }
-
-          @Override
-          public void flush() {}
-        };
+    Network network = new UnusedNetwork();
     Queue<Runnable> tasks = new ArrayDeque<>();
     StateService service =
         new StateService(
