@@ -27,8 +27,10 @@ import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall.CheckpointVote;
 import io.gridcast.wormhole.tools.Alarms;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,45 @@ class DivergenceScenarioTest {
     sendUpdate(2);
     scenario.waitForSuccessor(diverging);
     assertRangeContains(waitForAlarm(AlarmType.REPLICA_DIVERGED).message(), triggerIndex);
+    assertThat(scenario.getCoverage("DIVERGED")).isZero();
+  }
+
+  @Test
+  void reportsThreeMembersThatContradictACheckpointUntilTheVersionChanges() {
+    Set<SimulatedReplica> minority = new HashSet<>();
+    installFault(replica -> minority.contains(replica) ? 0 : TRIGGER);
+    List.of(1, 3, 5).forEach(slot -> minority.add(scenario.getReplica(slot)));
+    long triggerIndex = sendUpdate(TRIGGER).get(0).logIndex();
+    sendUpdate(2);
+    waitForAlarm(AlarmType.DIVERGED);
+    long checkpointIndex = getGroupStatus(0).checkpointIndex();
+    List.of(3, 4, 5).forEach(this::sendUpdate);
+
+    assertThat(getGroupStatus(0).checkpointIndex()).isGreaterThan(checkpointIndex);
+    String message = findAlarms(AlarmType.DIVERGED).get(0).message();
+    assertThat(message).contains("confirmed_results_may_be_lost").endsWith("slots=[1,3,5]");
+    assertRangeContains(message, triggerIndex);
+    assertThat(scenario.getCoverage("DIVERGED")).as("audit events").isOne();
+
+    Image image = scenario.cell.getImages().buildImage(1, false);
+    scenario.faults.pinImage(0, image);
+    scenario.waitUntil(
+        "the pin", () -> scenario.getStatus().rollout().pinnedImage().equals(image.digest()));
+    for (int slot = 0; slot < 7; slot++) {
+      SimulatedReplica predecessor = scenario.getReplica(slot);
+      scenario.faults.orderRebuild(0, 0, slot);
+      scenario.waitForSuccessor(predecessor);
+    }
+    List.of(6, 7, 8, 9).forEach(this::sendUpdate);
+    assertThat(findAlarms(AlarmType.DIVERGED)).isEmpty();
+  }
+
+  @Test
+  void doesNotReportTheGroupForTwoMembersThatContradictACheckpoint() {
+    installFault(replica -> replica.getSlot() >= 5 ? 0 : TRIGGER);
+    List.of((int) TRIGGER, 2, 3, 4, 5, 6).forEach(this::sendUpdate);
+
+    waitForAlarm(AlarmType.REPLICA_DIVERGED);
     assertThat(scenario.getCoverage("DIVERGED")).isZero();
   }
 

@@ -189,7 +189,7 @@ final class CellState {
       group.history.discardThrough(group.checkpoint.index());
       group.applications.headMap(group.applications.floorKey(group.checkpoint.index())).clear();
       group.checkpoint = commit.checkpoint();
-      group.divergence = "";
+      group.divergence = ContradictionTally.isMarked(group) ? group.divergence : "";
       group.history.appendEntry(
           new LogEntry.CheckpointCommitted(group.getNextIndex(), nowMicros, group.checkpoint));
     }
@@ -216,6 +216,7 @@ final class CellState {
   private void activateApplication(GroupState group) {
     Digest version = rollout.pinnedImage.manifest().getTargetApplication();
     group.applications.put(group.getNextIndex(), version);
+    group.divergence = ContradictionTally.isMarked(group) ? "" : group.divergence;
     group.history.appendEntry(
         new LogEntry.ApplicationActivated(group.getNextIndex(), nowMicros, version));
   }

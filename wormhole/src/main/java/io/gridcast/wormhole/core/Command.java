@@ -196,6 +196,14 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /** A report that the sending host's replica contradicted the checkpoint of {@code location}. */
+  record Contradiction(int group, String location) implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      Rollout.putText(encoder.putByte(40).putInt(group), location);
+    }
+  }
+
   /** Changes nothing. Its commit proves to one boot that a quorum round began after its request. */
   record Barrier(long bootId, long number) implements Command {
     @Override
@@ -314,6 +322,7 @@ sealed interface Command extends Encodable {
               in.getLong(),
               in.getLong(),
               in.getLong());
+      case 40 -> new Contradiction(in.getInt(), Rollout.getText(in));
       case 12 ->
           new MemberReport(
               in.getInt(),

@@ -36,6 +36,9 @@ final class GroupCoordinator {
     } else if (command instanceof Command.MemberReport report) {
       GroupState group = state.getGroup(report.group());
       getTally(group).onReport(group, host, report, nowNanos);
+    } else if (command instanceof Command.Contradiction report) {
+      GroupState group = state.getGroup(report.group());
+      getTally(group).onContradiction(group, host, report.location(), nowNanos);
     } else {
       queue.addCommand(command);
     }

@@ -22,6 +22,7 @@ final class GroupTally {
   private static final int SLOT_COUNT = Thresholds.SLOT_COUNT;
 
   private final CommandQueue queue;
+  private final ContradictionTally contradictions = new ContradictionTally();
 
   private final @Nullable MemberReport[] reports = new MemberReport[SLOT_COUNT];
   private final long[] reportedAtNanos = new long[SLOT_COUNT];
@@ -41,6 +42,13 @@ final class GroupTally {
     reports[sender] = report;
     reportedAtNanos[sender] = nowNanos;
     decideCheckpoint(group);
+  }
+
+  void onContradiction(GroupState group, int sender, String location, long nowNanos) {
+    contradictions
+        .addReport(sender, location, nowNanos)
+        .map(evidence -> new Command.MarkDiverged(group.id, group.checkpoint.index(), evidence))
+        .ifPresent(queue::addCommand);
   }
 
   /** A new view voids a checkpoint that was queued before it. */

@@ -33,6 +33,9 @@ final class LocalReplica {
   private WormholeCall.@Nullable FailureReport failure;
   private long failedAtNanos;
 
+  /** When to tell the coordinator of a contradicted checkpoint, or {@code Long.MAX_VALUE}. */
+  private long contradictionDueNanos = Long.MAX_VALUE;
+
   LocalReplica(HostContext context, int groupId) {
     this.context = context;
     this.groupId = groupId;
@@ -47,6 +50,8 @@ final class LocalReplica {
         if (call instanceof WormholeCall.FailureReport report) {
           failure = report;
           failedAtNanos = nowNanos;
+          contradictionDueNanos =
+              Math.min(contradictionDueNanos, nowNanos + ContradictionTally.REPEAT_NANOS);
         } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
           droppedCallCount++;
         }
@@ -90,9 +95,24 @@ final class LocalReplica {
       failure = null;
     }
     // The other endpoint is first, so that a predecessor is killed before its directory is erased.
-    return Math.min(
-        endpoints[1 - current.endpoint].poll(group, nowNanos),
-        endpoints[current.endpoint].poll(group, nowNanos));
+    long endpointNanos =
+        Math.min(
+            endpoints[1 - current.endpoint].poll(group, nowNanos),
+            endpoints[current.endpoint].poll(group, nowNanos));
+    if (nowNanos >= contradictionDueNanos) {
+      reportContradiction(group, nowNanos);
+    }
+    return Math.min(endpointNanos, contradictionDueNanos);
+  }
+
+  /** The report outlasts its incarnation, which exits at once. */
+  private void reportContradiction(GroupState group, long nowNanos) {
+    contradictionDueNanos = Long.MAX_VALUE;
+    WormholeCall.FailureReport report = findRecentFailure().orElse(null);
+    if (report != null && report.diverged() && !ContradictionTally.isMarked(group)) {
+      context.outbox().trySend(new Command.Contradiction(groupId, report.location()));
+      contradictionDueNanos = nowNanos + ContradictionTally.REPEAT_NANOS;
+    }
   }
 
   void deliverEntries() {
