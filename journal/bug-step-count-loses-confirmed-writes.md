@@ -28,7 +28,8 @@ each checkpoint. A `HashMap` iterates in another order than before, and takes 8 
 ## What is still open
 
 A count can still differ if the application breaks the manual's rule on identity hashes in a table that the instrumenter does not replace, or
-if a cache does not settle after one run. Jackson's symbol tables can differ by a few steps. A jar that an earlier release instrumented has no
+if a cache does not settle after one run. With Jackson, the second and third run of one call of about
+1,000,000 steps differed by up to 1.4%, so a member that was just rebuilt can refuse another call of a burst than the rest. A jar that an earlier release instrumented has no
 ordered tables until its image is built again. The difference then decides a result only at one of the three limits, and raises the alarm.
 `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder` is expected to fail.
 

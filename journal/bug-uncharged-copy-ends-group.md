@@ -15,4 +15,4 @@ reference to the JDK gets a bridge, so it pays too. That also charges loops over
 on the new rule found `String.join`, `Set.of`, `Pattern.compile` and `transferTo`. `CallBudgetTest` has the loops.
 
 Charging the measured allocation was rejected, since it differs between JVMs. Charging `indexOf` by its receiver would reject an ordinary parser, so
-it pays for the distance. The verifier accepted every instrumented class of 16 library jars whose original it accepted.
+it pays for the distance. A first estimate for `BigDecimal` took the whole buffer of a slice, which made Jackson 4 times as expensive. The verifier accepted every instrumented class of 16 library jars whose original it accepted.

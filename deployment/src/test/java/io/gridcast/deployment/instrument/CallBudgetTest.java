@@ -170,6 +170,7 @@ class CallBudgetTest {
     "parallel stream, false",
     "finalizer, 0",
     "parsed fields, '11000 11000 5 '",
+    "parsed decimals, 111111",
     "seeded generator, true",
     "ticking fixed clock, 0",
     "own message, caught java.lang.ArithmeticException: own",

@@ -53,6 +53,11 @@ public final class NonlinearCosts {
 
   /** For {@code BigInteger} and {@code BigDecimal}, whose unlisted methods count as quadratic. */
   public static double estimateArithmeticBytes(String methodName, @Nullable Object[] operands) {
+    if (operands.length >= 3
+        && operands[0] instanceof char[]
+        && operands[2] instanceof Integer length) {
+      return (double) length * length / 16; // A parser passes a slice of its buffer.
+    }
     double byteCount = 0;
     double count = 0;
     for (Object operand : operands) {

@@ -8,7 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * The coordinator's soft state on the members of one group that contradict a committed checkpoint.
- * If they are enough to have answered a client, that checkpoint may have withdrawn confirmed results.
+ * If they are enough to have answered a client, that checkpoint may have withdrawn confirmed
+ * results.
  */
 final class ContradictionTally {
   /** A host repeats its report at this interval, until the group is marked. */
@@ -36,7 +37,8 @@ final class ContradictionTally {
             .boxed()
             .toList();
     return slots.size() > Thresholds.MAX_HOSTILE
-        ? Optional.of((EVIDENCE_PREFIX + location + ",contradicting_slots=" + slots).replace(" ", ""))
+        ? Optional.of(
+            (EVIDENCE_PREFIX + location + ",contradicting_slots=" + slots).replace(" ", ""))
         : Optional.empty();
   }
 }
