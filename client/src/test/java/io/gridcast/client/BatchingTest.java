@@ -5,6 +5,7 @@ import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.Operation;
+import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,21 @@ class BatchingTest {
 
     assertThat(fixture.submitSpaced(20, SECOND / 3))
         .allMatch(call -> call.latencyNanos < 51 * MILLI);
+  }
+
+  @Test
+  @ExpectedFailure("weakened-fault-tests")
+  void coalescesStormIntoFewerThan450Requests() {
+    SplittableRandom random = new SplittableRandom(1);
+    fixture.group.commitNanos = () -> 5 * MILLI;
+    submitPoisson(300, 30, random);
+    fixture.group.commitNanos = () -> 50 * MILLI;
+    int usualCount = fixture.group.replies.size();
+
+    submitPoisson(900, 30, random);
+
+    int requestCount = fixture.group.replies.size() - usualCount;
+    assertThat(requestCount).as("requestCount=%d, seed=1", requestCount).isLessThan(450);
   }
 
   @Test

@@ -95,6 +95,21 @@ class BrokenVariantTest {
   }
 
   @Test
+  void scenarioCatchesAdmissionBeforeTheBootRecordCommits() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.wormhole.log.FollowerProgress",
+            "admitted ? bootRecordIndex : 0",
+            "bootRecordIndex");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    BootRecordScenarioTest.class, "restartedHostCannotCommitItsOwnBootRecord"))
+        .hasMessageContaining("a voter before its boot record commits");
+  }
+
+  @Test
   void randomSeedsCatchAdmissionWithoutSyncThroughTheSwap() throws IOException {
     assertSeedsCatch(
         "DURABILITY",

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,7 +22,10 @@ class HostOutageScenarioTest {
     POWER_AND_DISK_LOSS
   }
 
-  private final Scenario scenario = new Scenario(CellSettings.DEFAULT.withGroupCount(2));
+  private static final CellSettings SETTINGS = CellSettings.DEFAULT.withGroupCount(2);
+  private static final int START_TIME_COUNT = 16;
+
+  private final Scenario scenario = new Scenario(SETTINGS);
 
   /** The host is the coordinator at its first outage, and a follower at its second. */
   @ParameterizedTest
@@ -52,16 +57,36 @@ class HostOutageScenarioTest {
     scenario.assertTimely();
   }
 
+  /** A sudden slowdown looks like a crash of the coordinator at about half of the start times. */
   @Test
+  @ExpectedFailure("needless-elections")
   void overloadOfAllHostsProvokesNoElection() {
-    long electionCount = scenario.getCoverage("ELECTION_WON");
-    scenario.cell.limitCpu(1, 0.98);
+    for (int index = 0; index < START_TIME_COUNT; index++) {
+      assertThat(countElectionsUnderOverload(index)).as("startTimeIndex=" + index).isZero();
+    }
+  }
 
-    scenario.runTraffic(1000, 10 * Nanos.SECOND);
+  /** With a fixed election timeout, the overload causes elections for as long as it lasts. */
+  @Test
+  void overloadOfAllHostsProvokesFewElections() {
+    assertThat(
+            IntStream.range(0, START_TIME_COUNT)
+                .mapToLong(HostOutageScenarioTest::countElectionsUnderOverload)
+                .sum())
+        .isLessThan(3L * START_TIME_COUNT);
+  }
 
-    assertThat(scenario.workload.getMaxLatencyNanos()).isGreaterThan(Scenario.DEADLINE_NANOS);
-    assertThat(scenario.getCoverage("ELECTION_WON")).isEqualTo(electionCount);
-    assertThat(scenario.getCoverage("HANDOVER_WON")).isLessThanOrEqualTo(1);
+  private static long countElectionsUnderOverload(int startTimeIndex) {
+    Scenario overloaded = new Scenario(SETTINGS);
+    overloaded.cell.runFor(startTimeIndex * 7L * Nanos.MILLISECOND);
+    long initialCount = overloaded.getCoverage("ELECTION_WON");
+    overloaded.cell.limitCpu(1, 0.98);
+
+    overloaded.runTraffic(1000, 10 * Nanos.SECOND);
+
+    assertThat(overloaded.workload.getMaxLatencyNanos()).isGreaterThan(Scenario.DEADLINE_NANOS);
+    assertThat(overloaded.getCoverage("HANDOVER_WON")).isLessThanOrEqualTo(1);
+    return overloaded.getCoverage("ELECTION_WON") - initialCount;
   }
 
   private int getCoordinatorHost() {

@@ -23,6 +23,7 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
@@ -40,14 +41,15 @@ class ResourceScenarioTest {
   @Test
   void heapAndDiskStopGrowingUnderSteadyLoad() {
     Scenario scenario = new Scenario();
-    runPastRetentionTime(scenario, 8);
-    long heapBytes = scenario.getReplica(3).estimateHeapBytes();
-    long batchLogBytes = getBatchLogBytes(scenario);
+    measureMeanUsage(scenario, 8);
+    Usage initial = measureMeanUsage(scenario, 8);
+    measureMeanUsage(scenario, 12);
 
-    runPastRetentionTime(scenario, 16);
+    Usage later = measureMeanUsage(scenario, 8);
 
-    assertThat(scenario.getReplica(3).estimateHeapBytes()).isLessThan(heapBytes * 3 / 2);
-    assertThat(getBatchLogBytes(scenario)).isPositive().isLessThan(batchLogBytes * 3 / 2);
+    scenario.waitForConvergence();
+    assertThat(later.heapBytes()).isLessThan(initial.heapBytes() * 3 / 2);
+    assertThat(later.batchLogBytes()).isPositive().isLessThan(initial.batchLogBytes() * 3 / 2);
   }
 
   /** A host erases an oversized directory on this evidence. */
@@ -120,6 +122,15 @@ class ResourceScenarioTest {
 
   @Test
   void storedRepliesCountAsWorkOfTheirClient() {
+    assertThat(countFetchedReplies(5 * Nanos.MILLISECOND)).isBetween(20, 70);
+  }
+
+  @Test
+  void storedRepliesThatAreFetchedAtOnceCountAsWorkOfTheirClient() {
+    assertThat(countFetchedReplies(0)).isBetween(20, 70);
+  }
+
+  private static int countFetchedReplies(long intervalNanos) {
     Scenario scenario = new Scenario();
     RawClient client = scenario.createRawClient();
     SignedRequest request = client.signRequest(1, 1, createLargeQuery(scenario, client));
@@ -129,10 +140,11 @@ class ResourceScenarioTest {
     for (int count = 0; count < 200; count++) {
       client.sendFrame(0, new ClientFrame.OpenSession(1, 0).encode());
       client.sendFrame(0, new ClientFrame.FetchReply(1, request.getId(), true).encode());
-      scenario.cell.runFor(5 * Nanos.MILLISECOND);
+      scenario.cell.runFor(intervalNanos);
     }
+    scenario.runTraffic(83, Nanos.SECOND - 200 * intervalNanos);
 
-    assertThat(client.getReplies().size() - Faults.ALL_HOSTS.size()).isBetween(20, 70);
+    return client.getReplies().size() - Faults.ALL_HOSTS.size();
   }
 
   private static Operation createLargeQuery(Scenario scenario, RawClient client) {
@@ -190,19 +202,35 @@ class ResourceScenarioTest {
 
   @Test
   void floodOfCallsDoesNotScaleTheControlChannelsLoad() {
-    long bytesAtLowRate = measureControlBytes(10);
-    long bytesAtHighRate = measureControlBytes(100);
+    long bytesAtLowRate = measureControlBytes(10, true);
+    long bytesAtHighRate = measureControlBytes(100, true);
 
     assertThat(bytesAtHighRate).isLessThan(bytesAtLowRate * 5 / 4).isLessThan(1_000_000);
   }
 
-  /** Each round ends with a suspension, which makes the round's batches obsolete. */
-  private static void runPastRetentionTime(Scenario scenario, int roundCount) {
+  /** The lower rate stays within the budget for votes, so the higher one costs more. */
+  @Test
+  @ExpectedFailure("weakened-fault-tests")
+  void floodOfCallsWithSingleVotesDoesNotScaleTheControlChannelsLoad() {
+    assertThat(measureControlBytes(100, false)).isLessThan(measureControlBytes(10, false) * 5 / 4);
+  }
+
+  private record Usage(long heapBytes, long batchLogBytes) {}
+
+  /**
+   * Each round ends with a suspension, which makes the round's batches obsolete. Single samples of
+   * the heap differ by a factor of up to 2.
+   */
+  private static Usage measureMeanUsage(Scenario scenario, int roundCount) {
+    long heapBytes = 0;
+    long batchLogBytes = 0;
     for (int round = 0; round < roundCount; round++) {
       scenario.runTraffic(100, 2 * Nanos.SECOND);
       scenario.faults.suspendAllMachines(TimeUnit.MINUTES.toNanos(1));
+      heapBytes += scenario.getReplica(3).estimateHeapBytes();
+      batchLogBytes += getBatchLogBytes(scenario);
     }
-    scenario.waitForConvergence();
+    return new Usage(heapBytes / roundCount, batchLogBytes / roundCount);
   }
 
   private static long getBatchLogBytes(Scenario scenario) {
@@ -214,7 +242,7 @@ class ResourceScenarioTest {
   }
 
   /** Returns the bytes of one second in which 2 members make that many calls each millisecond. */
-  private static long measureControlBytes(int callsPerMillisecond) {
+  private static long measureControlBytes(int callsPerMillisecond, boolean hasSecondVotes) {
     Scenario scenario = new Scenario();
     List<SimulatedReplica> hostiles =
         List.of(scenario.compromiseReplica(5), scenario.compromiseReplica(6));
@@ -230,7 +258,8 @@ class ResourceScenarioTest {
                   new WormholeCall.Accusation(random.nextInt(5), 1, AccusationReason.SLOW),
                   new WormholeCall.CertificateRequest(digest)));
       hostiles.forEach(hostile -> hostile.injectCall(flood));
-      if (flood instanceof WormholeCall.Vote) { // With a second vote, both rates exceed the budget.
+      // With a second vote, both rates exceed the budget.
+      if (hasSecondVotes && flood instanceof WormholeCall.Vote) {
         WormholeCall vote = scenario.createVote(new Digest(call, 1, 0, 0));
         hostiles.forEach(hostile -> hostile.injectCall(vote));
       }

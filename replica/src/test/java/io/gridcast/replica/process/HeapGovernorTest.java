@@ -2,6 +2,7 @@ package io.gridcast.replica.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class HeapGovernorTest {
   private static final long LIVE_MIB = 10;
+  private static final int LIFETIME_SECONDS = 7 * 180;
 
   private long usedMib = LIVE_MIB;
   private double scale = 1;
@@ -26,12 +28,20 @@ class HeapGovernorTest {
 
   @Test
   void doesNotCollectFor15MinutesAtTheUsualRate() {
-    HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, 0.7, 0);
-    for (int second = 1; second <= 15 * 60; second++) {
-      usedMib = LIVE_MIB + 16 + second * 50 / 1024; // With a full young generation.
-      governor.collectIfDue(TimeUnit.SECONDS.toNanos(second));
-    }
+    promoteSteadily(50, 15 * 60);
+    assertThat(collectionCount).isZero();
+  }
 
+  @Test
+  void neverCollectsInAMembersLifetimeAt40KibPerSecond() {
+    promoteSteadily(40, LIFETIME_SECONDS);
+    assertThat(collectionCount).isZero();
+  }
+
+  @Test
+  @ExpectedFailure("weakened-fault-tests")
+  void neverCollectsInAMembersLifetimeAtTheUsualRate() {
+    promoteSteadily(50, LIFETIME_SECONDS);
     assertThat(collectionCount).isZero();
   }
 
@@ -60,6 +70,14 @@ class HeapGovernorTest {
     promoteFor300Seconds(5);
     assertThat(collectionCount).isEqualTo(3);
     assertThat(maxUsedMib).isEqualTo(LIVE_MIB + 395);
+  }
+
+  private void promoteSteadily(int kibPerSecond, int durationSeconds) {
+    HeapGovernor governor = new HeapGovernor(() -> usedMib << 20, this::collectGarbage, 0.7, 0);
+    for (int second = 1; second <= durationSeconds; second++) {
+      usedMib = LIVE_MIB + 16 + second * kibPerSecond / 1024; // With a full young generation.
+      governor.collectIfDue(TimeUnit.SECONDS.toNanos(second));
+    }
   }
 
   private void promoteFor300Seconds(int mibPerSecond) {

@@ -1,0 +1,32 @@
+package io.gridcast.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.hostile.Attack;
+import io.gridcast.hostile.AttackKind;
+import io.gridcast.simulator.AttackedGroup.FirstProposers;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The ramp of {@link AttackLatencyTest} without direct votes, and with no allowance for a hedge.
+ */
+class SlowProposerScenarioTest {
+  private final AttackedGroup group = new AttackedGroup(false, FirstProposers.HOSTILE_SLOTS);
+
+  @Test
+  @ExpectedFailure("weakened-fault-tests")
+  void demotesProposersThatRaiseTheirDelaySlowly() {
+    long normalNanos = measureMedianNanos();
+    group.startAttack(AttackedGroup.HOSTILE_SLOTS, Attack.createDefault(AttackKind.SLOW));
+    group.measureLatencies(16 * Nanos.SECOND);
+
+    assertThat(measureMedianNanos()).isLessThan(normalNanos + Nanos.MILLISECOND);
+  }
+
+  private long measureMedianNanos() {
+    long[] latencyNanos = group.measureLatencies(Nanos.SECOND);
+    return latencyNanos[(latencyNanos.length - 1) / 2];
+  }
+}
