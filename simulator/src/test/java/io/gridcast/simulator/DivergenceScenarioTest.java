@@ -17,6 +17,7 @@ import io.gridcast.simulator.cluster.SimulatedImages;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -146,6 +147,18 @@ class DivergenceScenarioTest {
     sendUpdate(TRIGGER);
     waitForAlarm(AlarmType.STALLED);
     replayAndExpect(1, TRIGGER);
+  }
+
+  @Test
+  @ExpectedFailure("five-member-divergence")
+  void reportsDivergenceThatSplitsFiveMembersThreeToTwo() {
+    installFault(replica -> replica.getSlot() < 2 ? 0 : TRIGGER);
+    scenario.faults.killWormhole(2);
+    scenario.faults.killWormhole(3);
+    sendUpdate(TRIGGER);
+    sendUpdate(2);
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    assertThat(findAlarms(AlarmType.DIVERGED)).as("alarms of type=DIVERGED").isNotEmpty();
   }
 
   @Test

@@ -2,8 +2,11 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -18,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HealthScenarioTest {
   private static final long DETECTION_NANOS = 4 * Nanos.SECOND;
 
-  private final Scenario scenario = new Scenario();
+  private Scenario scenario = new Scenario();
 
   @ParameterizedTest
   @ValueSource(ints = {0, 50})
@@ -65,6 +68,46 @@ class HealthScenarioTest {
     scenario.workload.setRate(20);
     scenario.faults.killWormhole(3);
     assertThat(runUntilStalled(2 * DETECTION_NANOS)).isFalse();
+  }
+
+  @Test
+  void endsStallOfFourPausedMembersOnceAPlannedRebuildReplacesOne() {
+    scenario = new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(20_000));
+    pauseReplicas(3, 4, 5, 6);
+    assertThat(runUntilStalled(DETECTION_NANOS)).isTrue();
+    assertThat(scenario.cell.runUntil(() -> !isStalled(), 100 * Nanos.SECOND)).isTrue();
+    long lastIndex = scenario.getStatus().groups().get(0).lastIndex();
+    scenario.sendMessages(5);
+    assertThat(scenario.getStatus().groups().get(0).lastIndex()).isGreaterThan(lastIndex);
+  }
+
+  @Test
+  @ExpectedFailure("idle-stall-of-hostile-members")
+  void reportsStallOfIdleGroupWhoseHostileMembersWouldWithholdVotes() {
+    scenario.workload.setRate(0);
+    compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
+    pauseReplicas(2, 3);
+    assertThat(runUntilStalled(2 * DETECTION_NANOS)).isTrue();
+  }
+
+  @Test
+  void keepsCrashLoopAlarmAfterTheExclusion() {
+    scenario.workload.setRate(0);
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      assertThat(listCrashLoopSlots()).as("after crashCount=" + crashCount).isEmpty();
+      SimulatedReplica replica = scenario.getReplica(3);
+      replica.kill();
+      scenario.waitForSuccessor(replica);
+    }
+    assertThat(scenario.getStatus().groups().get(0).slots().get(3).suspicion()).isEmpty();
+    assertThat(listCrashLoopSlots()).containsExactly(3);
+  }
+
+  private List<Integer> listCrashLoopSlots() {
+    return Alarms.listAlarms(scenario.getStatus()).stream()
+        .filter(alarm -> alarm.type() == CellStatus.AlarmType.CRASH_LOOP)
+        .map(CellStatus.Alarm::slot)
+        .toList();
   }
 
   /** Passes the calls of slots 0 and 1 through {@code filter}, which returns null to drop one. */

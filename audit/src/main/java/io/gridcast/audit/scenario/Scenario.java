@@ -54,6 +54,8 @@ import java.util.function.Predicate;
 public final class Scenario {
   private static final int GROUP_COUNT = 2;
   private static final int REBUILD_INTERVAL_SECONDS = 20;
+  private static final long PAUSE_MICROS = 5_000_000;
+  private static final long PAUSE_REPEAT_MILLIS = 100;
   private static final int RECOVERY_TIMEOUT_SECONDS = 60;
   private static final long POLL_MILLIS = 100;
 
@@ -291,8 +293,12 @@ public final class Scenario {
 
   private void pauseReplicas(List<Host> hosts) throws IOException, InterruptedException {
     waitForRecovery(DeploymentStatus::isReady);
-    HostFaults.signalReplicas("STOP", hosts);
-    holdFaults(5);
+    // A planned rebuild starts a replica on these hosts, which would restore the quorum unpaused.
+    long endMicros = Clock.readMicros() + PAUSE_MICROS;
+    while (Clock.readMicros() < endMicros) {
+      HostFaults.signalReplicas("STOP", hosts);
+      Thread.sleep(PAUSE_REPEAT_MILLIS);
+    }
     List<Health> healths = cell.getStatus().groups().stream().map(GroupReport::getHealth).toList();
     if (!healths.equals(Collections.nCopies(GROUP_COUNT, Health.UNAVAILABLE))) {
       failures.add("expected UNAVAILABLE with 4 paused replicas, but healths=" + healths);

@@ -210,6 +210,12 @@ public final class Alarms {
     }
     if (slot.suspicion().equals(AlarmType.CRASH_LOOP.name())) {
       addAlarm(AlarmType.CRASH_LOOP, group, slot.slot(), "crashCount=" + facts.crashCount());
+    } else if (facts.hasRecentCrashLoop()) {
+      addAlarm(
+          AlarmType.CRASH_LOOP,
+          group,
+          slot.slot(),
+          "a replica was in a crash loop in the last 5 minutes, and its directory was discarded");
     }
   }
 

@@ -111,7 +111,7 @@ class AlarmsTest {
             "",
             "",
             Optional.empty(),
-            Collections.nCopies(slots.size(), new Diagnostics.Slot(61, "CRASHED", 1)));
+            Collections.nCopies(slots.size(), new Diagnostics.Slot(61, "CRASHED", 1, false)));
     return Alarms.listAlarms(
         new CellStatus(
             new LogStatus(

@@ -19,6 +19,9 @@ final class SlotLifecycle {
 
   private static final long CRASH_WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+  /** The exclusion ends a crash loop at once, so its report must last for monitoring to sample it. */
+  private static final long CRASH_LOOP_REPORT_MICROS = TimeUnit.MINUTES.toMicros(5);
+
   private final CellState cell;
   private final GroupState group;
   private final int index;
@@ -87,6 +90,7 @@ final class SlotLifecycle {
   /** Every incarnation ends here, and the crashes that the replaced version caused are void. */
   void stopForReplay() {
     slot.suspicion = slot.suspicion.equals(CRASH_LOOP) ? "" : slot.suspicion;
+    slot.crashLoopExpiryMicros = 0;
     for (Occupant occupant : slot.listOccupants()) {
       stopIncarnation(occupant, StopCause.REPLAY);
       occupant.crashCount = 0;
@@ -266,6 +270,7 @@ final class SlotLifecycle {
           nowMicros - occupant.crashedAtMicros < CRASH_WINDOW_MICROS ? occupant.crashCount + 1 : 1;
       occupant.crashedAtMicros = nowMicros;
       if (occupant.crashCount >= CRASH_LOOP_COUNT) {
+        slot.crashLoopExpiryMicros = nowMicros + CRASH_LOOP_REPORT_MICROS;
         recordFault(occupant, CRASH_LOOP);
       }
     } else if (cause == StopCause.MALFORMED_CALL) {

@@ -37,6 +37,9 @@ final class SlotState implements Encodable {
   /** The incarnation that caused {@code suspicion}. */
   long suspectIncarnation;
 
+  /** When the report of the last crash loop expires, or 0. Only the status reads it; not stored. */
+  long crashLoopExpiryMicros;
+
   boolean ordered;
   long orderCount;
 

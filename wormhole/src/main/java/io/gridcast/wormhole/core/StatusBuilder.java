@@ -97,7 +97,8 @@ final class StatusBuilder {
     return new Diagnostics.Slot(
         (nowMicros - slot.deadlineStartMicros) / 1_000_000,
         slot.getNewest().stopCause.name(),
-        slot.current.crashCount);
+        slot.current.crashCount,
+        nowMicros < slot.crashLoopExpiryMicros);
   }
 
   private GroupState getGroup(LocalReplica replica) {

@@ -1,0 +1,28 @@
+package io.gridcast.wormhole.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class CrashLoopTest {
+  private static final int SLOT = 3;
+
+  private final SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+
+  @Test
+  void everyHostReportsCrashLoopForFiveMinutes() {
+    for (int incarnation = 1; incarnation <= 3; incarnation++) {
+      assertThat(cell.hosts).noneMatch(CrashLoopTest::hasRecentCrashLoop);
+      cell.hosts.get(SLOT).core.onReplicaExited(0, incarnation);
+      cell.runFor(1000);
+    }
+    cell.runFor(298_000);
+    assertThat(cell.hosts).allMatch(CrashLoopTest::hasRecentCrashLoop);
+    cell.runFor(2000);
+    assertThat(cell.hosts).noneMatch(CrashLoopTest::hasRecentCrashLoop);
+  }
+
+  private static boolean hasRecentCrashLoop(SimulatedHost host) {
+    return host.core.getStatus().diagnostics().groups().get(0).slots().get(SLOT).hasRecentCrashLoop();
+  }
+}
