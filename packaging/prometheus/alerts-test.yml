@@ -97,3 +97,16 @@ tests:
           - {labels: '{alertname="GridcastSafetyAlarm",cell="3"}', value: 1}
           - {labels: '{alertname="GridcastAlarm",cell="3"}', value: 2}
           - {labels: '{alertname="GridcastAlarm",cell="0"}', value: 1}
+
+  - name: a cell is down for over a day, and another has been removed from the targets
+    interval: 1m
+    input_series:
+      - {series: 'gridcast_wormhole_up{job="gridcast",instance="a",cell="0"}', values: 1x4 stale}
+      - {series: 'up{job="gridcast",instance="a"}', values: 1x4 0x1560}
+      - {series: 'gridcast_wormhole_up{job="gridcast",instance="b",cell="1"}', values: 1x4 stale}
+      - {series: 'up{job="gridcast",instance="b"}', values: 1x4 0x4 stale}
+    promql_expr_test:
+      - expr: count by (cell) (ALERTS{alertname="GridcastCellDown",alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{cell="0"}', value: 1}

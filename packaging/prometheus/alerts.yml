@@ -78,9 +78,16 @@ groups:
         annotations:
           summary: The host or wormhole at {{ $labels.instance }} does not answer.
 
+      # A target that is down exports no cell label, so this rule repeats its last one until the
+      # target answers or is removed. The range bridges an outage of Prometheus itself.
+      - record: gridcast:target_cell
+        expr: >-
+          group by (instance, cell) (gridcast_wormhole_up)
+          or (last_over_time(gridcast:target_cell[1d]) and on (instance) up{job="gridcast"} == 0)
+
       - alert: GridcastCellDown
         expr: >-
-          max by (cell) (max_over_time(gridcast_wormhole_up[1d]))
+          max by (cell) (gridcast:target_cell)
           unless max by (cell) (gridcast_wormhole_up) == 1
         for: 30s
         labels: {severity: critical}

@@ -2,14 +2,19 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class GridcastCommandTest {
@@ -51,6 +56,27 @@ class GridcastCommandTest {
         .contains(expectedCause)
         .doesNotContain("Exception");
     assertThat(outcome.output()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"audit", "rebuild --slot 0", "replay"})
+  void refusesGroupOfAnotherCell(String command) throws IOException {
+    StringBuilder inventory = new StringBuilder("groups = 2\nsubstations = 0\nconsoles = 0\n");
+    for (int host = 0; host < 14; host++) {
+      inventory.append(
+          "[[host]]\naddress = '127.0.0.%s'\ncontrol_address = '127.0.1.%<s'\n"
+              .formatted(host + 1));
+    }
+    Path file = Files.writeString(directory.resolve("inventory.toml"), inventory);
+    Path fleet = directory.resolve("fleet");
+    assertThat(runCommand("init " + file + " --dir " + fleet).exitCode()).isZero();
+    HostBundle host = Deployment.open(fleet).getHostBundles().get(0);
+    Files.createDirectories(host.getLogDirectory());
+
+    Installation.Outcome outcome = runCommand(command + " --group 1 --dir " + host.directory());
+
+    assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
+    assertThat(outcome.errors()).contains("group=1 is in cell=1, but host=host-0 is in cell=0");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.gridcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.host.Ports;
 import java.io.IOException;
@@ -64,6 +65,28 @@ class MonitoringIT {
                 new ObjectMapper().readTree(fetchText(url)).at("/groups/0/slots/3/rebuilds").asInt()
                     == 1);
       }
+    }
+  }
+
+  @Test
+  void servesMetricsAndRestartsServerAfterStateIsDeleted(@TempDir Path directory) throws Exception {
+    Installation installation = Installation.unpack(directory);
+    Path cell = directory.resolve("cell");
+    int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(1));
+    try (Installation.Run dev =
+        installation.startCommand(
+            "dev", "--dir", cell, "--base-port", basePort, "--rebuild-interval", 0)) {
+      dev.waitUntilReady();
+      Path state = Deployment.open(cell).getHostBundles().get(0).getStateDirectory();
+      // The exit code is ignored, since the running host creates files during the deletion.
+      new ProcessBuilder("rm", "-rf", state.toString()).start().waitFor();
+
+      ProcessHandle server = checkServerIsUnprivileged(dev, basePort);
+      server.destroyForcibly();
+      Installation.waitUntil(
+          "the server's restart",
+          () -> findListener(dev, basePort).filter(found -> !found.equals(server)).isPresent());
+      checkServerIsUnprivileged(dev, basePort);
     }
   }
 

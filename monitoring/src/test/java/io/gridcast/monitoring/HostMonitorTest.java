@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.status.AuditReader;
+import io.gridcast.deployment.status.HostReport;
+import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.RebuildKind;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -92,6 +96,19 @@ class HostMonitorTest {
       assertThat(scrapeMetrics(monitor))
           .contains(
               series.formatted(StatusFixtures.STALLED_GROUP, "0.0"), series.formatted(0, "1.0"));
+    }
+  }
+
+  @Test
+  void exportsDiskAlarmWhileTheWormholeIsDown() throws IOException {
+    List<Alarm> alarms = List.of(new Alarm(AlarmType.DISK_LOW, -1, 0, "freeMib=0"));
+    List<HostReport> reports = List.of(new HostReport(host, null, null, "refused", alarms));
+    try (HostMonitor monitor = new HostMonitor(host, () -> StatusCollector.mergeReports(reports))) {
+      assertThat(scrapeMetrics(monitor))
+          .contains(
+              "gridcast_wormhole_up{cell=\"0\",host=\"host-0\"} 0.0",
+              "gridcast_alarms{cell=\"0\",host=\"host-0\",type=\"disk_low\"} 1.0")
+          .doesNotContain("type=\"fork\"");
     }
   }
 

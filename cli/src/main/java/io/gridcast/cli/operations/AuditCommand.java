@@ -42,11 +42,14 @@ public final class AuditCommand extends OperatorCommand {
   public Integer call() throws IOException {
     List<HostBundle> hosts = deployment.openHostBundles();
     if (group != null) {
-      hosts.get(0).inventory().getCell(group); // Rejects an unknown group.
+      int cell = getLocalCell(hosts, group);
+      hosts = hosts.stream().filter(host -> host.host().cell() == cell).toList();
     }
     if (hosts.stream().noneMatch(host -> Files.exists(host.getLogDirectory()))) {
       throw new IOException(
-          "no host has run from directory="
+          "no host"
+              + (group == null ? "" : " of group=" + group)
+              + " has run from directory="
               + deployment.getDirectory()
               + ", so it has no audit log");
     }

@@ -38,7 +38,7 @@ final class MonitorOption {
       Foreground.closeOnExit(
           SandboxedServer.start(
               firstHost.inventory().isolation(),
-              firstHost.getRunDirectory().resolve("monitor"),
+              firstHost.getSandboxRoot().resolve("monitor"),
               endpoints,
               log));
     } catch (IOException e) {

@@ -1,11 +1,13 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.HostReport;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -27,6 +29,15 @@ abstract class OperatorCommand implements Callable<Integer> {
 
   final void printNote(String line) {
     Objects.requireNonNull(spec).commandLine().getErr().println(spec.qualifiedName() + ": " + line);
+  }
+
+  /** Returns the cell of {@code group}, and refuses a group that none of {@code hosts} carries. */
+  static int getLocalCell(List<HostBundle> hosts, int group) {
+    int cell = hosts.get(0).inventory().getCell(group);
+    if (hosts.stream().noneMatch(host -> host.host().cell() == cell)) {
+      hosts.get(0).requireGroup(group);
+    }
+    return cell;
   }
 
   /** Returns a client of a wormhole of {@code cell} that hears a coordinator. */

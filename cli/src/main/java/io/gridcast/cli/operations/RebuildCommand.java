@@ -63,7 +63,7 @@ public final class RebuildCommand extends OperatorCommand {
       throw new ConfigurationException("--timeout=" + timeoutSeconds + ": expected at least 1");
     }
     List<HostBundle> hosts = deployment.openHostBundles();
-    int cell = hosts.get(0).inventory().getCell(group);
+    int cell = getLocalCell(hosts, group);
     DeploymentStatus status = StatusCollector.collectStatus(hosts);
     long previousCount = selectWormhole(status, cell).orderRebuild(group, slot, queueIfUnsafe);
     return followRebuild(hosts, previousCount);

@@ -52,7 +52,7 @@ public final class ReplayCommand extends OperatorCommand {
     }
     List<HostBundle> hosts = deployment.openHostBundles();
     DeploymentStatus status = StatusCollector.collectStatus(hosts);
-    AdminClient wormhole = selectWormhole(status, hosts.get(0).inventory().getCell(group));
+    AdminClient wormhole = selectWormhole(status, getLocalCell(hosts, group));
     GroupReport stopped = status.findGroup(group).orElseThrow();
     if (!isStopped(stopped)) {
       throw new RefusedException(

@@ -100,13 +100,18 @@ public record HostBundle(
   }
 
   public GroupDescriptor getGroupDescriptor(int group) {
+    requireGroup(group);
+    return new GroupDescriptor(
+        group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey);
+  }
+
+  /** Throws {@link ConfigurationException} unless this host carries {@code group}. */
+  public void requireGroup(int group) {
     if (inventory.getCell(group) != host.cell()) {
       throw new ConfigurationException(
           "group=%s is in cell=%s, but host=%s is in cell=%s"
               .formatted(group, inventory.getCell(group), host.name(), host.cell()));
     }
-    return new GroupDescriptor(
-        group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey);
   }
 
   public ImageStore getImageStore() throws IOException {
@@ -150,6 +155,14 @@ public record HostBundle(
       throw new ConfigurationException(
           "file=" + getKeyFile() + ": signing_secret does not match public_key");
     }
+  }
+
+  /**
+   * Returns the mount point on which each replica's sandbox builds its file system. It is outside
+   * the state directory, since deleting a mount point detaches what is mounted on it.
+   */
+  public Path getSandboxRoot() {
+    return directory.resolve("sandbox");
   }
 
   /** Returns the parent of all that the host writes. It may be a mount point or a link. */

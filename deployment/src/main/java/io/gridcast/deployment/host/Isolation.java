@@ -154,7 +154,7 @@ public final class Isolation implements AutoCloseable {
       return List.of();
     }
     Inventory inventory = bundle.inventory();
-    List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), getSandboxRoot(bundle));
+    List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), bundle.getSandboxRoot());
     // The first user ID plus the index in HostBundle.listEndpoints.
     prefix.add(
         "%s+{group}/%s+{endpoint}*%s"
@@ -179,11 +179,6 @@ public final class Isolation implements AutoCloseable {
   /** Ports are unique on a machine, so hosts that share one get distinct users too. */
   static int getFirstUserId(HostBundle bundle) {
     return bundle.inventory().isolation().firstUserId() + bundle.host().basePort();
-  }
-
-  /** Each sandbox builds its file system on this mount point, and then moves it away. */
-  static Path getSandboxRoot(HostBundle bundle) {
-    return bundle.directory().resolve("sandbox");
   }
 
   static List<String> createSandboxCommand(Path directory, Path root) throws IOException {

@@ -40,9 +40,9 @@ final class HostMetrics {
     WormholeStatus wormhole = host.status();
     metrics.addFlag(
         "wormhole_up", "1 if the wormhole answers status calls.", labels, wormhole != null);
+    addAlarms(metrics, labels, host);
     if (wormhole != null) {
       addWormhole(metrics, labels, wormhole);
-      addAlarms(metrics, labels, wormhole);
       for (GroupReport group : status.groups()) {
         Labels groupLabels = labels.add("group", String.valueOf(group.getGroup()));
         // Without a coordinator the views are stale, and would contradict the other hosts'.
@@ -122,12 +122,14 @@ final class HostMetrics {
         status.cell().exposureBoundMillis() / 1e3);
   }
 
-  private static void addAlarms(MetricsBuilder metrics, Labels labels, WormholeStatus status) {
+  /** Without a wormhole, a type that has no alarm is unknown and gets no series. */
+  private static void addAlarms(MetricsBuilder metrics, Labels labels, HostReport host) {
     for (CellStatus.AlarmType type : CellStatus.AlarmType.values()) {
-      long alarmCount =
-          status.cell().alarms().stream().filter(alarm -> alarm.type() == type).count();
-      metrics.addGauge(
-          "alarms", "Active alarms.", labels.add("type", formatLabel(type)), (double) alarmCount);
+      long alarmCount = host.alarms().stream().filter(alarm -> alarm.type() == type).count();
+      if (alarmCount > 0 || host.status() != null) {
+        metrics.addGauge(
+            "alarms", "Active alarms.", labels.add("type", formatLabel(type)), (double) alarmCount);
+      }
     }
   }
 

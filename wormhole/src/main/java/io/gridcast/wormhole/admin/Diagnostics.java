@@ -38,5 +38,6 @@ public record Diagnostics(
       List<Slot> slots) {}
 
   /** One slot. {@code waitSeconds} counts from the start of its last rebuild or restart. */
-  public record Slot(long waitSeconds, String lastStop, int crashCount, boolean hasRecentCrashLoop) {}
+  public record Slot(
+      long waitSeconds, String lastStop, int crashCount, boolean hasRecentCrashLoop) {}
 }

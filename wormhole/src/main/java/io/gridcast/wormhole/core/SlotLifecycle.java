@@ -19,7 +19,9 @@ final class SlotLifecycle {
 
   private static final long CRASH_WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-  /** The exclusion ends a crash loop at once, so its report must last for monitoring to sample it. */
+  /**
+   * The exclusion ends a crash loop at once, so its report must last for monitoring to sample it.
+   */
   private static final long CRASH_LOOP_REPORT_MICROS = TimeUnit.MINUTES.toMicros(5);
 
   private final CellState cell;

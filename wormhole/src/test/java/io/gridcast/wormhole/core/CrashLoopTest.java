@@ -23,6 +23,13 @@ class CrashLoopTest {
   }
 
   private static boolean hasRecentCrashLoop(SimulatedHost host) {
-    return host.core.getStatus().diagnostics().groups().get(0).slots().get(SLOT).hasRecentCrashLoop();
+    return host.core
+        .getStatus()
+        .diagnostics()
+        .groups()
+        .get(0)
+        .slots()
+        .get(SLOT)
+        .hasRecentCrashLoop();
   }
 }
