@@ -16,7 +16,8 @@ a last write that was destroyed whole on every host that had it, and a stop by S
 **Cost.** Each write to the log takes two syncs in sequence. `CommitBenchmark` with 10 groups at 830 batches/s, 7
 wormholes on one 32-core machine, 3 alternating runs: the median commit rose from 2.33, 2.34 and 2.45 ms to 2.72, 2.85
 and 5.39 ms, and p99 from 5.6 to 6.2 ms to 6.2, 6.5 and 29 ms. The last run waited 13 s for its machine's CPUs. CPU per
-commit rose by a fifth. Where 4 disks are slow, their delay counts twice. Probes grew by 24 bytes.
+commit rose by a fifth. Where 4 disks are slow, their delay counts twice. A log with a disk of its own now also waits for the replicas' disk.
+Probes grew by 24 bytes.
 
 **Test.** `LogDamageTest.waitsOnlyIfEveryLogLacksACommitAfterARestore` and
 `waitsIfTheLastWriteOfACommitIsDestroyedOnEveryHostThatHadIt`, and

@@ -22,3 +22,5 @@ yet, so the checker compared the old timestamp with the present. The coordinator
 behind its wall clock in the other.
 
 The checker now samples each coordinator's clock at its election, and uses that in this case. Its limits are unchanged.
+New faults have since changed what each seed does. On the old code with this change and the [first pin's fallback](bug-d3-first-pin-has-no-fallback.md)
+alone, these two seeds pass, and so do 29340 and 59197.

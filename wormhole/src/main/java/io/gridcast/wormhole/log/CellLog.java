@@ -301,8 +301,10 @@ public final class CellLog {
     long deadlineNanos = coordinator != null ? coordinator.poll(nowNanos) : election.poll(nowNanos);
     updateRole(nowNanos);
     long announcedIndex = follower == null ? 0 : follower.announcedCommitIndex;
+    long knownIndex = Math.max(node.store.getLastIndex(), announcedIndex);
+    // Time without a coordinator does not count, or every outage would end with a false stall.
     node.commits.recordProgress(
-        node.commitIndex, Math.max(node.store.getLastIndex(), announcedIndex), nowNanos);
+        node.commitIndex, node.coordinatorHost == LogNode.NO_HOST ? 0 : knownIndex, nowNanos);
     node.compactLog();
     node.startSync(nowNanos);
     deadlineNanos = Math.min(deadlineNanos, node.links.sendPingsIfDue(nowNanos));

@@ -49,6 +49,17 @@ class HungDiskTest {
     assertThat(listFailedHosts()).isEmpty();
   }
 
+  @Test
+  void noHostCountsAsBehindAfterAnOutage() {
+    cell.restartOnly(0, 5);
+    cell.runFor(5000);
+    cell.hosts.subList(5, 7).forEach(SimulatedHost::start);
+    cell.waitUntil(1000, () -> cell.findCoordinator().isPresent());
+    cell.runFor(10);
+
+    assertThat(listFailedHosts()).isEmpty();
+  }
+
   private int hangDisk(int followerOffset) {
     SimulatedHost host = cell.getFollower(followerOffset);
     host.syncNanos = TimeUnit.HOURS.toNanos(1);
