@@ -1,5 +1,6 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
@@ -42,6 +43,7 @@ public final class Samples {
           Map.entry(View.class, View.INITIAL),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
+          Map.entry(GatewayOrigin.class, new GatewayOrigin(1, 1, 1)),
           Map.entry(
               GroupDescriptor.class,
               new GroupDescriptor(
