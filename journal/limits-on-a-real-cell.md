@@ -1,0 +1,7 @@
+# The limits, checked on a real cell
+
+| promise | check | result |
+| --- | --- | --- |
+| A changed limit takes effect when the fourth slot joins with it | `state_mib` was raised from 64 to 96 on one host after the other. After each restart a substation wrote until it was refused. One run. | Held: the refusals named 64, 64, 64, 96 and 96, and the group stayed healthy. |
+| A shared stream keeps its newest events | Bursts of 14 successive senders on the default stream. | [Broken, and fixed](bug-stream-drops-newest-events.md): 3 of 48 probes had a gap before, and none after. |
+| A retry beyond 4 MiB of stored replies has an unknown outcome | Not checked on a cell. `WorkLimitsTest` covers the replica's side. | |
