@@ -51,6 +51,7 @@ public final class LogTargets {
             .put(Samples.createSample(LogRecord.class))
             .toBytes();
     byte[] items = new Encoder(256).putFixedBytes(new byte[26]).putFixedBytes(recordItem).toBytes();
+    byte[] header = Snapshot.capture(LogPosition.START, 0, encoder -> {}).bytes();
     return List.of(
         FuzzTarget.create(
                 "control-frame",
@@ -72,7 +73,7 @@ public final class LogTargets {
             .withException(RefusedException.class),
         FuzzTarget.create(
                 "snapshot-header",
-                List.of(new Encoder(64).putByte(3).put(LogPosition.START).toBytes()),
+                List.of(Arrays.copyOfRange(header, Integer.BYTES, header.length)),
                 input -> {
                   Snapshot.parse(input);
                   assertThat(
