@@ -33,7 +33,7 @@ The checks of the view and of the previous event stay, because a snapshot of run
 | `Session.handleEviction` after an undetected restore | Not reproduced. It needs a `priorIndex` above the fork, and such a client now leaves its session at the lease that precedes any refusal. |
 | Logged acknowledgements meet shifted numbers under `replay` | Real for a number. An event's checksum now refuses it: `StreamsTest.acknowledgementOfAnotherHistoryRemovesNothing`. `acknowledge(sequence)` and a cursor's range have no checksums, so they remain exposed. |
 | Claims before `onStart` are bound to no history | Real by reading. The binding now outlives a subscription, and is the first history before any: `GroupClientTest.acknowledgesNoNumberOfEarlierHistoryWithoutListener`. |
-| `watch` syncs its cursor but not an output file, and exits in an outage | Real by reading, and not reproduced on a cell. It now syncs a regular file first, and repeats an acknowledgement that times out. |
+| `watch` syncs its cursor but not an output file, and exits in an outage | The exit was reproduced with an uplink that stalls for 20 s; the missing sync is from reading. Neither has a test in the repository. It now syncs a regular file first, and repeats an acknowledgement that times out. |
 | The penalty of `Allowance.charge` never ends | Reproduced: [shared-identity-stays-late](bug-shared-identity-stays-late.md). |
 | `ReplicaLinks.onFrame` throws after a standby link is dropped | Not reproduced. It needs a formerly used link whose queue is within 35 bytes of its 2.1 MiB. A guard now returns. |
 | Others | [Holes in `readHistory`](bug-read-history-has-holes.md), [`sendCommand` and epochs](bug-send-command-outlives-epoch.md), [`publish` on a thin link](bug-publish-outruns-thin-link.md), [a frozen client](bug-frozen-client-delivers-expired.md). |

@@ -101,43 +101,16 @@ public record StreamCursor(
   }
 
   public StreamCursor withPosition(long sequence, long timestampMicros) {
-    return new StreamCursor(
-        deployment,
-        historyId,
-        group,
-        client,
-        stream,
-        sequence,
-        timestampMicros,
-        Math.min(firstSequence, sequence),
-        lastEntry);
+    return createCopy(sequence, timestampMicros, Math.min(firstSequence, sequence), lastEntry);
   }
 
   /** Returns this position for a subscriber that has skipped the event before {@code value}. */
   public StreamCursor withFirstSequence(long value) {
-    return new StreamCursor(
-        deployment,
-        historyId,
-        group,
-        client,
-        stream,
-        nextSequence,
-        maxPreviousMicros,
-        value,
-        lastEntry);
+    return createCopy(nextSequence, maxPreviousMicros, value, lastEntry);
   }
 
   public StreamCursor withLastEntry(BranchPosition value) {
-    return new StreamCursor(
-        deployment,
-        historyId,
-        group,
-        client,
-        stream,
-        nextSequence,
-        maxPreviousMicros,
-        firstSequence,
-        value);
+    return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
   }
 
   /**
@@ -196,6 +169,12 @@ public record StreamCursor(
             lastEntry.branchMicros(),
             lastEntry.logIndex(),
             lastEntry.timestampMicros());
+  }
+
+  private StreamCursor createCopy(
+      long next, long previousMicros, long first, BranchPosition entry) {
+    return new StreamCursor(
+        deployment, historyId, group, client, stream, next, previousMicros, first, entry);
   }
 
   private static String describeMismatch(String name, Object actual, Object expected) {
