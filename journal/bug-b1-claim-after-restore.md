@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The claim was bound to the history id, which a restore keeps.
 
-**Fix.** The claim carries the command's expiry, and is bound to the listener's count of histories. See [event
+**Fix.** The claim can carry the command's expiry, and is bound to the listener's count of histories. See [event
 identity](event-identity.md).
 
 **Test.** `CommandsTest.refusesClaimAndResultOfAnotherCommandWithTheSameNumber`,

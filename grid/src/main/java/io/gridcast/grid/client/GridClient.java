@@ -212,10 +212,10 @@ public final class GridClient {
     // A number from another source is only known to mean one command until the history changes.
     boolean isUnbound =
         expiryMicros == 0 && urgent.historyId() == null && urgent.historyNumber() == 0;
-    return sendUpdate(
-            update,
-            reference.withExpiry(expiryMicros).encode(),
-            isUnbound ? urgent.withHistoryNumber(1) : group.bindToOutbox(urgent))
+    SendOptions bound = isUnbound ? urgent.withHistoryNumber(1) : group.bindToOutbox(urgent);
+    // In the first history the binding suffices, and the group stream gets the caller's own bytes.
+    GridUpdate<?> sent = bound.historyNumber() == 1 ? update : reference.withExpiry(expiryMicros);
+    return sendUpdate(update, sent.encode(), bound)
         .thenApply(
             committed -> {
               if (!(committed.value() instanceof CommandClaim.Receipt claim)
