@@ -121,13 +121,22 @@ final class LinkMonitor {
                 nowNanos,
                 echoNanos,
                 node.peers.get(host).sentFrameCount,
-                link.getLossFraction(),
+                estimateLoss(link, nowNanos),
                 inboundLoss,
                 quorumDelayNanos,
                 linkCount));
       }
     }
     return pingAtNanos;
+  }
+
+  /** Only a ping updates the frame counts, and a full queue can drop several pings in a row. */
+  private double estimateLoss(Link link, long nowNanos) {
+    boolean hasLostPings =
+        link.ping != null
+            && link.framesSincePing > 0
+            && nowNanos - link.pingedAtNanos > 5 * intervalNanos / 2;
+    return hasLostPings ? 1 : link.getLossFraction();
   }
 
   private boolean isHeard(Link link, long nowNanos) {
