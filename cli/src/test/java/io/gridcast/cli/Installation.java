@@ -2,6 +2,7 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.locks.LockSupport;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,12 @@ record Installation(Path directory) {
       List<ProcessHandle> descendants = process.descendants().toList();
       process.destroyForcibly().onExit().join();
       descendants.forEach(ProcessHandle::destroyForcibly);
+      // A process keeps its locks and ports until it has exited. A zombie has no command.
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      while (descendants.stream().anyMatch(descendant -> descendant.info().command().isPresent())) {
+        assertThat(deadlineNanos - System.nanoTime()).as("time left for the exits").isPositive();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+      }
     }
   }
 

@@ -6,7 +6,6 @@ import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.host.ImageCaches;
 import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
 import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
@@ -97,8 +96,9 @@ public final class ImageCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {
       Digest image = prepareImage();
-      DeploymentStatus status = StatusCollector.collectStatus(deployment.openHostBundles());
-      for (int cell : status.hosts().stream().map(HostReport::getCell).distinct().toList()) {
+      List<HostBundle> hosts = deployment.openHostBundles();
+      for (int cell : hosts.stream().map(host -> host.host().cell()).distinct().toList()) {
+        DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
         ImagePins.pinImage(selectWormhole(status, cell), image, ignoresFailures);
         printLine("cell=" + cell + " rebuilds from image=" + image);
       }

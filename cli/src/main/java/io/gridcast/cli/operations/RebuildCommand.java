@@ -64,7 +64,7 @@ public final class RebuildCommand extends OperatorCommand {
     }
     List<HostBundle> hosts = deployment.openHostBundles();
     int cell = getLocalCell(hosts, group);
-    DeploymentStatus status = StatusCollector.collectStatus(hosts);
+    DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
     long previousCount = selectWormhole(status, cell).orderRebuild(group, slot, queueIfUnsafe);
     return followRebuild(hosts, previousCount);
   }

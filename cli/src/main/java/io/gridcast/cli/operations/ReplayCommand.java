@@ -51,8 +51,9 @@ public final class ReplayCommand extends OperatorCommand {
       throw new ConfigurationException("--timeout=" + timeoutSeconds + ": expected at least 1");
     }
     List<HostBundle> hosts = deployment.openHostBundles();
-    DeploymentStatus status = StatusCollector.collectStatus(hosts);
-    AdminClient wormhole = selectWormhole(status, getLocalCell(hosts, group));
+    int cell = getLocalCell(hosts, group);
+    DeploymentStatus status = StatusCollector.waitForCoordinator(hosts, cell);
+    AdminClient wormhole = selectWormhole(status, cell);
     GroupReport stopped = status.findGroup(group).orElseThrow();
     if (!isStopped(stopped)) {
       throw new RefusedException(

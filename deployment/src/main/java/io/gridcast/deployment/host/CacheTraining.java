@@ -1,5 +1,6 @@
 package io.gridcast.deployment.host;
 
+import java.time.Duration;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.grid.message.Command;
@@ -26,7 +27,9 @@ final class CacheTraining {
 
   private static final int MAX_LOG_BYTES = 1 << 20;
   private static final int MAX_ARCHIVE_BYTES = 256 << 20;
-  private static final long TIMEOUT_SECONDS = 60;
+
+  /** A run needs about 8 s of CPU, and on a busy host gets a small share of a core. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(150);
 
   /** Arguments: the archive's path, then the command that writes it. */
   private static final String SCRIPT = "\"$@\" >&2 && exec cat \"$0\"";
@@ -53,7 +56,8 @@ final class CacheTraining {
       collectOutput(
           sandbox.startProcess(List.of(image, cache), command),
           partialArchive,
-          cache.resolve(LOG_NAME));
+          cache.resolve(LOG_NAME),
+          TIMEOUT);
       FileTrees.makeReadable(partialArchive);
       Files.move(
           partialArchive, cache.resolve(StartupCache.ARCHIVE_NAME), StandardCopyOption.ATOMIC_MOVE);
@@ -63,9 +67,10 @@ final class CacheTraining {
   }
 
   /** Stores the bounded output of the run, and kills it at the timeout or on any failure. */
-  static void collectOutput(Process process, Path archive, Path logFile) throws IOException {
+  static void collectOutput(Process process, Path archive, Path logFile, Duration timeout)
+      throws IOException {
     CompletableFuture<Void> finished =
-        new CompletableFuture<Void>().completeOnTimeout(null, TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        new CompletableFuture<Void>().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
     CompletableFuture<Void> killing =
         finished.thenRunAsync(() -> Sandbox.killProcess(process), Host::startDaemonThread);
     CompletableFuture<Void> logging =
@@ -77,7 +82,11 @@ final class CacheTraining {
       }
       int exitCode = process.onExit().join().exitValue();
       if (exitCode != 0) {
-        throw new IOException("the training run exited with code=" + exitCode + "; see " + logFile);
+        String outcome =
+            finished.isDone()
+                ? "was killed after timeoutSeconds=" + timeout.toSeconds()
+                : "exited with code=" + exitCode;
+        throw new IOException("the training run " + outcome + "; see " + logFile);
       }
     } finally {
       finished.complete(null);

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Asks wormholes for their status in parallel, and merges the answers. */
 public final class StatusCollector {
   private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(15);
+  private static final long POLL_INTERVAL_MILLIS = 100;
 
   /** A deposed coordinator has a lower term than the wormholes that replaced it. */
   private static final Comparator<CellStatus> PROGRESS_ORDER =
@@ -45,6 +47,23 @@ public final class StatusCollector {
                         task -> new Thread(task, "gridcast-status").start()))
             .toList();
     return mergeReports(answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Repeats {@link #collectStatus} until a host of {@code cell} hears a coordinator, so that an
+   * election or a late answer fails no order. After 15 s it returns the last status.
+   */
+  public static DeploymentStatus waitForCoordinator(List<HostBundle> bundles, int cell)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + COORDINATOR_TIMEOUT.toNanos();
+    while (true) {
+      DeploymentStatus status = collectStatus(bundles);
+      if (status.hosts().stream().anyMatch(host -> host.getCell() == cell && host.hasCoordinator())
+          || System.nanoTime() - deadlineNanos > 0) {
+        return status;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
   }
 
   public static DeploymentStatus mergeReports(List<HostReport> hosts) {

@@ -3,6 +3,7 @@ package io.gridcast.deployment.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -16,11 +17,22 @@ class CacheTrainingTest {
     Path archive = directory.resolve("archive");
     Path logFile = directory.resolve("log");
 
-    assertThatThrownBy(() -> CacheTraining.collectOutput(process, archive, logFile))
+    assertThatThrownBy(() -> CacheTraining.collectOutput(process, archive, logFile, Duration.ofMinutes(1)))
         .hasMessageContaining("exceeds maxBytes=268435456");
 
     assertThat(archive).hasSize(256 << 20);
     assertThat(logFile).hasSize(1 << 20);
     assertThat(process.isAlive()).isFalse();
+  }
+
+  @Test
+  void namesTheTimeoutThatEndedTheRun(@TempDir Path directory) throws IOException {
+    Process process = new ProcessBuilder("sleep", "100").start();
+    Path archive = directory.resolve("archive");
+    Path logFile = directory.resolve("log");
+
+    assertThatThrownBy(
+            () -> CacheTraining.collectOutput(process, archive, logFile, Duration.ofSeconds(1)))
+        .hasMessageContaining("killed after timeoutSeconds=1");
   }
 }
