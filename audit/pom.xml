@@ -33,6 +33,10 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -1,5 +1,6 @@
 package io.gridcast.audit.check;
 
+import java.util.Collection;
 import io.gridcast.api.ClientId;
 import io.gridcast.audit.check.OrderChecker.AppliedWrite;
 import io.gridcast.audit.history.Call;
@@ -25,6 +26,9 @@ final class DeliveryChecker {
 
   /** An upper bound on the size of a recorded event, without its call's payload. */
   private static final int MAX_EVENT_BYTES = 512;
+
+  /** An upper bound on a page of a stream. The last eviction can pass its target by one. */
+  private static final long MAX_PAGE_BYTES = 128 << 10;
 
   private final GroupHistory history;
   private final Verdict verdict;
@@ -98,12 +102,40 @@ final class DeliveryChecker {
             .filter(delivery -> delivery.type() == Delivery.Type.GAP)
             .toList();
     long droppableCount = gaps.stream().mapToLong(gap -> gap.number() - gap.sequence()).sum();
+    long evictableSequence =
+        isStreamFull(subscriber, gaps, expectedWrites.values(), deliveredIds)
+            ? lastEvictableSequence
+            : 0;
     for (AppliedWrite write : expectedWrites.values()) {
       boolean accounted =
           deliveredIds.contains(write.call().id())
-              || (mayDrop(subscriber, gaps, write) && droppableCount-- > 0);
+              || (mayDrop(subscriber, gaps, write, evictableSequence) && droppableCount-- > 0);
       verdict.checkCondition(Promise.NO_LOSS, accounted, "a write was not delivered", name, write);
     }
+  }
+
+  /**
+   * Returns whether the stream may still hold {@link #RETENTION_BYTES}, below which it evicts
+   * nothing. Events before the subscription's start, and those dropped by age, count as held.
+   */
+  private static boolean isStreamFull(
+      Subscriber subscriber,
+      List<Delivery> gaps,
+      Collection<AppliedWrite> expectedWrites,
+      Set<Long> deliveredIds) {
+    long viewCount =
+        subscriber.deliveries().stream().filter(event -> event.type() == Delivery.Type.VIEW).count();
+    long heldBytes = subscriber.startSequence() * MAX_PAGE_BYTES + viewCount * MAX_EVENT_BYTES;
+    long lastEvictedBytes = 0;
+    for (AppliedWrite write : expectedWrites) {
+      long byteCount = MAX_EVENT_BYTES + write.call().payloadLength();
+      if (deliveredIds.contains(write.call().id()) || isBeyondRetentionTime(gaps, write)) {
+        heldBytes += byteCount;
+      } else {
+        lastEvictedBytes = byteCount;
+      }
+    }
+    return heldBytes + lastEvictedBytes > RETENTION_BYTES;
   }
 
   private boolean matchesWrite(Subscriber subscriber, Delivery delivery, AppliedWrite write) {
@@ -138,13 +170,17 @@ final class DeliveryChecker {
    * A live subscriber may miss only expired commands. A replay may also miss acknowledged commands,
    * and events beyond a shared stream's retention.
    */
-  private boolean mayDrop(Subscriber subscriber, List<Delivery> gaps, AppliedWrite write) {
+  private static boolean mayDrop(
+      Subscriber subscriber, List<Delivery> gaps, AppliedWrite write, long evictableSequence) {
     if (subscriber.stream() == StreamId.OUTBOX) {
       return subscriber.replay() || hasGapAfter(gaps, write.computeCommandExpiry());
     }
     return subscriber.replay()
-        && (write.event().sequence() <= lastEvictableSequence
-            || hasGapAfter(gaps, write.event().timestampMicros() + RETENTION_MICROS));
+        && (write.event().sequence() <= evictableSequence || isBeyondRetentionTime(gaps, write));
+  }
+
+  private static boolean isBeyondRetentionTime(List<Delivery> gaps, AppliedWrite write) {
+    return hasGapAfter(gaps, write.event().timestampMicros() + RETENTION_MICROS);
   }
 
   private static boolean hasGapAfter(List<Delivery> gaps, long timeMicros) {

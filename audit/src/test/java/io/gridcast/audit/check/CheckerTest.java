@@ -7,6 +7,7 @@ import static io.gridcast.audit.history.Call.Kind.POINT_READ;
 import static io.gridcast.audit.history.Call.Kind.TELEMETRY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.testing.ExpectedFailure;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.audit.history.Call;
@@ -122,6 +123,33 @@ class CheckerTest {
     assertViolations(Promise.NO_LOSS);
     setFields(calls, callIndex, Map.of("payloadLength", 64 << 20));
     assertViolations();
+  }
+
+  /** 70 alarms of 1 MiB follow the first, so a full stream keeps the newest 55 or more. */
+  @Test
+  void acceptsGapInReplayOnlyIfTheStreamStaysFull() {
+    alarmsReplayed = true;
+    groupStream.removeIf(delivery -> delivery.type() == Delivery.Type.VIEW);
+    for (int version = 3; version <= 72; version++) {
+      addCall(SUBSTATION, ALARM, version - 1, 0);
+      setFields(calls, calls.size() - 1, Map.of("payloadLength", 1 << 20));
+    }
+    otherGroupStream.clear();
+    otherGroupStream.addAll(groupStream);
+
+    keepNewestAlarms(55);
+    assertThat(listViolations()).doesNotContain(Promise.NO_LOSS);
+    keepNewestAlarms(40);
+    assertThat(listViolations()).contains(Promise.NO_LOSS);
+  }
+
+  /** A phase with an outage promises no deadline, even once the group answers others again. */
+  @Test
+  @ExpectedFailure("tests-that-cannot-fail")
+  void detectsClientThatStallsWhileItsGroupServesOthers() {
+    deadlinePromised = false;
+    setFields(completions, 0, Map.of("returnMicros", 9 * SECOND_MICROS));
+    assertThat(listViolations()).isNotEmpty();
   }
 
   @Test
@@ -353,6 +381,11 @@ class CheckerTest {
             0,
             number,
             slotKeys));
+  }
+
+  private void keepNewestAlarms(int alarmCount) {
+    alarms.subList(1, alarms.size() - alarmCount).clear();
+    setFields(alarms, 0, Map.of("type", "GAP", "number", alarms.get(1).sequence()));
   }
 
   private void setGroupFields(int index, Map<String, Object> fields) {

@@ -57,7 +57,7 @@ final class RecoveryChecker {
         .toList();
   }
 
-  void checkRecovery(long runEndMicros) {
+  void checkRecovery() {
     addViolations(Kind.CORRECT_MEMBER_RESTARTED, listRestarts());
     addViolations(
         Kind.OVERDUE_REBUILD,
@@ -65,13 +65,13 @@ final class RecoveryChecker {
             .filter(event -> isInRun(event) && !isDelayExplained(event))
             .map(event -> describeEvent(identifyReplica(event), event))
             .toList());
-    if (!settings.getExposureBound().isZero()) {
-      checkExposure(runEndMicros);
-    }
   }
 
   /** A restart keeps the directory, so age runs from the slot's last rebuild or first view. */
-  private void checkExposure(long runEndMicros) {
+  void checkExposure(long runEndMicros) {
+    if (settings.getExposureBound().isZero()) {
+      return;
+    }
     long maxAgeMicros =
         settings.getExposureBound().minusNanos(Budgets.LEASE_NANOS).toMillis() * 1000;
     Map<List<Integer>, NavigableSet<Long>> wipeTimes = new HashMap<>();

@@ -288,8 +288,9 @@ public final class ReportBuilder {
     }
     if (expected.isTimely()) {
       checkBound("max_late_commands", countLateCommands(), expected.maxLateCommandCount());
-      recovery.checkRecovery(runEndMicros);
+      recovery.checkRecovery();
     }
+    recovery.checkExposure(runEndMicros);
     checkBound("p99_ms", latency.p99(), expected.p99Millis());
     checkBound("max_ms", latency.max(), expected.maxMillis());
     checkBound(

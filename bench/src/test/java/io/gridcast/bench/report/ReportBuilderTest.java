@@ -335,6 +335,12 @@ class ReportBuilderTest {
   }
 
   @Test
+  void checksTheExposureBoundWhenLatenessIsUnlimited() throws IOException {
+    hosts.get(0).add(new HostRecord.End(113_000_000));
+    buildReport("rebuild_interval_s = 15\nexpect = {max_late = -1}", Kind.EXPOSURE_EXCEEDED);
+  }
+
+  @Test
   void countsExposureFromTheLastRebuild() throws IOException {
     addRebuild(RebuildKind.PLANNED);
     hosts.get(0).add(new HostRecord.End(113_000_000));
