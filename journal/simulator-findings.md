@@ -129,7 +129,7 @@ wipes that copy. The nine were then run against seeds 1 to 1,000:
 | a cold start with 4 hosts | 1 | the log model |
 | the replaced directory's batches are not read | 1 | a scenario |
 | a lease that does not end | 0 | a scenario |
-| admission before the boot record commits | 0 | the log model, as a rule but not as code |
+| admission before the boot record commits | 0 | a scenario, added later |
 | the replaced directory's state is not read | 0 | a scenario, added later |
 | batches with open votes are freed | 0 | a scenario, added later |
 

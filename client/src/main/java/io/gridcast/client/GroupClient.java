@@ -49,7 +49,7 @@ public final class GroupClient implements AutoCloseable {
     return credential.group();
   }
 
-  /** Returns the current view, proposer order and lease state. */
+  /** Returns the current view, the lease state and the number of connected members. */
   public ClientStatus getStatus() {
     return driver.getStatus();
   }

@@ -1,12 +1,12 @@
 package io.gridcast.audit.check;
 
-import java.util.Collection;
 import io.gridcast.api.ClientId;
 import io.gridcast.audit.check.OrderChecker.AppliedWrite;
 import io.gridcast.audit.history.Call;
 import io.gridcast.audit.history.Delivery;
 import io.gridcast.audit.history.Subscriber;
 import io.gridcast.protocol.StreamId;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -124,7 +124,9 @@ final class DeliveryChecker {
       Collection<AppliedWrite> expectedWrites,
       Set<Long> deliveredIds) {
     long viewCount =
-        subscriber.deliveries().stream().filter(event -> event.type() == Delivery.Type.VIEW).count();
+        subscriber.deliveries().stream()
+            .filter(event -> event.type() == Delivery.Type.VIEW)
+            .count();
     long heldBytes = subscriber.startSequence() * MAX_PAGE_BYTES + viewCount * MAX_EVENT_BYTES;
     long lastEvictedBytes = 0;
     for (AppliedWrite write : expectedWrites) {

@@ -7,7 +7,6 @@ import static io.gridcast.audit.history.Call.Kind.POINT_READ;
 import static io.gridcast.audit.history.Call.Kind.TELEMETRY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.testing.ExpectedFailure;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.gridcast.audit.history.Call;
@@ -17,6 +16,7 @@ import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.history.Subscriber;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

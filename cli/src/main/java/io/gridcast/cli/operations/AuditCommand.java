@@ -32,7 +32,8 @@ public final class AuditCommand extends OperatorCommand {
       names = "--event",
       paramLabel = "TYPE",
       split = ",",
-      description = "Only these events: ${COMPLETION-CANDIDATES}.")
+      description =
+          "Only these events: ${COMPLETION-CANDIDATES}. REBUILD_SKIPPED is only in the logs of 0.1.0.")
   private List<AuditEvent.Type> types = new ArrayList<>();
 
   @Option(names = "--json", description = "Print JSON Lines.")

@@ -34,7 +34,7 @@ public final class PlanCommand extends OperatorCommand {
   @Option(
       names = "--state-mib",
       paramLabel = "MIB",
-      description = "One replica's state. Default: 4096.")
+      description = "One replica's state. Default: 5120.")
   private @Nullable Long stateMib;
 
   @Option(
@@ -58,7 +58,7 @@ public final class PlanCommand extends OperatorCommand {
   @Option(
       names = "--transfers-per-host",
       paramLabel = "N",
-      description = "Concurrent rebuilds on a host. Default: 6.")
+      description = "Concurrent rebuilds on a host. Default: 8.")
   private @Nullable Long transfersPerHost;
 
   @Option(

@@ -1,6 +1,5 @@
 package io.gridcast.deployment.host;
 
-import java.time.Duration;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.grid.message.Command;
@@ -13,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -70,7 +70,8 @@ final class CacheTraining {
   static void collectOutput(Process process, Path archive, Path logFile, Duration timeout)
       throws IOException {
     CompletableFuture<Void> finished =
-        new CompletableFuture<Void>().completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
+        new CompletableFuture<Void>()
+            .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS);
     CompletableFuture<Void> killing =
         finished.thenRunAsync(() -> Sandbox.killProcess(process), Host::startDaemonThread);
     CompletableFuture<Void> logging =

@@ -3,9 +3,9 @@ package io.gridcast.deployment.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +17,8 @@ class CacheTrainingTest {
     Path archive = directory.resolve("archive");
     Path logFile = directory.resolve("log");
 
-    assertThatThrownBy(() -> CacheTraining.collectOutput(process, archive, logFile, Duration.ofMinutes(1)))
+    assertThatThrownBy(
+            () -> CacheTraining.collectOutput(process, archive, logFile, Duration.ofMinutes(1)))
         .hasMessageContaining("exceeds maxBytes=268435456");
 
     assertThat(archive).hasSize(256 << 20);

@@ -1,0 +1,16 @@
+# Under load, messages take over 200 ms within the fault bounds
+
+**This bug is open.**
+
+**Found by.** The developers (models), with the benchmark and the audit.
+
+**How it shows.** The [full fleet](../docs/fleet-performance.md) has 0.07% of its messages late. With every group at 10 times its rate, or on hosts
+with half the cores, thousands are late, commands included. One group at 58,000 messages/s has 0.4 to 1.1% late.
+
+**Cause.** Mostly CPU: a host's replicas and its wormhole queue for cores, and a command waits in those queues as long as telemetry. Nothing
+sheds load before the deadline. [Elections](bug-needless-elections.md) add the slowest messages.
+
+**Tried and failed.** See [overload](overload.md) and [storms](storms.md). No fix has been tried since.
+
+**Test.** `DeadlineScenarioTest.tenfoldRateInEveryGroupMeetsTheDeadline` is expected to fail. Under the simulator's CPU model, 20 groups on one core
+a host take up to 475 ms at 10 times their rate, and about 12 ms at their usual rate. It shows the queueing alone, not the other causes.

@@ -1,0 +1,24 @@
+# Fault tests were loosened after they failed
+
+**This bug is open:** the system misses 6 of the restored limits. Each is an expected failure beside the test that passes.
+
+**Found by.** A reviewer (a model), in the history of the tests.
+
+**Cause.** The rewrite of the ordering traded latency and traffic for simplicity, and the limits followed it.
+
+| | what was loosened | outcome |
+| --- | --- | --- |
+| F2 | a storm's p99 of 30 ms | Restored for 2 mixes. With `EQUIVOCATE` and `LIE` it is 63 to 111 ms: **expected failure**. |
+| F2 | bursts at 25 and 60 times the rate, with repeated switches, a p99 of 20 ms and a maximum of 25 | Restored at 25. At 60, 6 of 12 seeds miss a limit, by up to 17 ms: **expected failure** over seeds 3 to 34. Seeds 3 and 4 must stay below 50 and 100 ms. |
+| F2 | no hedge, fetch or accusation on slow disks | Restored. It holds in 51 of 52 runs with other seeds. |
+| F3 | the median under a slow proposer, without direct votes | 5.3 ms against a limit of 2.7: **expected failure** in `SlowProposerScenarioTest`. |
+| F3 | `STOLEN_KEYS` and `EXHAUST_HOST` are excluded | They always were: both act outside the replica's core. `RebuildScenarioTest` and `ContainmentTest` cover old keys and a host's resources. |
+| F4 | the audit demanded only the newest 24 MiB of a full stream | A replay that lacks events for want of space must now also hold 56 MiB, at the earlier rule's 512 bytes an event plus the payload. `CheckerTest` shows it; no real audit has run since. |
+| F5 | the flood's second vote | Without it, 10 times the calls cost 1.57 times the bytes against a limit of 1.25: **expected failure**. |
+| F6 | no full collection for 21 minutes | Restored at the earlier 40 KiB/s. At today's 50 KiB/s: **expected failure**. A joiner's early collections are gone, so their test stays deleted. |
+| F7 | 450 requests in a storm | 591: **expected failure** in `BatchingTest`. |
+| F8 | the benchmark's garbage attackers and expensive clients | **Not reached.** |
+| F18 | a check of each burst | It is in force. The ratio of the medians is 0.56 to 0.68 in 20 bursts against a limit of 0.67, so a change of timing can fail it. |
+| F19 | paced fetches of stored replies | Restored beside the paced test. Both pass. |
+| F19 | 1 s more after a join timeout | Kept: the join timeout alone equals the scenario's general timeout, and the test asserts nothing on that time. |
+| F19 | the benchmark clamps negative delays | Kept: the two times come from different clocks, and no verdict depends on the figure. |
