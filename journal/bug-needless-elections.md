@@ -15,4 +15,4 @@ lengthens its timeout as soon as its own timers are late.
 
 **Test.** `HostOutageScenarioTest.overloadOfAllHostsProvokesNoElection` ran one start time, and a certificate that grew by 16 bytes made it fail.
 Any such change alters which start times fail, so it now requires all 16 to pass, and is expected to fail.
-`overloadOfAllHostsProvokesFewElections` passes: it allows fewer than 48 elections in the 16 runs, and one handover in each.
+`overloadOfAllHostsProvokesFewElections` passes: it allows fewer than 48 elections in the 16 runs, and one handover in each. With a fixed timeout it has 274.

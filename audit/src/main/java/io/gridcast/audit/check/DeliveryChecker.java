@@ -130,7 +130,7 @@ final class DeliveryChecker {
     long heldBytes = subscriber.startSequence() * MAX_PAGE_BYTES + viewCount * MAX_EVENT_BYTES;
     long lastEvictedBytes = 0;
     for (AppliedWrite write : expectedWrites) {
-      long byteCount = MAX_EVENT_BYTES + write.call().payloadLength();
+      long byteCount = (long) MAX_EVENT_BYTES + write.call().payloadLength();
       if (deliveredIds.contains(write.call().id()) || isBeyondRetentionTime(gaps, write)) {
         heldBytes += byteCount;
       } else {
