@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | 1 | the deadline needs spare CPU | **Open:** [the deadline under load](bug-deadline-missed-under-load.md). |
 | 2 | an attacker with root on a host | **Open.** The wormhole shares its host's kernel, as the threat model says. |
-| 3 | "never lost" and the operator's orders | No error: a forced start and a replay give up messages only on an explicit order. The README should name both. |
+| 3 | "never lost" and the operator's orders | No error: a forced start and a replay give up messages only on an explicit order. The README names both. |
 | 4 | 3 or 2 lost disks | The threat model's bound of 2 of each and 3 in all is what the cold start implements. The README and the runbook omitted parts of it. |
 | 5 | bounded rebuilds | **Open.** With fewer than 4 other members a slot outlives its bound, since its removal would stop the group. |
 | 6 | the wormhole orders every batch | **Open.** It is the design, and the architecture page gives its price. |
