@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 previous and the present event again, so the next lease lapsed too.
 
 **Fix.** A member whose link and frames have survived the lapse only gets the position. The 4 alarms take 32 to 34 s and
-1.3 to 1.4 times their bytes. The lease still lapses, and the client then dials the second endpoints, so this is above
-the 5% of a faster link.
+1.3 to 1.4 times their bytes. The lease still lapses, and the client then dials the second endpoints, so this is
+[above the 5%](bug-large-event-overhead-on-thin-link.md) of a faster link.
 
 **Test.** `RetryLoadTest.fetchesNoEventAgainWhenLeaseReturnsOverTheSameLinks`.

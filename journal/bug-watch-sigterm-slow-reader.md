@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** Each line is one write, outside the monitor. After 2 s the shutdown closes the channel, which fails a blocked
 write, so that no line follows the saved position. A pipe takes only 4,096 bytes atomically, so a longer line can still
-be truncated if the reader takes nothing for 2 s; the restart prints it again.
+be [truncated](bug-watch-truncates-long-line.md) if the reader takes nothing for 2 s; the restart prints it again.
 
 **Tried.** Interrupting the writer was rejected: an interrupted channel throws even if the write has completed.
 

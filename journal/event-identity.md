@@ -20,7 +20,7 @@ The checks of the view and of the previous event stay, because a snapshot of run
 
 ## Limits
 
-- A fork that 8 later ones have displaced is found only by those older checks.
+- A fork that 8 later ones have displaced is found [only by those older checks](bug-old-cursor-misses-fork.md).
 - If the restored hosts' clocks are behind a cursor's last event, and the cursor's branch is an ancestor, the event looks
   like a later one. A running client also checks its last certificate's index, which needs no clock.
 - Two commands with one number and the same explicit deadline have the same identity.
@@ -31,7 +31,7 @@ The checks of the view and of the previous event stay, because a snapshot of run
 | item | result |
 | --- | --- |
 | `Session.handleEviction` after an undetected restore | Not reproduced. It needs a `priorIndex` above the fork, and such a client now leaves its session at the lease that precedes any refusal. |
-| Logged acknowledgements meet shifted numbers under `replay` | Real for a number. An event's checksum now refuses it: `StreamsTest.acknowledgementOfAnotherHistoryRemovesNothing`. `acknowledge(sequence)` and a cursor's range have no checksums, so they remain exposed. |
+| Logged acknowledgements meet shifted numbers under `replay` | Real for a number. An event's checksum now refuses it: `StreamsTest.acknowledgementOfAnotherHistoryRemovesNothing`. `acknowledge(sequence)` and a cursor's range have no checksums, so they [remain exposed](bug-replayed-acknowledgement-removes-other-event.md). |
 | Claims before `onStart` are bound to no history | Real by reading. The binding now outlives a subscription, and is the first history before any: `GroupClientTest.acknowledgesNoNumberOfEarlierHistoryWithoutListener`. |
 | `watch` syncs its cursor but not an output file, and exits in an outage | The exit was reproduced with an uplink that stalls for 20 s; the missing sync is from reading. Neither has a test in the repository. It now syncs a regular file first, and repeats an acknowledgement that times out. |
 | The penalty of `Allowance.charge` never ends | Reproduced: [shared-identity-stays-late](bug-shared-identity-stays-late.md). |

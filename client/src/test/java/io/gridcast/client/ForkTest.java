@@ -138,14 +138,35 @@ class ForkTest {
   void resumesFromCursorTextOfEarlierRelease() {
     commitEvents(3);
     forkLog(group.logIndex);
-    String text =
-        "v1/%s/%s/0/console-0/ROLE/3/%d"
-            .formatted(
-                fixture.access.getDeploymentId(),
-                group.historyId,
-                group.events.get(1).timestampMicros());
 
-    assertThat(resumeAt(StreamCursor.parse(text))).isEqualTo(EventRecorder.listCalls(3, 3));
+    assertThat(resumeAt(createVersion1Cursor(3))).isEqualTo(EventRecorder.listCalls(3, 3));
+  }
+
+  @Test
+  @ExpectedFailure("old-cursor-misses-fork")
+  void replayInvalidatesCursorOfEarlierRelease() {
+    commitEvents(3);
+    StreamCursor saved = createVersion1Cursor(3);
+
+    replayEvents();
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  @ExpectedFailure("old-cursor-misses-fork")
+  void replayInvalidatesCursorThatWasIdleThroughEightLaterForks() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(3);
+    StreamCursor saved = cursor;
+    fixture.core.unsubscribe(StreamId.ROLE);
+
+    replayEvents();
+    for (int count = 0; count < Fork.MAX_COUNT; count++) {
+      forkLog(group.logIndex);
+    }
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
   }
 
   @Test
@@ -185,6 +206,23 @@ class ForkTest {
     recorder.calls.clear();
     subscribe(StreamStart.at(StreamCursor.parse(saved.toString())));
     return List.copyOf(recorder.calls);
+  }
+
+  private StreamCursor createVersion1Cursor(int nextSequence) {
+    return StreamCursor.parse(
+        "v1/%s/%s/0/console-0/ROLE/%d/%d"
+            .formatted(
+                fixture.access.getDeploymentId(),
+                group.historyId,
+                nextSequence,
+                group.events.get(nextSequence - 2).timestampMicros()));
+  }
+
+  /** Forks the log at its start, and emits the events again with their indexes and times. */
+  private void replayEvents() {
+    List<Event> replayed = List.copyOf(group.events);
+    forkLog(0);
+    group.events.addAll(replayed);
   }
 
   private void commitEvents(int count) {

@@ -3,70 +3,29 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.protocol.transport.CoreHandle;
-import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The public API against scripted replicas, over TLS on loopback. */
-@Timeout(60)
-class GroupClientTest {
-  private final EventLoop groupLoop = EventLoop.start("scripted-group");
-  private final CoreHandle groupHandle = groupLoop.createHandle();
-  private final ScriptedGroup group = new ScriptedGroup(new Scheduler(BootClock.getNanos()));
-  private final ClientRuntime runtime = ClientRuntime.start(2);
-  private ClientBundle bundle;
-
-  @BeforeEach
-  void startReplicas() throws IOException {
-    List<InetSocketAddress> addresses = new ArrayList<>();
-    for (ScriptedReplica replica : group.replicas) {
-      TlsNetwork network = new TlsNetwork(groupHandle, new TlsContext(replica.identity), List.of());
-      addresses.add(
-          network.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), replica));
-    }
-    groupHandle.start(group.scheduler::runDueTasks);
-    bundle =
-        new ClientBundle(
-            group.clientIdentity.formatPrivateKey(),
-            1,
-            ScriptedGroup.HEDGE_NANOS,
-            List.of(group.createAccess(addresses)));
-  }
-
-  @AfterEach
-  void stopThreads() {
-    runtime.close();
-    groupLoop.close();
-  }
-
+class GroupClientTest extends LoopbackFixture {
   @Test
   void appliesEachThreadsMessagesInItsOrder() {
     GroupClient client = runtime.connect(bundle, 0);
@@ -313,6 +272,37 @@ class GroupClientTest {
         .hasCauseInstanceOf(HistoryChangedException.class);
   }
 
+  /** A replay executes the logged acknowledgement again, on the new version's events. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @ExpectedFailure("replayed-acknowledgement-removes-other-event")
+  void loggedAcknowledgementCoversNoEventThatReplayHasChanged(boolean usesCursor) {
+    GroupClient client = runtime.connect(bundle, 0);
+    CompletableFuture<StreamCursor> start = new CompletableFuture<>();
+    CompletableFuture<Event> received = new CompletableFuture<>();
+    runInGroup(() -> group.emitEvents(1));
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new EventListener() {
+          @Override
+          public void onStart(StreamCursor cursor) {
+            start.complete(cursor);
+          }
+
+          @Override
+          public void onEvent(Event event) {
+            received.complete(event);
+          }
+        });
+    StreamCursor cursor = start.join().advancePast(received.join());
+    (usesCursor ? client.acknowledge(cursor) : client.acknowledge(1)).join();
+
+    replaceEventPayload(1);
+
+    assertThat(waitForAcknowledged()).isEmpty();
+  }
+
   @Test
   void endsSubscriptionAtGapThatListenerDoesNotHandle() {
     runInGroup(
@@ -413,49 +403,6 @@ class GroupClientTest {
       assertThat(new Decoder(futures.get(index).join().value()).getInt())
           .isEqualTo(firstNumber + index);
     }
-  }
-
-  /** Returns the sequence numbers that the first acknowledgement covers. */
-  private List<Long> waitForAcknowledged() {
-    while (true) {
-      Optional<Acknowledgement> first =
-          callGroup(
-              () ->
-                  group.appliedOperations.stream()
-                      .filter(operation -> operation.kind() == Operation.Kind.ACKNOWLEDGE)
-                      .map(
-                          operation ->
-                              Decoder.decode(operation.payload(), Acknowledgement::readFrom))
-                      .findFirst());
-      if (first.isPresent()) {
-        return callGroup(
-            () ->
-                group.events.stream()
-                    .filter(first.get()::coversEvent)
-                    .map(Event::sequence)
-                    .toList());
-      }
-      LockSupport.parkNanos(ScriptedGroup.MILLI);
-    }
-  }
-
-  private void runInGroup(Runnable action) {
-    callGroup(
-        () -> {
-          action.run();
-          return true;
-        });
-  }
-
-  private <T> T callGroup(Supplier<T> action) {
-    return CompletableFuture.supplyAsync(
-            () -> {
-              group.scheduler.nowNanos = BootClock.getNanos();
-              groupHandle.wake();
-              return action.get();
-            },
-            groupLoop)
-        .join();
   }
 
   /** Returns once {@code client} has adopted a new history. */

@@ -16,6 +16,7 @@ import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.runtime.AccessLink;
 import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
@@ -129,6 +130,35 @@ class ThinLinkScenarioTest {
     assertThat(publisher.hasPendingMessages()).isFalse();
     assertThat(client.isIdle()).isTrue();
     assertThat(link.getReceivedBytes() - initialBytes).isBetween(300_000L, 400_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64, 128})
+  @ExpectedFailure("large-event-overhead-on-thin-link")
+  void largeEventsCostTheirSizePlusFivePercent(int kilobitsPerSecond) {
+    int eventCount = 4;
+    int eventBytes = 64 * 1024;
+    connectClient(ClientId.ofConsole(20), kilobitsPerSecond, Adversary.NONE);
+    scenario.waitUntil("the earlier events", client::isIdle);
+    long initialBytes = link.getReceivedBytes();
+    long startNanos = scenario.environment.getNowNanos();
+    SimulatedClient publisher = scenario.workload.getClients().get(0);
+    for (int count = 0; count < eventCount; count++) {
+      publisher.submitMessage(
+          Operation.Kind.UPDATE,
+          TestMessage.Action.PUT,
+          0,
+          new byte[eventBytes],
+          SendOptions.DEFAULT);
+    }
+    scenario.cell.runFor(45 * Nanos.SECOND);
+
+    // The manual's costs: 2 kbit/s for an idle client, and 1.3 KB for a small event.
+    long baselineBytes =
+        250 * (scenario.environment.getNowNanos() - startNanos) / Nanos.SECOND + 1300L * eventCount;
+    assertThat(link.getReceivedBytes() - initialBytes - baselineBytes)
+        .isLessThanOrEqualTo((long) (1.05 * eventCount * eventBytes));
+    assertThat(client.isIdle()).isTrue();
   }
 
   @ParameterizedTest

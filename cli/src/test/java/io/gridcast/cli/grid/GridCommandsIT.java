@@ -16,6 +16,7 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -27,9 +28,11 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -392,6 +395,41 @@ class GridCommandsIT {
               () ->
                   new CommandRun(command + " --substation 0 --timeout 0.3 --dir", idle.toString()));
       assertThat(run.expectExitCode(2).getErrors()).contains("timed out").hasLineCount(1);
+    }
+  }
+
+  /** It runs last, since other tests read the group stream and expect short lines. */
+  @Nested
+  class LongLines {
+    @Test
+    @ExpectedFailure("watch-truncates-long-line")
+    void watchTruncatesNoLineLongerThanThePipeAfterSigterm() throws Exception {
+      runCommand("publish --substation 29 1 1");
+      try (ClientRuntime runtime = ClientRuntime.start(1)) {
+        Command command =
+            new Command(
+                29, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
+        connectClient(runtime, ClientId.ofConsole(0))
+            .sendCommand(command.withLifetime(600_000).withAttachment(new byte[64 * 1024]))
+            .join();
+      }
+      Process watch =
+          createProcess("watch --substation 29 --cursor " + directory.resolve("outbox.cursor"))
+              .start();
+      try {
+        while (watch.getInputStream().available() == 0) {
+          Thread.sleep(10);
+        }
+        watch.toHandle().destroy();
+        watch.waitFor(5, TimeUnit.SECONDS); // A correct process may wait for its reader.
+        byte[] output = watch.getInputStream().readAllBytes();
+
+        assertThat((char) output[output.length - 1])
+            .as("the last of byteCount=%d", output.length)
+            .isEqualTo('\n');
+      } finally {
+        watch.destroyForcibly();
+      }
     }
   }
 

@@ -10,15 +10,23 @@ import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 
 /** Connects a {@link Gateway} to a running group. */
 public final class ClientGroupPort implements GroupPort {
   private final GroupClient group;
   private final GridClient grid;
+
+  /** The last delivered events that are unacknowledged. A standby never acknowledges them. */
+  private final ConcurrentNavigableMap<Long, Event> deliveredEvents = new ConcurrentSkipListMap<>();
 
   public ClientGroupPort(GroupClient group, SendOptions options) {
     this.group = group;
@@ -47,7 +55,12 @@ public final class ClientGroupPort implements GroupPort {
 
   @Override
   public CompletableFuture<?> acknowledgeOutbox(long sequence) {
-    return group.acknowledge(sequence);
+    // A sequence number alone can name another event after a replay or a restore.
+    Map<Long, Event> handledEvents = deliveredEvents.headMap(sequence, true);
+    List<Event> events = List.copyOf(handledEvents.values());
+    return events.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : group.acknowledge(events).thenRun(handledEvents::clear);
   }
 
   /** Passes the substation's unacknowledged commands to {@code gateway}. */
@@ -58,6 +71,10 @@ public final class ClientGroupPort implements GroupPort {
         new EventListener() {
           @Override
           public void onEvent(Event event) {
+            if (deliveredEvents.size() >= Acknowledgement.MAX_EVENTS) {
+              deliveredEvents.pollFirstEntry();
+            }
+            deliveredEvents.put(event.sequence(), event);
             gateway.enqueueEvent(
                 event.sequence(), GridEvent.decodeIfGrid(event.topic(), event.payload()));
           }

@@ -15,6 +15,6 @@ public interface GroupPort {
 
   <R> CompletableFuture<R> submitUpdate(GridUpdate<R> update);
 
-  /** Removes the substation's outbox events through {@code sequence}. */
+  /** Removes the outbox events through {@code sequence} that the gateway was given. */
   CompletableFuture<?> acknowledgeOutbox(long sequence);
 }
