@@ -6,10 +6,12 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** No signature is checked for a request that cannot apply, and an obsolete proposal was not charged as useless, since correct members' hedges become obsolete too.
 
-**Fix.** A correct proposer carries too late only what the group has answered. So each answered request gives every proposer a credit of its bytes, up to 4 MiB.
-Bytes that cannot apply use it up, and the rest count as useless frames, which throttle the link and lead to an accusation.
-Checking a sample of the signatures was rejected: replayed requests have valid ones.
+**Fix.** If a proposal has over 16 KiB of requests that cannot apply, each voter checks the signature of one, chosen at random by length. A correct proposer
+has checked them all, so a wrong one is bad data. Requests that their client has really signed remain limited by that client's allowance for the proposer, as before.
 
-**Test.** `OrderingAttackTest.proposerThatPadsWithRequestsThatCannotApplyIsThrottledAndAccused`, which failed before.
+**Tried.** The first fix gave each proposer a credit of the answered bytes, and charged the rest as useless frames. That let
+[a client get correct members excluded](bug-client-gets-correct-proposers-accused.md).
 
-**Cost.** 7 additions for each answered request.
+**Test.** `OrderingAttackTest.proposerThatPadsWithForgedRequestsIsAccusedAndCommitsNothing`, which failed before.
+
+**Cost.** One signature check for such a proposal.

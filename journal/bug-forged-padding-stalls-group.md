@@ -6,7 +6,9 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** One request that stayed early kept a proposal from being obsolete, and the padding beside it was free.
 
-**Fix.** Every member charges the unanswered bytes of a batch as it applies it, as in [forged-obsolete-proposals-are-free](bug-forged-obsolete-proposals-are-free.md), whose test has this case.
-A first version charged them at the vote, and missed the batches that others had committed by then.
-At the plain price and with a credit of 16 MiB, the first burst still made 91 of 300 messages late, so committed padding costs 16 times as much.
+**Fix.** A voter checks a sample of the padding before it votes, as in [forged-obsolete-proposals-are-free](bug-forged-obsolete-proposals-are-free.md), whose test has this case.
+
+**Tried.** Charging unanswered bytes to the proposer bounded the rate, but its first burst still made 91 of 300 messages late, and it could be turned against correct members.
 Exempting fetches from their budget was rejected: credit from small batches would then pay for fetches of large ones.
+
+**Not tried.** Padding that an accomplice console has signed. Its allowance of 64 MiB/s is above the fetch rate.

@@ -8,8 +8,8 @@ logs grew by 22 MB/s until their hosts killed them.
 **Cause.** A file of 4 MiB was reused only when none of its batches was needed, and the retention counted only committed bytes. One small
 batch thus kept a whole file for 120 s. Nothing charged the proposer either.
 
-**Fix.** [Obsolete proposals are charged](bug-forged-obsolete-proposals-are-free.md), which limits their rate. That alone leaves 5 MB/s
-for each proposer, and direct votes that never commit. So `SegmentedBatchLog.truncate` now keeps the files within twice the needed bytes plus
+**Fix.** Such proposals are validly signed, and direct votes can fail to commit too, so nobody can be blamed for them.
+`SegmentedBatchLog.truncate` now keeps the files within twice the needed bytes plus
 128 MiB: it copies the needed batches out of the sparsest files, and syncs before it reuses them.
 
 **Rejected.** Dropping the old batches of sparse files would let an attacker shorten the retention on which joiners depend. Truncation by

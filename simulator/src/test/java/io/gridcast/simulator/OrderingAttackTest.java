@@ -113,32 +113,56 @@ class OrderingAttackTest {
         .containsExactly(0L, 0L);
   }
 
-  /** With a request that stays early the padding commits; without one it is obsolete. */
+  /** With a request that stays early the padding would commit; without one it is obsolete. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void proposerThatPadsWithRequestsThatCannotApplyIsThrottledAndAccused(boolean hasEarlyRequest) {
+  void proposerThatPadsWithForgedRequestsIsAccusedAndCommitsNothing(boolean hasEarlyRequest) {
     Scenario scenario = new Scenario();
     RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));
-    RawClient accomplice = scenario.createHostileClient(ClientId.ofSubstation(100));
-    Operation[] operations = new Operation[4];
-    Arrays.fill(operations, new Operation(Operation.Kind.MULTICAST, new byte[64_000]));
-    List<SignedRequest> requests =
-        new ArrayList<>(
-            List.of(console.signRequest(1, 0, operations), console.signRequest(2, 0, operations)));
+    SignedRequest signed = console.signRequest(1, 0, createLargeOperations());
+    SignedRequest forged =
+        new SignedRequest(signed.request(), signed.body(), signed.digest(), new byte[64]);
+    List<SignedRequest> requests = new ArrayList<>(List.of(forged, forged));
     if (hasEarlyRequest) {
-      requests.add(scenario.signUpdate(accomplice, 2, 0));
-    }
-    for (int count = 0;
-        count < 250 && scenario.sumCounter(ReplicaCounter.ACCUSATIONS) < Thresholds.QUORUM;
-        count++) {
-      scenario.injectProposal(
-          6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000 + count, requests));
-      scenario.cell.runFor(20 * Nanos.MILLISECOND);
+      requests.add(scenario.signUpdate(scenario.createRawClient(), 2, 0));
     }
 
-    assertThat(scenario.getReplica(0).getCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isPositive();
+    Digest digest =
+        scenario.injectProposal(
+            6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000, requests));
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+
+    assertThat(scenario.countCommits(digest)).isZero();
     assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS))
         .isGreaterThanOrEqualTo(Thresholds.QUORUM);
+  }
+
+  @Test
+  void clientThatSignsBodiesOfUnequalSizeGetsNoProposerThrottled() {
+    Scenario scenario = new Scenario();
+    RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));
+    Faults.ALL_HOSTS.forEach(
+        slot -> console.sendFrame(slot, new ClientFrame.OpenSession(1, 0).encode()));
+    for (int sequence = 1; sequence <= 200; sequence++) {
+      SignedRequest small =
+          console.signRequest(1, sequence, new Operation(Operation.Kind.UPDATE, new byte[1]));
+      SignedRequest large = console.signRequest(1, sequence, createLargeOperations());
+      for (int slot : Faults.ALL_HOSTS) {
+        console.sendFrame(
+            slot, ClientFrame.CompactSubmit.compress(slot == 0 ? small : large, true).encode());
+      }
+      scenario.cell.runFor(16 * Nanos.MILLISECOND);
+    }
+
+    assertThat(console.getReplies()).isNotEmpty();
+    assertThat(scenario.sumCounter(ReplicaCounter.ACCUSATIONS)).isZero();
+    assertThat(scenario.sumCounter(ReplicaCounter.REJECTED_OVER_BUDGET)).isZero();
+  }
+
+  private static Operation[] createLargeOperations() {
+    Operation[] operations = new Operation[4];
+    Arrays.fill(operations, new Operation(Operation.Kind.UPDATE, new byte[64_000]));
+    return operations;
   }
 
   @Test

@@ -43,8 +43,6 @@ public final class Ordering {
   /** The requests that the entry being applied has answered. */
   private int answeredCount;
 
-  private int answeredBytes;
-
   /** Those of them that this member has not admitted itself. */
   private final ArrayDeque<SignedRequest> unchargedRequests = new ArrayDeque<>();
 
@@ -146,9 +144,7 @@ public final class Ordering {
   /** Removes an answered request. Returns how long it was pending, or -1 if it was not. */
   public long handleAnswer(SignedRequest signed, long nowNanos) {
     answeredCount++;
-    answeredBytes += signed.body().length;
     budgets.recordAnswered(signed, nowNanos);
-    proposalVoter.addObsoleteCredit(signed);
     PendingRequest pending = pool.findConflicting(signed);
     if (pending == null || !pending.isCharged || !pending.signed.digest().equals(signed.digest())) {
       unchargedRequests.add(signed);
@@ -176,11 +172,6 @@ public final class Ordering {
     if (!batch.isDirect()) {
       proposalVoter.addLateCredit(batch.proposer());
       proposalVoter.chargeProposal(batch, commitNanos);
-      // An older batch may be that of the slot's previous incarnation.
-      if (nowNanos - commitNanos < OrderingLimits.BURST_NANOS) {
-        proposalVoter.chargeObsoleteBytes(
-            batch, answeredBytes, OrderingLimits.COMMITTED_PADDING_PRICE_FACTOR, nowNanos);
-      }
     }
     if (answeredCount < batch.requests().size()) {
       batch.requests().forEach(signed -> retryIfUnanswered(signed, batch, nowNanos));
@@ -191,7 +182,6 @@ public final class Ordering {
       pool.listRequests().forEach(this::restartTimer);
     }
     answeredCount = 0;
-    answeredBytes = 0;
   }
 
   /**

@@ -38,11 +38,8 @@ public final class OrderingLimits {
 
   static final int MAX_BUFFERED_BYTES = MAX_OPEN_BATCHES * Limits.MAX_BATCH_BYTES;
 
-  /** Covers a proposer's open batches, and its queue for one peer. */
-  static final int MAX_OBSOLETE_BYTE_CREDIT = 2 * MAX_BUFFERED_BYTES;
-
-  /** Multiplies the price of padding that has committed, which members must sync and fetch. */
-  static final int COMMITTED_PADDING_PRICE_FACTOR = 16;
+  /** A proposal with more bytes that cannot apply has a sample of their signatures checked. */
+  static final int MAX_UNCHECKED_BYTES = 16 * 1024;
 
   /** How far a client or a proposer may run ahead of its {@link Allowance}. */
   static final long BURST_NANOS = 400 * MILLISECOND;

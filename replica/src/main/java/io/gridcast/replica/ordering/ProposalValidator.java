@@ -6,6 +6,8 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Checks the content of peers' proposals. No client can make a correct member's invalid. */
@@ -54,6 +56,25 @@ final class ProposalValidator {
       }
     }
     return true;
+  }
+
+  /**
+   * Checks the signature over one random byte of the requests that cannot apply, which would
+   * otherwise be free padding. A correct proposer has checked all of them.
+   */
+  boolean hasForgedPadding(Batch batch, LongSupplier random) {
+    List<SignedRequest> padding =
+        batch.requests().stream().filter(signed -> !canApply(signed)).toList();
+    int byteCount = padding.stream().mapToInt(signed -> signed.body().length).sum();
+    if (byteCount <= OrderingLimits.MAX_UNCHECKED_BYTES) {
+      return false;
+    }
+    int offset = Math.floorMod(random.getAsLong(), byteCount);
+    int index = 0;
+    while (offset >= padding.get(index).body().length) {
+      offset -= padding.get(index++).body().length;
+    }
+    return !authenticator.isAuthentic(padding.get(index));
   }
 
   /** Returns whether {@code batch} holds no request that can still apply. */

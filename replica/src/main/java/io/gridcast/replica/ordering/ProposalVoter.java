@@ -41,9 +41,6 @@ final class ProposalVoter {
     /** How many proposals may still arrive after their commit or their void without a charge. */
     long lateProposalCredit;
 
-    /** The answered requests' bytes, each of which a correct proposer may carry too late once. */
-    long obsoleteByteCredit = OrderingLimits.MAX_OBSOLETE_BYTE_CREDIT;
-
     /** The incarnation that sent {@code proposals}. */
     long incarnation;
   }
@@ -135,15 +132,6 @@ final class ProposalVoter {
     sources[slot].lateProposalCredit++;
   }
 
-  void addObsoleteCredit(SignedRequest answered) {
-    for (Source source : sources) {
-      source.obsoleteByteCredit =
-          Math.min(
-              OrderingLimits.MAX_OBSOLETE_BYTE_CREDIT,
-              source.obsoleteByteCredit + answered.body().length);
-    }
-  }
-
   /** Charges the proposer, which may be this member, for a batch that is applied or obsolete. */
   void chargeProposal(Batch batch, long commitNanos) {
     Source source = sources[batch.proposer()];
@@ -183,8 +171,9 @@ final class ProposalVoter {
         voter.closeVote(proposal.encoded.digest());
       }
       chargeProposal(batch, nowNanos);
-      chargeObsoleteBytes(batch, 0, 1, nowNanos);
-
+      if (validator.hasForgedPadding(batch, context.getPorts().random())) {
+        markForger(batch);
+      }
       return false;
     }
     if (proposal.isVoted || !isInTurn(batch, nowNanos)) {
@@ -193,9 +182,9 @@ final class ProposalVoter {
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
       return false;
     }
-    if (!validator.isAuthentic(batch)) {
-      peers.markFaulty(
-          batch.proposer(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
+    if (!validator.isAuthentic(batch)
+        || validator.hasForgedPadding(batch, context.getPorts().random())) {
+      markForger(batch);
       return false;
     }
     for (SignedRequest signed : batch.requests()) {
@@ -209,21 +198,9 @@ final class ProposalVoter {
     return true;
   }
 
-  /**
-   * Charges for the requests of {@code batch} beyond its {@code answeredBytes}. No signature is
-   * checked for a request that cannot apply, so they could be any padding.
-   */
-  void chargeObsoleteBytes(Batch batch, int answeredBytes, int priceFactor, long nowNanos) {
-    Source source = sources[batch.proposer()];
-    source.obsoleteByteCredit += answeredBytes;
-    for (SignedRequest signed : batch.requests()) {
-      source.obsoleteByteCredit -= signed.body().length;
-    }
-    if (source.obsoleteByteCredit < 0) {
-      peers.chargeUnproductiveFrame(
-          batch.proposer(), priceFactor * (int) -source.obsoleteByteCredit, nowNanos);
-      source.obsoleteByteCredit = 0;
-    }
+  private void markForger(Batch batch) {
+    peers.markFaulty(
+        batch.proposer(), AccusationReason.BAD_DATA, ReplicaCounter.REJECTED_SIGNATURE);
   }
 
   /** Returns when the proposer is within the allowances that {@code batch} needs. */

@@ -131,7 +131,7 @@ class NodeServerTest {
     cluster.runFor(SECOND);
 
     assertThat(working.responseCount).isEqualTo(2);
-    assertThat(forwarded).filteredOn(requester -> !requester.closed).hasSizeLessThanOrEqualTo(16);
+    assertThat(forwarded).filteredOn(requester -> !requester.closed).hasSize(8);
     cluster.changeView(PEER_SLOT, Member.State.DOWN, VerificationKey.NONE);
     cluster.runFor(SECOND);
     assertThat(forwarded).allMatch(requester -> requester.closed);
