@@ -6,6 +6,6 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** With no valid credential left, the command fell back to the inventory's rule.
 
-**Fix.** It takes the groups in which the client's newest generation was issued, which the roster's files record.
+**Fix.** A revocation first records the client's groups in `CLIENT.withdrawn`, and `add` takes those.
 
 **Test.** `RevocationIT.revokedConsoleIsAddedAgainToItsOwnGroups`, which failed before.

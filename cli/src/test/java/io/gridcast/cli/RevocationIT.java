@@ -2,11 +2,15 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.crypto.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,6 +87,56 @@ class RevocationIT {
     }
 
     assertThat(listUsableGroups(moved, 13)).containsExactly(0);
+  }
+
+  @Test
+  void replacementKeepsFailingWhileOneGroupIsUnreachableAndThenKeepsAllGroups() throws Exception {
+    runClientCommand(directory, "add", 14, "--groups", "0,1");
+    Path stolen = Files.copy(getBundleFile(directory, 14), scratch.resolve("stolen14"));
+    Path copy = copyAdministratorFiles("copy-14");
+    Path administrator = copy.resolve("clients/administrator-0.bundle");
+    ClientBundle original = ClientBundle.read(administrator);
+    // No replica of group 1 accepts a credential that another key has signed.
+    Credential valid = original.getGroup(1).credential();
+    Credential invalid = Credential.issue(Identity.generate(), 1, valid.client(), 0, valid.key());
+    new ClientBundle(
+            original.privateKey(),
+            original.groupCount(),
+            original.hedgeDelayNanos(),
+            List.of(
+                original.getGroup(0), new GroupAccess(invalid, original.getGroup(1).descriptor())))
+        .write(administrator);
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      assertThat(runClientCommand(copy, "add", 14).exitCode()).isEqualTo(2);
+    }
+    assertThat(listUsableGroups(stolen, 14)).containsExactly(1);
+    original.write(administrator);
+    assertThat(runClientCommand(copy, "add", 14).exitCode()).isZero();
+
+    assertThat(listUsableGroups(stolen, 14)).isEmpty();
+    assertThat(listUsableGroups(getBundleFile(copy, 14), 14)).containsExactly(0, 1);
+  }
+
+  @Test
+  void groupThatWasWithdrawnAloneStaysWithdrawnAndAffectsNoOther() throws Exception {
+    runClientCommand(directory, "add", 15, "--groups", "0,1");
+    Path copy = copyAdministratorFiles("copy-15");
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      runtime
+          .connect(ClientBundle.read(copy.resolve("clients/administrator-0.bundle")), 1)
+          .revoke(ClientId.ofConsole(15), 1)
+          .join();
+    }
+    Path moved = Files.move(getBundleFile(copy, 15), scratch.resolve("moved15"));
+
+    assertThat(runClientCommand(copy, "add", 15, "--groups", 1).exitCode()).isEqualTo(2);
+    runClientCommand(copy, "add", 16, "--groups", 0); // It sends the whole roster.
+    assertThat(listUsableGroups(moved, 15)).containsExactly(0);
+
+    runClientCommand(copy, "revoke", 15);
+    runClientCommand(copy, "add", 15);
+    assertThat(listUsableGroups(getBundleFile(copy, 15), 15)).containsExactly(0);
   }
 
   private static Outcome runClientCommand(Path path, String verb, int console, Object... options)

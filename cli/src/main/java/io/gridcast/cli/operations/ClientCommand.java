@@ -79,18 +79,18 @@ public final class ClientCommand {
       }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
       Set<Integer> groups = new TreeSet<>(requestedGroups);
-      groups.addAll(provisionedGroups);
-      if (groups.isEmpty()) {
+      if (!provisionedGroups.isEmpty() || groups.isEmpty()) {
         groups.addAll(provisioner.listLatestGroups(client));
       }
       if (groups.isEmpty()) {
         groups.addAll(deployment.getInventory().getClientGroups(client));
       }
-      if (groups.equals(provisionedGroups)) {
-        provisioner.revokeClient(client);
+      if (groups.equals(provisionedGroups) || provisioner.isRevocationPending(client)) {
+        groups.addAll(provisioner.revokeClient(client));
         printNote("the earlier bundle of " + client + " is revoked");
-      } else if (!provisionedGroups.isEmpty()
-          && registry.findBundle(client).filter(bundle -> !registry.isRevoked(bundle)).isEmpty()) {
+      } else if (provisionedGroups.isEmpty()) {
+        provisioner.discardKey(client);
+      } else if (!deployment.hasCurrentBundle(client)) {
         throw new ConfigurationException(
             ("--groups keeps the key, but file=%s is not the present bundle of %s; put that bundle"
                     + " there, or first run the command without --groups for a new key")

@@ -184,6 +184,32 @@ public final class Deployment {
     }
   }
 
+  /** Returns whether the bundle here is the one that the groups of {@code client} accept. */
+  public boolean hasCurrentBundle(ClientId client) throws IOException {
+    Map<Integer, Long> generations = new HashMap<>();
+    clients
+        .findBundle(client)
+        .filter(bundle -> !clients.isRevoked(bundle))
+        .ifPresent(
+            bundle ->
+                bundle
+                    .groups()
+                    .forEach(
+                        access ->
+                            generations.put(access.getGroup(), access.credential().generation())));
+    boolean isProvisioned = false;
+    for (int group : inventory.listPossibleGroups(client)) {
+      RosterEntry entry = getRosterStore(group).readEntries().get(client);
+      if (entry != null && entry.isProvisioned()) {
+        if (generations.getOrDefault(group, -1L) != entry.generation()) {
+          return false;
+        }
+        isProvisioned = true;
+      }
+    }
+    return isProvisioned;
+  }
+
   RosterStore getRosterStore(int group) throws IOException {
     return new RosterStore(directory, getGroupDescriptor(group));
   }

@@ -81,6 +81,8 @@ final class InventoryClients {
   private void removeClient(ClientId client) throws IOException {
     List<RosterEntry> entries = listEntries(client);
     if (entries.stream().anyMatch(RosterEntry::isProvisioned)) {
+      List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
+      new Withdrawal(groups, false).writeFile(deployment, client);
       registry.recordRevocation(client, Provisioner.getNextGeneration(entries));
       log.accept(
           client
@@ -104,8 +106,7 @@ final class InventoryClients {
         groups.add(group);
       }
     }
-    Optional<ClientBundle> bundle = registry.findBundle(client);
-    if (bundle.isPresent() && !registry.isRevoked(bundle.get())) {
+    if (deployment.hasCurrentBundle(client)) {
       deployment.issueClientBundle(client, List.copyOf(groups));
     }
     for (Map.Entry<Integer, RosterEntry> revocation : revocations.entrySet()) {

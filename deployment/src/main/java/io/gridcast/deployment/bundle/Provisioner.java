@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -39,7 +40,7 @@ public final class Provisioner {
     void handleAnswer(int group, T answer) throws IOException;
   }
 
-  private Provisioner(Deployment deployment) {
+  Provisioner(Deployment deployment) {
     this.deployment = deployment;
   }
 
@@ -55,16 +56,33 @@ public final class Provisioner {
     return entries.keySet();
   }
 
-  /** Returns the groups in which {@code client} was issued its newest generation, if any. */
+  /** Returns the groups that {@code client} has, or else those that it had when it was revoked. */
   public Set<Integer> listLatestGroups(ClientId client) throws IOException {
-    TreeMap<Long, Set<Integer>> groupsByGeneration = new TreeMap<>();
-    for (int group : deployment.getInventory().listPossibleGroups(client)) {
-      long generation = deployment.getRosterStore(group).findIssuedGeneration(client);
-      if (generation >= 0) {
-        groupsByGeneration.computeIfAbsent(generation, key -> new TreeSet<>()).add(group);
-      }
+    Set<Integer> groups = new TreeSet<>(listProvisionedGroups(client));
+    Optional<Withdrawal> withdrawal = Withdrawal.findWithdrawal(deployment, client);
+    if (withdrawal.isPresent() && (groups.isEmpty() || withdrawal.get().isPending())) {
+      groups.addAll(withdrawal.get().groups());
+    } else if (groups.isEmpty()) { // An earlier release, or `init`, has revoked it.
+      deployment
+          .getClientRegistry()
+          .findBundle(client)
+          .ifPresent(bundle -> bundle.groups().forEach(access -> groups.add(access.getGroup())));
     }
-    return groupsByGeneration.isEmpty() ? Set.of() : groupsByGeneration.lastEntry().getValue();
+    return groups;
+  }
+
+  /** Returns whether a revocation of {@code client} has begun, and not all groups confirmed it. */
+  public boolean isRevocationPending(ClientId client) {
+    return Withdrawal.findWithdrawal(deployment, client).filter(Withdrawal::isPending).isPresent();
+  }
+
+  /** Makes the next bundle of a client that no group serves have a new key. */
+  public void discardKey(ClientId client) throws IOException {
+    long generation =
+        findEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0);
+    if (generation > deployment.getClientRegistry().getMinimumGeneration(client)) {
+      deployment.getClientRegistry().recordRevocation(client, generation);
+    }
   }
 
   /**
@@ -105,7 +123,9 @@ public final class Provisioner {
               + e.getMessage(),
           e);
     }
-    return listLatestGroups(client);
+    Set<Integer> groups = listLatestGroups(client);
+    new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+    return groups;
   }
 
   /**
@@ -142,6 +162,7 @@ public final class Provisioner {
     if (entries.isEmpty()) {
       throw new ConfigurationException(client + " has no bundle to revoke");
     }
+    new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
     long generation = getNextGeneration(entries.values());
     List<RosterEntry> revocation = List.of(new RosterEntry(client, generation, false));
     sendRosters(entries.keySet(), revocation, options);
@@ -152,17 +173,11 @@ public final class Provisioner {
   }
 
   private void fetchEntries(ClientId client, SendOptions options) throws IOException {
-    ClientRegistry registry = deployment.getClientRegistry();
     callGroups(
         deployment.getInventory().listPossibleGroups(client),
         (group, groupClient) -> groupClient.readRosterEntry(client, options),
         (group, answer) -> {
-          RosterEntry stored = deployment.getRosterStore(group).readEntries().get(client);
-          if (answer.isPresent() && answer.get().supersedes(stored)) {
-            // The bundle in this directory is then an older one, whose key must not be kept.
-            if (answer.get().generation() > registry.getMinimumGeneration(client)) {
-              registry.recordRevocation(client, answer.get().generation());
-            }
+          if (answer.isPresent()) {
             deployment.addRosterEntries(group, List.of(answer.get()));
           }
         });

@@ -72,16 +72,6 @@ public final class RosterStore {
     return entries;
   }
 
-  /** Returns the highest generation that {@code client} was ever issued, or -1. */
-  long findIssuedGeneration(ClientId client) throws IOException {
-    return readFiles().stream()
-        .flatMap(update -> update.getEntries().stream())
-        .filter(entry -> entry.client().equals(client) && entry.isProvisioned())
-        .mapToLong(RosterEntry::generation)
-        .max()
-        .orElse(-1);
-  }
-
   private List<RosterUpdate> readFiles() throws IOException {
     List<RosterUpdate> updates = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {

@@ -1,0 +1,49 @@
+package io.gridcast.deployment.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.deployment.config.TomlSection;
+import io.gridcast.deployment.files.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A client's last revocation. The rosters cannot tell its groups from those withdrawn earlier.
+ *
+ * @param groups those that the client had, and gets again when it is added
+ * @param isPending whether some group has yet to confirm it
+ */
+record Withdrawal(List<Integer> groups, boolean isPending) {
+  private static final int VERSION = 1;
+
+  static Optional<Withdrawal> findWithdrawal(Deployment deployment, ClientId client) {
+    Path file = getFile(deployment, client);
+    if (!Files.exists(file)) {
+      return Optional.empty();
+    }
+    return TomlSection.read(
+        file,
+        section -> {
+          section.getInt("version", VERSION, VERSION);
+          return Optional.of(
+              new Withdrawal(
+                  section.getIntList("groups", 0, deployment.getInventory().groupCount() - 1),
+                  section.getBoolean("pending", true)));
+        });
+  }
+
+  void writeFile(Deployment deployment, ClientId client) throws IOException {
+    FileTrees.writePrivateFile(
+        getFile(deployment, client),
+        "version = " + VERSION + "\ngroups = " + groups + "\npending = " + isPending + "\n");
+  }
+
+  private static Path getFile(Deployment deployment, ClientId client) {
+    return deployment
+        .getClientRegistry()
+        .getBundleFile(client)
+        .resolveSibling(client + ".withdrawn");
+  }
+}
