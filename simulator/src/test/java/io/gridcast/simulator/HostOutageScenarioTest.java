@@ -73,7 +73,7 @@ class HostOutageScenarioTest {
             IntStream.range(0, START_TIME_COUNT)
                 .mapToLong(HostOutageScenarioTest::countElectionsUnderOverload)
                 .sum())
-        .isLessThan(3L * START_TIME_COUNT);
+        .isLessThan(5L * START_TIME_COUNT / 4);
   }
 
   private static long countElectionsUnderOverload(int startTimeIndex) {

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
@@ -15,14 +16,22 @@ import java.util.concurrent.locks.LockSupport;
  * is created again at each start, and periodically by {@link #run}.
  */
 final class FlushFile implements Runnable {
+  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final Path path;
   private final Duration renewalInterval;
   private FileChannel channel;
+  private boolean isRenewed;
 
   FlushFile(Path path, Duration renewalInterval) throws IOException {
     this.path = path;
     this.renewalInterval = renewalInterval;
-    channel = createFile(path);
+    try {
+      channel = createFile(path);
+      isRenewed = true;
+    } catch (IOException diskFull) { // A host must start on a full disk.
+      channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    }
   }
 
   /** Replicas rely on this only where their host has checked that it flushes the whole device. */
@@ -37,14 +46,20 @@ final class FlushFile implements Runnable {
   /** Renews the file until the thread is interrupted. */
   @Override
   public void run() {
-    LockSupport.parkNanos(renewalInterval.toNanos());
-    while (!Thread.currentThread().isInterrupted()) {
+    while (true) {
+      LockSupport.parkNanos((isRenewed ? renewalInterval : RETRY_INTERVAL).toNanos());
+      if (Thread.currentThread().isInterrupted()) {
+        return;
+      }
       try {
         replaceChannel(createFile(path)).close();
+        isRenewed = true;
       } catch (IOException e) { // The open file stays valid for far more than one interval.
-        System.err.println("wormhole: cannot renew file=" + path + ": " + e);
+        if (isRenewed) {
+          System.err.println("wormhole: cannot renew file=" + path + ": " + e);
+        }
+        isRenewed = false;
       }
-      LockSupport.parkNanos(renewalInterval.toNanos());
     }
   }
 
@@ -56,10 +71,12 @@ final class FlushFile implements Runnable {
 
   /** Commits the creation, so that no flush waits for the file system's journal. */
   private static FileChannel createFile(Path path) throws IOException {
-    Files.deleteIfExists(path);
+    Path temporary = Path.of(path + ".tmp");
+    Files.deleteIfExists(temporary);
     FileChannel created =
-        FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+        FileChannel.open(temporary, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     try {
+      Files.move(temporary, path, StandardCopyOption.ATOMIC_MOVE);
       created.force(true);
       return created;
     } catch (IOException e) {

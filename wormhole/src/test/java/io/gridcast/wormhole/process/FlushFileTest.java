@@ -31,4 +31,27 @@ class FlushFileTest {
     assertThat(Files.getAttribute(first, "unix:nlink")).isEqualTo(1);
     file.flushDevice();
   }
+
+  @Test
+  void keepsTheOldFileUntilANewOneCanBeCreated(@TempDir Path directory) throws Exception {
+    Path path = Files.createFile(directory.resolve("flush"));
+    Path earlierBoot = Files.createLink(directory.resolve("earlier-boot"), path);
+    // It makes the creation fail, as a full XFS does.
+    Path obstacle = Files.createDirectories(directory.resolve("flush.tmp/obstacle"));
+    FlushFile file = new FlushFile(path, Duration.ofDays(1));
+    file.flushDevice();
+    assertThat(Files.isSameFile(path, earlierBoot)).isTrue();
+
+    Files.delete(obstacle);
+    Thread renewer = new Thread(file);
+    renewer.start();
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (Files.isSameFile(path, earlierBoot) && System.nanoTime() < deadlineNanos) {
+      file.flushDevice();
+    }
+    renewer.interrupt();
+    renewer.join();
+
+    assertThat(Files.isSameFile(path, earlierBoot)).isFalse();
+  }
 }
