@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
 /**
@@ -38,8 +37,7 @@ public final class GridClient {
   private final GroupClient group;
   private final SendOptions options;
   private final DeliveredCommands deliveredCommands;
-  private final AtomicReference<CompletableFuture<Void>> lastCommandSubmission =
-      new AtomicReference<>(CompletableFuture.completedFuture(null));
+  private final SubmissionQueue commandSubmissions = new SubmissionQueue();
 
   public GridClient(GroupClient group) {
     this(group, SendOptions.DEFAULT);
@@ -131,21 +129,15 @@ public final class GridClient {
    * are submitted before its future completes may overtake it, except this object's later calls of
    * this method.
    */
-  @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
   public CompletableFuture<Command.Receipt> sendCommand(Command command) {
     long callNanos = BootClock.getNanos();
     Command copy = command.withAttachment(command.attachment().clone());
-    CompletableFuture<Void> submitted = new CompletableFuture<>();
-    CompletableFuture<Void> predecessor = lastCommandSubmission.getAndSet(submitted);
     CompletableFuture<Committed<Optional<CommandState>>> timeRead =
         new GridClient(group, options.withUrgent(true))
             .submitQuery(new GridQuery.ReadCommand(copy.substation(), 0));
     // Futures complete in any order, and `on` must not overtake an earlier `off`.
-    return predecessor
-        .thenCombine(
-            timeRead, (unused, read) -> submitWithDeadline(copy, read.position(), callNanos))
-        .whenComplete((commit, failure) -> submitted.complete(null))
-        .thenCompose(commit -> commit)
+    return commandSubmissions
+        .enqueueSubmission(timeRead, read -> submitWithDeadline(copy, read.position(), callNanos))
         .thenApply(Committed::value);
   }
 

@@ -36,6 +36,9 @@ final class AlarmDetector {
     @Nullable Reading lastReading;
     @Nullable RaisedAlarm inferredAlarm;
 
+    /** A stored value without a source time, which may be the first of two transmissions. */
+    @Nullable RaisedAlarm possibleStoredAlarm;
+
     /** Whether no change report can have been missed since {@code lastReading}. */
     boolean isMonitored;
 
@@ -49,6 +52,8 @@ final class AlarmDetector {
     Reading reading = new Reading(stored.update());
     history.lastReading = reading;
     history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, nowNanos) : null;
+    history.possibleStoredAlarm =
+        stored.update().sourceTimeMicros() == 0 ? new RaisedAlarm(reading, nowNanos) : null;
   }
 
   /** Records that change reports may have been missed. */
@@ -83,7 +88,12 @@ final class AlarmDetector {
   Verdict evaluateChangeReport(ChangeReport report, boolean isOutdated, long nowNanos) {
     PointHistory history = getHistory(report.update().point());
     Reading reading = new Reading(report.update());
-    Verdict verdict = Verdict.NEW;
+    boolean mayRepeatStoredAlarm =
+        history.possibleStoredAlarm != null
+            && history.possibleStoredAlarm.isRepeatedBy(reading, nowNanos)
+            && report.update().sourceTimeMicros() != 0;
+    history.possibleStoredAlarm = null;
+    Verdict verdict = mayRepeatStoredAlarm ? Verdict.POSSIBLE_REPEAT : Verdict.NEW;
     if (history.inferredAlarm != null && history.inferredAlarm.isRepeatedBy(reading, nowNanos)) {
       history.inferredAlarm = null;
       // After other reports, the point may also have returned to this value.
@@ -121,6 +131,7 @@ final class AlarmDetector {
     if (alarm) {
       history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
       history.untaggedAlarms.clear();
+      history.possibleStoredAlarm = null;
     }
     return alarm;
   }

@@ -20,6 +20,9 @@ final class CommandExchange {
   /** How long a response that may be a copy of an earlier one waits for a contradiction. */
   private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Bounds that wait under a full receive window, since later commands expire behind it. */
+  private static final long MAX_REPEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** The lease must be exclusive for this long after the write, to verify the frame's delivery. */
   private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -40,6 +43,7 @@ final class CommandExchange {
   private @Nullable Asdu lastConfirmation;
   private @Nullable Asdu repeatedConfirmation;
   private long repeatDeadlineNanos;
+  private long repeatReceivedNanos;
   private boolean expectsTermination;
   private long confirmationNanos;
   private long polledAtNanos;
@@ -89,7 +93,8 @@ final class CommandExchange {
     }
     polledAtNanos = nowNanos;
     if (repeatedConfirmation != null) {
-      if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0) {
+      if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
+          || (!expectsTermination && nowNanos - repeatReceivedNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
         acceptRepeatedConfirmation();
       }
       return;
@@ -153,6 +158,7 @@ final class CommandExchange {
       }
     } else if (match != ConfirmationHistory.Match.NONE && !confirmed) {
       repeatedConfirmation = response;
+      repeatReceivedNanos = confirmationNanos;
       expectsTermination =
           match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED
               && response.describeRefusal() == null;

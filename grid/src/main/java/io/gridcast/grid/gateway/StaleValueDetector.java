@@ -16,6 +16,11 @@ final class StaleValueDetector {
   /** A replay's intermediate values differ from the present one, so only its last one counts. */
   private static final long REPLAY_END_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** How much the delay from a live report's time tag to its arrival may vary. */
+  private static final long MAX_JITTER_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  private static final long MIN_CLOCK_OBSERVATION_MICROS = 2 * MAX_JITTER_MICROS;
+
   private final Map<PointId, PointUpdate> publishedUpdates = new HashMap<>();
   private final Map<PointId, Long> lastReportMicros = new HashMap<>();
   private final Set<PointId> outdatedPoints = new HashSet<>();
@@ -25,13 +30,25 @@ final class StaleValueDetector {
 
   private long lastReplayNanos;
 
-  /** Records a report's time tag, and returns whether it precedes that of an earlier report. */
-  boolean recordReportTime(PointUpdate update) {
+  /** The time tag minus the arrival time of the last outdated reports. */
+  private long outdatedOffsetMicros = Long.MAX_VALUE / 2;
+
+  private long offsetObservedAtMicros;
+
+  /**
+   * Records a report's time tag, and returns whether it precedes that of an earlier report, other
+   * than by a step of the outstation's clock.
+   */
+  boolean recordReportTime(PointUpdate update, long nowNanos) {
     long timeMicros = update.sourceTimeMicros();
     if (timeMicros == 0) {
       return false;
     }
-    if (timeMicros < lastReportMicros.getOrDefault(update.point(), 0L)) {
+    long lagMicros = lastReportMicros.getOrDefault(update.point(), 0L) - timeMicros;
+    boolean followsClockStep =
+        lagMicros > MIN_CLOCK_OBSERVATION_MICROS
+            && detectClockStep(timeMicros, TimeUnit.NANOSECONDS.toMicros(nowNanos));
+    if (lagMicros > 0 && !followsClockStep) {
       outdatedPoints.add(update.point());
       return true;
     }
@@ -71,6 +88,19 @@ final class StaleValueDetector {
       contradictedPoints.clear();
     }
     return updates;
+  }
+
+  /**
+   * Returns whether the outdated time tags advance in real time. Those of a clock that was set back
+   * do, and those of a replay do not.
+   */
+  private boolean detectClockStep(long timeMicros, long nowMicros) {
+    long offsetMicros = timeMicros - nowMicros;
+    if (Math.abs(offsetMicros - outdatedOffsetMicros) > MAX_JITTER_MICROS) {
+      outdatedOffsetMicros = offsetMicros;
+      offsetObservedAtMicros = nowMicros;
+    }
+    return nowMicros - offsetObservedAtMicros >= MIN_CLOCK_OBSERVATION_MICROS;
   }
 
   private boolean isChange(PointUpdate update) {

@@ -201,7 +201,7 @@ final class TelemetryPublisher {
   private void addStoredReading(StoredReading stored) {
     mapper.addStoredType(stored.update().point(), stored.update().type());
     alarms.addStoredPoint(stored, clock.getNanos());
-    staleValues.recordReportTime(stored.update());
+    staleValues.recordReportTime(stored.update(), BootClock.getNanos());
   }
 
   private CompletableFuture<Long> publishObjects(
@@ -213,7 +213,11 @@ final class TelemetryPublisher {
       if (!isAlarm(object)) {
         commits.add(
             asdu.isChangeReport()
-                ? publishChange(update, staleValues.recordReportTime(update), Kind.VALUE, 0)
+                ? publishChange(
+                    update,
+                    staleValues.recordReportTime(update, BootClock.getNanos()),
+                    Kind.VALUE,
+                    0)
                 : publishValue(update, Kind.VALUE));
       } else if (asdu.isChangeReport()) {
         ChangeReport report =
@@ -254,7 +258,7 @@ final class TelemetryPublisher {
       staleValues.recordReplay(update, BootClock.getNanos());
       return NO_COMMIT;
     }
-    boolean isOutdated = staleValues.recordReportTime(update);
+    boolean isOutdated = staleValues.recordReportTime(update, BootClock.getNanos());
     Verdict verdict = alarms.evaluateChangeReport(report, isOutdated, clock.getNanos());
     if (verdict == Verdict.REPEAT && isOutdated) {
       staleValues.recordReplay(update, BootClock.getNanos());
@@ -282,7 +286,7 @@ final class TelemetryPublisher {
       PointUpdate update, boolean isOutdated, Kind kind, long fingerprint) {
     boolean isChange = staleValues.recordPublication(update);
     if (isChange && (kind == Kind.POSSIBLE_REPEAT || isLateReplayPossible())) {
-      interrogations.recordDataLoss(); // It may be older than the value that it replaces.
+      interrogations.recordStaleValue(); // It may be older than the value that it replaces.
     }
     return queue.addUpdate(isOutdated ? markNotTopical(update) : update, kind, fingerprint);
   }
@@ -294,7 +298,7 @@ final class TelemetryPublisher {
 
   /** Also requests the interrogation that replaces the value. */
   private PointUpdate markNotTopical(PointUpdate update) {
-    interrogations.recordDataLoss();
+    interrogations.recordStaleValue();
     return update.withQuality(update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
   }
 

@@ -8,6 +8,7 @@ public final class InterrogationSchedule {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MAX_RECOVERY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(15);
+  private static final long MAX_STALE_VALUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** An interrogation overtakes the outstation's buffered events, so it waits for them to end. */
   public static final long BACKLOG_END_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -81,9 +82,15 @@ public final class InterrogationSchedule {
     backlogEndNanos = nowNanos + BACKLOG_END_TIMEOUT_NANOS;
   }
 
-  /** Records that an ASDU was skipped or out of order, so that some point may have an old value. */
+  /** Records that an ASDU was skipped, so that some point may have an old value. */
   public void recordDataLoss() {
     dataLost = true;
+  }
+
+  /** Records that a report may have been out of order, so that its point may have an old value. */
+  public void recordStaleValue() {
+    dataLost = true;
+    recoveryDelayNanos = Math.min(recoveryDelayNanos, MAX_STALE_VALUE_DELAY_NANOS);
   }
 
   /** Makes an interrogation due at {@code atNanos} or earlier. */

@@ -27,6 +27,9 @@ final class TimeTag {
   /** Half of the usual difference between summer time and standard time. */
   private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(30);
 
+  /** How long after the zone an outstation may change to summer time. */
+  private static final Duration MAX_TRANSITION_DELAY = Duration.ofDays(3);
+
   private static final Duration MAX_WINTER_DURATION = Duration.ofDays(366);
 
   private TimeTag() {}
@@ -80,12 +83,18 @@ final class TimeTag {
   }
 
   /**
-   * An outstation that never sets the bit would report from the future, so the zone then decides.
+   * Some outstations never set the bit, so it decides only shortly after a transition of {@code
+   * zone}, and not if the time would be in the future.
    */
   private static Instant resolveStandardTime(LocalDateTime time, ZoneId zone) {
     Instant zoned = time.atZone(zone).withLaterOffsetAtOverlap().toInstant();
     Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
-    return standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD)) ? zoned : standard;
+    ZoneOffsetTransition transition = zone.getRules().previousTransition(standard.plusNanos(1));
+    boolean followsTransition =
+        transition != null && transition.getInstant().plus(MAX_TRANSITION_DELAY).isAfter(standard);
+    return followsTransition && !standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD))
+        ? standard
+        : zoned;
   }
 
   static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {

@@ -128,6 +128,21 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(outstation.connectionCount).hasValue(1);
   }
 
+  @Test
+  void repeatedSelectCompletesWhileReceiveWindowStaysFull() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    assertThat(awaitStatus(issueCommand(7, Action.SELECT))).isEqualTo(Status.SUCCEEDED);
+    process.pointResultGate = new CompletableFuture<>();
+    outstation.sendEvents(
+        IntStream.range(1, 12)
+            .mapToObj(address -> ScriptedOutstation.createAsdu(1, 20, address, "01"))
+            .toArray(String[]::new));
+
+    long number = issueCommand(7, Action.SELECT);
+    assertWithinTimeout("the select has a result", () -> findResult(number) != null);
+    assertThat(findResult(number).status()).isEqualTo(Status.SUCCEEDED);
+  }
+
   private Status runCommandWithLateRefusal() throws InterruptedException {
     int previousCount = outstation.commands.size();
     long number = issueCommand(7, Action.DIRECT_OPERATE);

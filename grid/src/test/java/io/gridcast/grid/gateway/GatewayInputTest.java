@@ -70,7 +70,11 @@ class GatewayInputTest extends ScriptedGatewayFixture {
     outstation.sendEvents(asdus);
     waitUntilPublished();
 
-    assertThat(listAlarms()).hasSameSizeAs(asdus).allMatch(alarm -> alarm.endsWith("=" + value));
+    List<String> expectedAlarms =
+        Stream.of(asdus)
+            .map(asdu -> (asdu.startsWith("%02x".formatted(plainTypeId)) ? "501=" : "500=") + value)
+            .toList();
+    assertThat(listAlarms()).isEqualTo(expectedAlarms);
     String point = longTagTypeId == 0 ? "501" : "500";
     assertThat(readPoint(point).quality().getFlags()).containsExactly(Quality.Flag.INVALID);
     assertThat(Instant.ofEpochMilli(readPoint(point).sourceTimeMicros() / 1000))

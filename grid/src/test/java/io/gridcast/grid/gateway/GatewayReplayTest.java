@@ -176,6 +176,26 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void flagsSecondTransmissionThatFollowsRestart() throws Exception {
+    restartAfterEvents(PULSE[0]);
+    reportPosition(1, 0);
+    reportPosition(0, 100);
+    reportPosition(1, 200);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=1.0?", "500=0.0", "500=1.0");
+  }
+
+  @Test
+  @ExpectedFailure("double-transmission-across-restart")
+  void flagsSecondTransmissionOfPulseThatFollowsRestart() throws Exception {
+    restartAfterEvents(PULSE);
+    reportPosition(1, 0);
+    reportPosition(0, 100);
+    waitUntilPublished();
+    assertThat(listAlarms()).filteredOn(alarm -> !alarm.endsWith("?")).hasSize(2);
+  }
+
+  @Test
   void lateReplayOfInferredAlarmIsNotRaisedOrStored() throws Exception {
     setPosition(1);
     startActiveGateway();
@@ -253,6 +273,14 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     Thread.sleep(250);
     outstation.closeConnection();
     return process;
+  }
+
+  private void restartAfterEvents(String... asdus) throws Exception {
+    GatewayProcess first = startActiveGateway();
+    outstation.sendEvents(asdus);
+    waitUntil(outstation::isAcknowledged);
+    first.gateway.close();
+    startActiveGateway();
   }
 
   private void replayLateAfterKill() throws Exception {

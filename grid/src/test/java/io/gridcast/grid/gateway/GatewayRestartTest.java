@@ -8,6 +8,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -25,6 +26,12 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
       throws Exception {
     killBeforeAcknowledgement(typeId, committedCount);
     assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
+  }
+
+  @Test
+  @ExpectedFailure("takeover-replay-without-tag-raised-twice")
+  void raisesEachAlarmOnceAfterKillThatFollowsCommitOfFrameWithoutTimeTags() throws Exception {
+    raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(1, 3);
   }
 
   /** The group and the successor see the same as if the acknowledgement had arrived. */

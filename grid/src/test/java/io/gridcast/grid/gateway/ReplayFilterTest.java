@@ -6,10 +6,12 @@ import io.gridcast.grid.gateway.ChangeReport.Verdict;
 import io.gridcast.grid.gateway.ReplayFilter.Decision;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -54,6 +56,12 @@ class ReplayFilterTest {
         .forEach(letter -> decisions.addAll(filter.filterReport(createReport(letter), 0)));
     decisions.addAll(filter.advanceTime(ReplayFilter.TIMEOUT_NANOS));
     assertThat(formatPassed(decisions)).isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure("takeover-replay-without-tag-raised-twice")
+  void dropsReplayOfReportsWhoseAcknowledgementIsUnverified() {
+    passesOnlyNewReports("abc", 3, 0, "abcd", "d");
   }
 
   @ParameterizedTest

@@ -53,6 +53,16 @@ class InterrogationScheduleTest {
   }
 
   @Test
+  void boundsDelayOfInterrogationForStaleValue() {
+    LongConsumer outstation =
+        nowNanos -> {
+          schedule.recordResponse();
+          schedule.recordStaleValue();
+        };
+    assertThat(listSendSeconds(40, outstation)).containsExactly(0, 2, 6, 14, 22, 30, 38);
+  }
+
+  @Test
   void backlogPostponesFirstInterrogationForBoundedTimeButNoRetry() {
     schedule.recordBacklog(TimeUnit.SECONDS.toNanos(100));
     assertThat(listSendSeconds(80, nowNanos -> {})).containsExactly(10, 40, 70);

@@ -31,6 +31,11 @@ class MonitorTypeTest {
         .isEqualTo("2026-03-29T00:30:00Z");
   }
 
+  @Test
+  void bufferedTimeWithoutSummerTimeBitFollowsRulesOfZone() throws IOException {
+    assertThat(decodeSourceTime("00001e0c01071a")).isEqualTo("2026-07-01T10:30:00Z");
+  }
+
   /** One of the two zones has summer time at any date. */
   @Test
   void presentTimeWithoutSummerTimeBitFollowsRulesOfZone() {

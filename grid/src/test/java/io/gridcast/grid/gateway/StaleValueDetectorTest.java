@@ -1,0 +1,42 @@
+package io.gridcast.grid.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StaleValueDetectorTest {
+  private final StaleValueDetector detector = new StaleValueDetector();
+
+  @BeforeEach
+  void recordReportsAndOneOutdatedReport() {
+    for (int address = 0; address < 3; address++) {
+      assertThat(isOutdated(address, 7200, 0)).isFalse();
+    }
+    assertThat(isOutdated(0, 3600, 0)).isTrue();
+    detector.recordInterrogation();
+  }
+
+  @Test
+  void acceptsReportsOfClockThatWasSetBack() {
+    assertThat(isOutdated(1, 3602, 2)).isFalse();
+    assertThat(isOutdated(2, 3660, 60)).isFalse();
+    assertThat(isOutdated(2, 3659, 60)).as("precedes a report of the new clock").isTrue();
+  }
+
+  @Test
+  void flagsReplayThatContinuesAfterInterrogation() {
+    assertThat(isOutdated(1, 3600, 0)).isTrue();
+    assertThat(isOutdated(2, 3601, 5)).isTrue();
+  }
+
+  private boolean isOutdated(int address, long tagSeconds, long arrivalSeconds) {
+    PointUpdate update =
+        new PointUpdate(PointId.ofNumber(address), 1)
+            .withSourceTime(TimeUnit.SECONDS.toMicros(tagSeconds));
+    return detector.recordReportTime(update, TimeUnit.SECONDS.toNanos(arrivalSeconds));
+  }
+}
