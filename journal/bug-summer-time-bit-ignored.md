@@ -10,6 +10,7 @@ were wrong by an hour.
 **Fix.** The bit selects the zone's standard or summer offset. A clear bit yields to the rules if the time
 would be over 30 minutes in the future, so the live events of an outstation that never sets it stay right.
 
-**Cost.** In summer, such an outstation's events that were buffered for over 30 minutes are an hour late.
+**Cost.** In summer, such an outstation's events that were buffered for over 30 minutes were an hour late.
+[buffered-summer-event-is-an-hour-late](bug-buffered-summer-event-is-an-hour-late.md) limits that to 3 days a year.
 
 **Test.** `MonitorTypeTest.summerTimeBitOverridesRulesOfZone`.
