@@ -46,7 +46,7 @@ class ReleasedBundlesTest {
     Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "fleet"));
     Digest image = deployment.buildImage(null, List.of());
     assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
-        .isNotEmpty();
+        .hasSize(fixture == ReleaseFixture.V0_1_0 ? 1 : 2);
   }
 
   @ParameterizedTest
@@ -54,12 +54,17 @@ class ReleasedBundlesTest {
   void derivesRostersFromBundlesAndRevocations(ReleaseFixture fixture) throws Exception {
     Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "grid"));
     deployment.writeRosters();
-    assertThat(RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates())
+    List<RosterUpdate> updates =
+        RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates();
+    assertThat(updates)
         .flatExtracting(RosterUpdate::getEntries)
         .contains(
             new RosterEntry(ClientId.ofSubstation(2), 0, true),
             new RosterEntry(ClientId.ofSubstation(4), 1, false),
             RosterEntry.AUTHORITY);
+    if (fixture == ReleaseFixture.V0_1_0) { // Later releases have already signed that entry.
+      assertThat(updates).flatExtracting(RosterUpdate::getEntries).endsWith(RosterEntry.AUTHORITY);
+    }
   }
 
   @ParameterizedTest

@@ -55,6 +55,7 @@ final class CallCharges {
           "[^#]+#(sub|head|tail|first|last(?!Index)|floor|ceiling|higher|lower|next|previous)",
           "[^#]+#(startsWith|endsWith|regionMatches|capacity|ensureCapacity)",
           "java/util/[\\w/]*Map#replace\\(",
+          "java/util/[^#]+#(empty|setElementAt|flip|containsAll|removeAll)\\(",
           "java/nio/\\w*Buffer#(?!compact|equals|compareTo|mismatch|hashCode|toString|chars)");
 
   /** The operands are compared, searched or filled, and nothing is allocated for them. */
@@ -81,6 +82,7 @@ final class CallCharges {
   private static final Pattern SEARCHES =
       compilePatterns(COLLECTION + "#(contains|remove)\\(Ljava/lang/Object;");
   private static final Pattern TEXT_SEARCHES = compilePatterns(TEXT + "#(indexOf|lastIndexOf)\\(");
+  private static final Pattern OFFSETS = compilePatterns(TEXT + "#offsetByCodePoints\\(");
   private static final Pattern SEEKS = compilePatterns("java/util/\\w*List#(get|set)\\(I");
   private static final Pattern SHIFTS =
       compilePatterns(
@@ -240,6 +242,8 @@ final class CallCharges {
       probes.add(operands.callProbe("chargeShift", 0, 1));
     } else if (target.matchesPattern(SEEKS)) {
       probes.add(operands.callProbe("chargeSeek", 0, 1));
+    } else if (target.matchesPattern(OFFSETS)) {
+      probes.add(operands.callProbe("chargeOffset", 0, 2));
     } else if (target.matchesPattern(SEARCHES)) {
       probes.add(operands.callProbe("chargeSearch", 0));
     } else if (target.matchesPattern(RANGES) && isSlice(0)) {
@@ -257,7 +261,10 @@ final class CallCharges {
         (type.startsWith("Ljava/lang/StringBu") && !target.owner().startsWith("java/lang/"))
             || (index == 0 && target.name().equals("addAll"));
     if (index == firstArgumentIndex && target.matchesPattern(LOOKUPS)) {
-      probes.add(operands.callProbe("chargeKey", index));
+      probes.add(
+          target.name().equals("equals")
+              ? operands.callProbe("chargeKey", index)
+              : operands.callProbe("chargeLookup", 0, index));
     } else if (isSlice(index)) {
       chargeSlice(index, probes);
     } else if (!isDestination) {

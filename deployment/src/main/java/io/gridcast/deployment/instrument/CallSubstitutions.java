@@ -3,6 +3,7 @@ package io.gridcast.deployment.instrument;
 import static io.gridcast.deployment.instrument.ExternalMethod.compilePatterns;
 import static io.gridcast.deployment.instrument.Instructions.callProbe;
 
+import io.gridcast.replica.budget.FieldThreadLocal;
 import io.gridcast.replica.budget.OrderedCollections;
 import io.gridcast.replica.budget.UnseededRandom;
 import java.util.Map;
@@ -22,10 +23,13 @@ import org.objectweb.asm.tree.TypeInsnNode;
  * cannot be counted from outside, with equivalent ones.
  */
 final class CallSubstitutions {
-  private static final Map<String, String> ORDERED_CLASSES =
+  private static final String FIELD_THREAD_LOCAL = Type.getInternalName(FieldThreadLocal.class);
+
+  private static final Map<String, String> REPLACED_CLASSES =
       Map.of(
           "java/util/HashMap", "java/util/LinkedHashMap",
-          "java/util/HashSet", "java/util/LinkedHashSet");
+          "java/util/HashSet", "java/util/LinkedHashSet",
+          "java/lang/ThreadLocal", FIELD_THREAD_LOCAL);
 
   /** Values are methods of {@link OrderedCollections}. */
   private static final Map<String, String> ORDERED_FACTORIES =
@@ -74,11 +78,11 @@ final class CallSubstitutions {
       }
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof TypeInsnNode creation && creation.getOpcode() == Opcodes.NEW) {
-          creation.desc = ORDERED_CLASSES.getOrDefault(creation.desc, creation.desc);
+          creation.desc = REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
         } else if (instruction instanceof MethodInsnNode call
             && (call.name.equals("<init>") || call.name.startsWith("newHash"))
-            && ORDERED_CLASSES.containsKey(call.owner)) {
-          call.owner = ORDERED_CLASSES.get(call.owner);
+            && REPLACED_CLASSES.containsKey(call.owner)) {
+          call.owner = REPLACED_CLASSES.get(call.owner);
           call.name = call.name.replace("newHash", "newLinkedHash");
           call.desc = call.desc.replace(")Ljava/util/Hash", ")Ljava/util/LinkedHash");
         }
@@ -87,7 +91,7 @@ final class CallSubstitutions {
     if (extendsRandom) {
       type.superName = Type.getInternalName(UnseededRandom.class);
     } else if (type.superName != null) {
-      type.superName = ORDERED_CLASSES.getOrDefault(type.superName, type.superName);
+      type.superName = REPLACED_CLASSES.getOrDefault(type.superName, type.superName);
     }
   }
 
@@ -131,6 +135,10 @@ final class CallSubstitutions {
       code.add(callOrderedFactory(factory, call.desc));
     } else if (target.matchesPattern(UNORDERED_COLLECTORS)) {
       code.add(callOrderedFactory(call.name, call.desc));
+    } else if (target.getQualifiedName().matches("java\\.lang\\.\\w*ThreadLocal\\.withInitial")) {
+      code.add(
+          new MethodInsnNode(
+              Opcodes.INVOKESTATIC, FIELD_THREAD_LOCAL, "createWithInitial", call.desc));
     } else if (regexProbe != null) {
       if (call.name.equals("split") && !operands.isInt(2)) {
         code.add(new InsnNode(Opcodes.ICONST_0));

@@ -7,8 +7,11 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /** Turns a reference such as {@code System::nanoTime} into a method whose call can take a probe. */
 final class MethodReferences {
@@ -18,6 +21,7 @@ final class MethodReferences {
   private MethodReferences() {}
 
   static void addBridges(ClassNode type, JarClasses classes) {
+    InsnList restorations = new InsnList();
     for (MethodNode method : List.copyOf(type.methods)) {
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof InvokeDynamicInsnNode call
@@ -26,11 +30,37 @@ final class MethodReferences {
           ExternalMethod target =
               classes.findExternalMethod(handle.getOwner(), handle.getName(), handle.getDesc());
           if (target != null && target.isInJdk() && handle.getTag() != Opcodes.H_INVOKESPECIAL) {
-            call.bsmArgs[HANDLE_INDEX] = addBridge(type, handle, Type.getArgumentTypes(call.desc));
+            Handle bridge = addBridge(type, handle, Type.getArgumentTypes(call.desc));
+            call.bsmArgs[HANDLE_INDEX] = bridge;
+            if (call.bsm.getName().equals("altMetafactory")) { // It may be serializable.
+              restorations.add(restoreReference(bridge, handle));
+            }
           }
         }
       }
     }
+    for (MethodNode method : type.methods) {
+      if (method.name.equals("$deserializeLambda$")) {
+        method.instructions.insert(restorations);
+      }
+    }
+  }
+
+  /**
+   * A serialized reference names {@code bridge}, but the compiler's code expects {@code target}.
+   */
+  private static InsnList restoreReference(Handle bridge, Handle target) {
+    InsnList code = new InsnList();
+    code.add(new VarInsnNode(Opcodes.ALOAD, 0));
+    code.add(new LdcInsnNode(Type.getObjectType(bridge.getOwner())));
+    code.add(new LdcInsnNode(bridge.getName()));
+    code.add(new LdcInsnNode(target.getTag()));
+    code.add(new LdcInsnNode(target.getOwner()));
+    code.add(new LdcInsnNode(target.getName()));
+    code.add(new LdcInsnNode(target.getDesc()));
+    code.add(Instructions.callProbe("restoreMethodReference"));
+    code.add(new VarInsnNode(Opcodes.ASTORE, 0));
+    return code;
   }
 
   private static Handle addBridge(ClassNode type, Handle target, Type[] capturedTypes) {

@@ -101,7 +101,10 @@ class CallBudgetTest {
         "format width",
         "number stream",
         "generated stream",
-        "shared sublists"
+        "shared sublists",
+        "small set difference",
+        "long code point offsets",
+        "serialized allocation"
       })
   void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
     assertThat(runCase(caseName)).isEqualTo("rejected: " + STEP_REJECTION);
@@ -171,6 +174,17 @@ class CallBudgetTest {
     "finalizer, 0",
     "parsed fields, '11000 11000 5 '",
     "parsed decimals, 111111",
+    "drained stack, 10000",
+    "set difference, 5000",
+    "subsets, 7999",
+    "flipped bits, 64000",
+    "code point offsets, 60000",
+    "identity keys, true false",
+    "own hash code, true",
+    "cyclic key, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
+    "percent sign, 5% (2027010812)",
+    "serialized reference, -2",
+    "serialized bound reference, BAY",
     "seeded generator, true",
     "ticking fixed clock, 0",
     "own message, caught java.lang.ArithmeticException: own",

@@ -19,8 +19,22 @@ public final class MeteredApplication implements StateMachine, Metered {
   /** The price of loading and initializing one class. It decides results. */
   private static final long CLASS_LOAD_NANOS = 100_000;
 
-  /** One copy of an application, with its own classes and static fields. */
-  public record Instance(StateMachine application, CallBudget budget, int classCount) {}
+  /**
+   * One copy of an application, with its own classes and static fields.
+   *
+   * @param hasSecurityProvider whether loading it has registered a provider with the JVM
+   * @param releaseAction removes the references to it that the JVM and the calling thread hold
+   */
+  public record Instance(
+      StateMachine application,
+      CallBudget budget,
+      int classCount,
+      boolean hasSecurityProvider,
+      Runnable releaseAction) {
+    Instance(StateMachine application, CallBudget budget) {
+      this(application, budget, 1, false, () -> {});
+    }
+  }
 
   /** Loads further instances. */
   public interface Loader {
@@ -31,6 +45,7 @@ public final class MeteredApplication implements StateMachine, Metered {
   private final Loader loader;
   private Instance instance;
   private @Nullable Supplier<Instance> spare;
+  private boolean isReleased;
   private int stepLimit = CallBudget.MAX_CALL_STEPS;
 
   /** Takes its arguments explicitly, so that no call allocates a capturing lambda. */
@@ -45,7 +60,7 @@ public final class MeteredApplication implements StateMachine, Metered {
 
   /** For an application without fields, which needs no replacement. */
   public MeteredApplication(StateMachine application, CallBudget budget) {
-    this(new Instance(application, budget, 1), () -> () -> new Instance(application, budget, 1));
+    this(new Instance(application, budget), () -> () -> new Instance(application, budget));
   }
 
   @Override
@@ -90,8 +105,13 @@ public final class MeteredApplication implements StateMachine, Metered {
   }
 
   private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
-    if (spare == null || instance.budget.isRejected()) {
-      instance = spare == null ? instance : spare.get();
+    if (instance.budget.isRejected()) {
+      instance = releaseInstance().get();
+      isReleased = false;
+      spare = null;
+    }
+    // The JVM has one provider for each name, so a spare could not register its own.
+    if (spare == null && !instance.hasSecurityProvider) {
       spare = loader.startLoading();
     }
     CallBudget budget = instance.budget;
@@ -107,7 +127,22 @@ public final class MeteredApplication implements StateMachine, Metered {
       }
       throw e;
     } finally {
+      if (budget.isRejected()) {
+        releaseInstance(); // Its provider would fail each TLS handshake until the next call.
+      }
       budget.throwFailure();
     }
+  }
+
+  /** Returns the replacement of the rejected instance. */
+  private Supplier<Instance> releaseInstance() {
+    if (!isReleased) {
+      isReleased = true;
+      instance.releaseAction.run();
+    }
+    if (spare == null) {
+      spare = loader.startLoading();
+    }
+    return spare;
   }
 }

@@ -3,8 +3,10 @@ package io.gridcast.replica.budget;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.MathContext;
+import java.util.AbstractSet;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * number of copied bytes. The operands start with the receiver, if there is one.
  */
 public final class NonlinearCosts {
-  /** A width or precision of at least 1,000 in a format specifier. */
-  private static final Pattern LARGE_WIDTH = Pattern.compile("%[^a-zA-Z%]{0,20}?(\\d{4,10})");
+  /** A width or precision of at least 1,000 in a format specifier, or a literal percent sign. */
+  private static final Pattern LARGE_WIDTH = Pattern.compile("%%|%[^a-zA-Z%]{0,20}?(\\d{4,10})");
 
   private static final int PATTERN_NODE_BYTES = 24;
 
@@ -36,10 +38,13 @@ public final class NonlinearCosts {
               ? countOccurrences(text, target.toString()) * ValueSizes.getBytes(last)
               : 0;
       case "format", "formatted", "printf" -> sumWidths(operands);
-      case "containsAll", "removeAll", "retainAll", "disjoint" ->
-          (methodName.equals("containsAll") ? first : last) instanceof Set
+      case "containsAll" ->
+          first instanceof Set ? 0 : firstBytes + estimateSearchBytes(first, last);
+      case "removeAll" ->
+          iteratesOverArgument(first, last)
               ? 0
-              : firstBytes * ValueSizes.getBytes(last) / ValueSizes.REFERENCE_BYTES;
+              : firstBytes + (last instanceof Set ? 0 : estimateSearchBytes(first, last));
+      case "retainAll", "disjoint" -> last instanceof Set ? 0 : estimateSearchBytes(first, last);
       case "newInstance" ->
           last instanceof int[] lengths
               ? Arrays.stream(lengths)
@@ -89,6 +94,20 @@ public final class NonlinearCosts {
     return byteCount * byteCount / 16;
   }
 
+  private static double estimateSearchBytes(@Nullable Object first, @Nullable Object second) {
+    return (double) ValueSizes.getBytes(first)
+        * ValueSizes.getBytes(second)
+        / ValueSizes.REFERENCE_BYTES;
+  }
+
+  /** {@link AbstractSet#removeAll} looks up each element of an argument that is smaller. */
+  private static boolean iteratesOverArgument(@Nullable Object set, @Nullable Object argument) {
+    return set instanceof AbstractSet
+        && !(set instanceof CopyOnWriteArraySet)
+        && ValueSizes.getBytes(set) > ValueSizes.getBytes(argument)
+        && !ValueSizes.isIdentityTable(set);
+  }
+
   private static double countMagnitudeBits(@Nullable Object number) {
     Object digits = number instanceof BigDecimal decimal ? decimal.unscaledValue() : number;
     return digits instanceof BigInteger integer ? Math.max(0, integer.abs().bitLength() - 1) : 0;
@@ -118,7 +137,7 @@ public final class NonlinearCosts {
     for (Object operand : operands) {
       if (operand instanceof String format) {
         for (Matcher matcher = LARGE_WIDTH.matcher(format); matcher.find(); ) {
-          width += Long.parseLong(matcher.group(1));
+          width += matcher.group(1) == null ? 0 : Long.parseLong(matcher.group(1));
         }
       }
     }

@@ -1,6 +1,7 @@
 package io.gridcast.replica.budget;
 
 import io.gridcast.api.RejectedMessageException;
+import java.lang.invoke.SerializedLambda;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -129,6 +130,20 @@ public final class Probes {
     }
   }
 
+  /** Charges for a key that the JDK is about to look up in {@code table}. */
+  public static void chargeLookup(@Nullable Object table, @Nullable Object key) {
+    if (key == null
+        || !ValueSizes.isContainer(key)
+        || !(ValueSizes.isIdentityTable(table) || ValueSizes.hasOwnHashCode(key))) {
+      chargeKey(key);
+    }
+  }
+
+  /** Charges for passing {@code offset} code points, in either direction. */
+  public static void chargeOffset(@Nullable Object text, int offset) {
+    BUDGET.chargeBytes(Math.min(Math.abs((long) offset), ValueSizes.getBytes(text)));
+  }
+
   /** Charges for the search of one element in a collection that has no index. */
   public static void chargeSearch(@Nullable Object collection) {
     if (!(collection instanceof Set || collection instanceof Map)) {
@@ -249,6 +264,33 @@ public final class Probes {
 
   public static Random createRandom() {
     return new UnseededRandom(BUDGET);
+  }
+
+  /** If {@code lambda} names the bridge, returns a copy that names the bridge's target method. */
+  public static SerializedLambda restoreMethodReference(
+      SerializedLambda lambda,
+      Class<?> capturingClass,
+      String bridgeName,
+      int kind,
+      String owner,
+      String name,
+      String descriptor) {
+    if (!lambda.getImplMethodName().equals(bridgeName)) {
+      return lambda;
+    }
+    return new SerializedLambda(
+        capturingClass,
+        lambda.getFunctionalInterfaceClass(),
+        lambda.getFunctionalInterfaceMethodName(),
+        lambda.getFunctionalInterfaceMethodSignature(),
+        kind,
+        owner,
+        name,
+        descriptor,
+        lambda.getInstantiatedMethodType(),
+        IntStream.range(0, lambda.getCapturedArgCount())
+            .mapToObj(lambda::getCapturedArg)
+            .toArray());
   }
 
   private static boolean chargeStreamElement() {

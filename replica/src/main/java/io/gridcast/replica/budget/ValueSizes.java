@@ -16,8 +16,10 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedList;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
@@ -88,6 +90,24 @@ public final class ValueSizes {
   /** A check of the superclass is much faster than one of an interface. */
   public static boolean isContainer(@Nullable Object value) {
     return value instanceof AbstractCollection || value instanceof AbstractMap;
+  }
+
+  /** A set from {@code newSetFromMap} reveals its map only in the class of its spliterator. */
+  public static boolean isIdentityTable(@Nullable Object table) {
+    return table instanceof IdentityHashMap
+        || (table instanceof Set<?> set
+            && set.getClass().getClassLoader() == null
+            && set.spliterator().getClass().getNestHost() == IdentityHashMap.class);
+  }
+
+  /** Returns whether the jar implements the {@code hashCode} of {@code key}. */
+  public static boolean hasOwnHashCode(Object key) {
+    try {
+      return key.getClass().getClassLoader() != null
+          && key.getClass().getMethod("hashCode").getDeclaringClass().getClassLoader() != null;
+    } catch (NoSuchMethodException | LinkageError e) {
+      return false; // Another method's signature names an absent class.
+    }
   }
 
   private static long getScalarBytes(Object value) {

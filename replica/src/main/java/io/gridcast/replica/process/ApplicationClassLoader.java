@@ -2,13 +2,19 @@ package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.FieldThreadLocal;
 import io.gridcast.replica.budget.Probes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.security.Provider;
+import java.security.Security;
 import java.util.Enumeration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -78,6 +84,39 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
         }
       }
       budget.throwFatalError();
+    }
+  }
+
+  /** Returns the providers of the jar's classes that are registered with the JVM. */
+  List<Provider> listSecurityProviders() {
+    return Stream.of(Security.getProviders())
+        .filter(provider -> equals(provider.getClass().getClassLoader()))
+        .toList();
+  }
+
+  /** Removes the references to the jar's classes that the JVM and the calling thread hold. */
+  void releaseClasses() {
+    listSecurityProviders().forEach(provider -> Security.removeProvider(provider.getName()));
+    removeThreadLocalValues();
+  }
+
+  /** Clears the static thread-locals that the instrumenter has not replaced, for this thread. */
+  void removeThreadLocalValues() {
+    for (String className : classNames) {
+      Class<?> type = findLoadedClass(className);
+      try {
+        for (Field field : type == null ? new Field[0] : type.getDeclaredFields()) {
+          if (Modifier.isStatic(field.getModifiers())
+              && ThreadLocal.class.isAssignableFrom(field.getType())
+              && field.trySetAccessible()
+              && field.get(null) instanceof ThreadLocal<?> local
+              && !(local instanceof FieldThreadLocal)) {
+            local.remove();
+          }
+        }
+      } catch (IllegalAccessException | LinkageError | RuntimeException ignored) {
+        // The class lacks a dependency, its initializer failed, or the jar overrides remove.
+      }
     }
   }
 

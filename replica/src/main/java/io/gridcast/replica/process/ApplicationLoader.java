@@ -32,7 +32,8 @@ public final class ApplicationLoader {
    * call. The calling thread needs a stack of {@link CallBudget#STACK_BYTES}.
    */
   public static StateMachine load(Path jar) throws IOException {
-    return new MeteredApplication(loadInstance(jar), () -> startTask(() -> loadInstance(jar)));
+    return new MeteredApplication(
+        loadInstance(jar, false), () -> startTask(() -> loadInstance(jar, true)));
   }
 
   /** Runs {@code loading} in the background, or in the thread that needs its result before then. */
@@ -63,7 +64,8 @@ public final class ApplicationLoader {
     return thread;
   }
 
-  private static MeteredApplication.Instance loadInstance(Path jar) throws IOException {
+  private static MeteredApplication.Instance loadInstance(Path jar, boolean isSpare)
+      throws IOException {
     if (!Files.isRegularFile(jar)) {
       throw new IllegalArgumentException("application=" + jar + " is not a file");
     }
@@ -81,8 +83,16 @@ public final class ApplicationLoader {
       }
       CallBudget budget = loader.get();
       budget.startInitializer();
+      StateMachine application = candidates.get(0).get();
+      if (isSpare) {
+        loader.removeThreadLocalValues(); // The background thread can outlive many instances.
+      }
       return new MeteredApplication.Instance(
-          candidates.get(0).get(), budget, Math.max(1, loader.getClassCount()));
+          application,
+          budget,
+          Math.max(1, loader.getClassCount()),
+          !loader.listSecurityProviders().isEmpty(),
+          loader::releaseClasses);
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a StateMachine from application=" + jar + ": " + e, e);
