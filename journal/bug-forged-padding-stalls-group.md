@@ -11,4 +11,4 @@ Found by an independent tester (a model). Fixed.
 **Tried.** Charging unanswered bytes to the proposer bounded the rate, but its first burst still made 91 of 300 messages late, and it could be turned against correct members.
 Exempting fetches from their budget was rejected: credit from small batches would then pay for fetches of large ones.
 
-**Not tried.** Padding that an accomplice console has signed. Its allowance of 64 MiB/s is above the fetch rate.
+Validly signed padding is [limited in its rate](bug-replayed-padding-stalls-group.md).

@@ -138,6 +138,26 @@ class OrderingAttackTest {
   }
 
   @Test
+  void signedPaddingCommitsFarBelowTheFetchRate() {
+    Scenario scenario = new Scenario();
+    RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));
+    SignedRequest padding = console.signRequest(1, 0, createLargeOperations());
+    List<SignedRequest> requests =
+        List.of(padding, padding, scenario.signUpdate(scenario.createRawClient(), 2, 0));
+    List<Digest> digests = new ArrayList<>();
+    for (int count = 0; count < 100; count++) {
+      digests.add(
+          scenario.injectProposal(
+              6, Faults.ALL_HOSTS, EncodedBatch.createProposal(6, 1_000_000 + count, requests)));
+      scenario.cell.runFor(10 * Nanos.MILLISECOND);
+    }
+
+    assertThat(digests.stream().mapToLong(scenario::countCommits).sum())
+        .as("batches of 500 KiB in 1 s and the burst")
+        .isBetween(1L, 14L);
+  }
+
+  @Test
   void clientThatSignsBodiesOfUnequalSizeGetsNoProposerThrottled() {
     Scenario scenario = new Scenario();
     RawClient console = scenario.createHostileClient(new ClientId(Role.CONSOLE, 100));

@@ -41,6 +41,9 @@ public final class OrderingLimits {
   /** A proposal with more bytes that cannot apply has a sample of their signatures checked. */
   static final int MAX_UNCHECKED_BYTES = 16 * 1024;
 
+  /** The rate of such bytes that one proposer gets votes for. Two stay below the fetch rate. */
+  static final long PADDING_BYTES_PER_SECOND = 4 << 20;
+
   /** How far a client or a proposer may run ahead of its {@link Allowance}. */
   static final long BURST_NANOS = 400 * MILLISECOND;
 

@@ -58,17 +58,26 @@ final class ProposalValidator {
     return true;
   }
 
+  /** Returns the bytes of the requests that cannot apply, or 0 if they are few. */
+  int countPaddingBytes(Batch batch) {
+    int byteCount = 0;
+    for (SignedRequest signed : batch.requests()) {
+      byteCount += canApply(signed) ? 0 : signed.body().length;
+    }
+    return byteCount > OrderingLimits.MAX_UNCHECKED_BYTES ? byteCount : 0;
+  }
+
   /**
    * Checks the signature over one random byte of the requests that cannot apply, which would
    * otherwise be free padding. A correct proposer has checked all of them.
    */
   boolean hasForgedPadding(Batch batch, LongSupplier random) {
-    List<SignedRequest> padding =
-        batch.requests().stream().filter(signed -> !canApply(signed)).toList();
-    int byteCount = padding.stream().mapToInt(signed -> signed.body().length).sum();
-    if (byteCount <= OrderingLimits.MAX_UNCHECKED_BYTES) {
+    int byteCount = countPaddingBytes(batch);
+    if (byteCount == 0) {
       return false;
     }
+    List<SignedRequest> padding =
+        batch.requests().stream().filter(signed -> !canApply(signed)).toList();
     int offset = Math.floorMod(random.getAsLong(), byteCount);
     int index = 0;
     while (offset >= padding.get(index).body().length) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ final class ProposalVoter {
   private static final class Source {
     final List<Proposal> proposals = new ArrayList<>();
     final Allowance batches = new Allowance();
+
+    /** A client can cause padding too, so a debt only delays the padded proposals. */
+    final Allowance padding = new Allowance();
 
     /** How many proposals may still arrive after their commit or their void without a charge. */
     long lateProposalCredit;
@@ -182,11 +186,18 @@ final class ProposalVoter {
     if (peers.isFaulty(batch.proposer()) || validator.hasRevokedKey(batch)) {
       return false;
     }
+    Allowance padding = sources[batch.proposer()].padding;
+    int paddingBytes = validator.countPaddingBytes(batch);
+    if (paddingBytes > 0 && !context.isDue(padding.getReadyNanos(), nowNanos)) {
+      return true;
+    }
     if (!validator.isAuthentic(batch)
-        || validator.hasForgedPadding(batch, context.getPorts().random())) {
+        || (paddingBytes > 0 && validator.hasForgedPadding(batch, context.getPorts().random()))) {
       markForger(batch);
       return false;
     }
+    padding.charge(
+        TimeUnit.SECONDS.toNanos(paddingBytes) / OrderingLimits.PADDING_BYTES_PER_SECOND, nowNanos);
     for (SignedRequest signed : batch.requests()) {
       PendingRequest pending = pool.findRequest(signed.digest());
       if (pending != null) {
