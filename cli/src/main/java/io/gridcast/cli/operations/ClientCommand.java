@@ -72,6 +72,7 @@ public final class ClientCommand {
         deployment.getGroupDescriptor(group); // Refuses an unknown group before any change.
       }
       Provisioner provisioner = Provisioner.open(deployment);
+      Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
       try {
         provisioner.fetchEntries(client);
       } catch (IOException e) {
@@ -83,9 +84,14 @@ public final class ClientCommand {
         groups.addAll(provisioner.listLatestGroups(client));
       }
       if (groups.isEmpty()) {
-        groups.addAll(deployment.getInventory().getClientGroups(client));
+        groups.addAll(
+            recordedGroups.isEmpty()
+                ? deployment.getInventory().getClientGroups(client)
+                : recordedGroups);
       }
-      if (groups.equals(provisionedGroups) || provisioner.isRevocationPending(client)) {
+      boolean replacesKey =
+          !provisionedGroups.isEmpty() && provisionedGroups.containsAll(requestedGroups);
+      if (replacesKey || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
         printNote("the earlier bundle of " + client + " is revoked");
       } else if (provisionedGroups.isEmpty()) {

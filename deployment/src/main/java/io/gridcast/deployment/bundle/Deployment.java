@@ -173,6 +173,7 @@ public final class Deployment {
     for (int group : groups) {
       addRosterEntries(group, List.of(clients.getRosterEntry(bundle, group)));
     }
+    Withdrawal.deleteFile(this, client);
     return bundle;
   }
 

@@ -97,17 +97,20 @@ final class InventoryClients {
     Map<Integer, RosterEntry> revocations = new TreeMap<>();
     for (int group = 0; group < rosters.size(); group++) {
       RosterEntry entry = rosters.get(group).get(client);
-      if (entry == null || !entry.isProvisioned()) {
-        continue;
-      }
-      if (previousGroups.contains(group) && !nextGroups.contains(group)) {
+      boolean isLost = previousGroups.contains(group) && !nextGroups.contains(group);
+      if (isLost && entry != null && entry.isProvisioned()) {
         revocations.put(group, new RosterEntry(client, entry.generation() + 1, false));
-      } else {
-        groups.add(group);
       }
     }
-    if (deployment.hasCurrentBundle(client)) {
+    Provisioner provisioner = new Provisioner(deployment);
+    provisioner.listLatestGroups(client).stream()
+        .filter(group -> !previousGroups.contains(group))
+        .forEach(groups::add);
+    boolean isPending = provisioner.isRevocationPending(client);
+    if (!isPending && deployment.hasCurrentBundle(client)) {
       deployment.issueClientBundle(client, List.copyOf(groups));
+    } else {
+      new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
     }
     for (Map.Entry<Integer, RosterEntry> revocation : revocations.entrySet()) {
       deployment.addRosterEntries(revocation.getKey(), List.of(revocation.getValue()));

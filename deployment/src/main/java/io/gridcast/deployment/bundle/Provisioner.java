@@ -56,11 +56,11 @@ public final class Provisioner {
     return entries.keySet();
   }
 
-  /** Returns the groups that {@code client} has, or else those that it had when it was revoked. */
+  /** Returns the groups that {@code client} has, and those that its next bundle is owed. */
   public Set<Integer> listLatestGroups(ClientId client) throws IOException {
     Set<Integer> groups = new TreeSet<>(listProvisionedGroups(client));
     Optional<Withdrawal> withdrawal = Withdrawal.findWithdrawal(deployment, client);
-    if (withdrawal.isPresent() && (groups.isEmpty() || withdrawal.get().isPending())) {
+    if (withdrawal.isPresent()) {
       groups.addAll(withdrawal.get().groups());
     } else if (groups.isEmpty()) { // An earlier release, or `init`, has revoked it.
       deployment

@@ -10,10 +10,11 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A client's last revocation. The rosters cannot tell its groups from those withdrawn earlier.
+ * What a client without a valid bundle here is owed. The rosters cannot tell its groups from those
+ * withdrawn earlier.
  *
- * @param groups those that the client had, and gets again when it is added
- * @param isPending whether some group has yet to confirm it
+ * @param groups those that its next bundle gets
+ * @param isPending whether some group has yet to confirm its revocation
  */
 record Withdrawal(List<Integer> groups, boolean isPending) {
   private static final int VERSION = 1;
@@ -38,6 +39,10 @@ record Withdrawal(List<Integer> groups, boolean isPending) {
     FileTrees.writePrivateFile(
         getFile(deployment, client),
         "version = " + VERSION + "\ngroups = " + groups + "\npending = " + isPending + "\n");
+  }
+
+  static void deleteFile(Deployment deployment, ClientId client) throws IOException {
+    Files.deleteIfExists(getFile(deployment, client));
   }
 
   private static Path getFile(Deployment deployment, ClientId client) {

@@ -26,6 +26,8 @@ import java.util.jar.JarOutputStream;
 import java.util.zip.ZipEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeploymentTest {
   private static final Inventory INVENTORY = Inventory.createLocal(3, 9000).withClients(4, 1, 2);
@@ -148,6 +150,26 @@ class DeploymentTest {
     assertThat(last.groups())
         .extracting(access -> access.credential().generation())
         .containsExactly(0L, 1L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remembersTheChangedGroupsOfAConsoleThatGetsNoBundle(boolean isRevocationPending)
+      throws IOException {
+    ClientId console = ClientId.ofConsole(0);
+    Deployment first = Deployment.create(directory, INVENTORY, null);
+    if (isRevocationPending) {
+      new Withdrawal(List.of(0, 1), true).writeFile(first, console);
+    } else {
+      Files.delete(first.getClientRegistry().getBundleFile(console));
+    }
+
+    Deployment lower = Deployment.create(directory, INVENTORY.withClients(4, 1, 1), null);
+    assertThat(Provisioner.open(lower).listLatestGroups(console)).containsExactly(0);
+    Deployment higher = Deployment.create(directory, INVENTORY.withClients(4, 1, 3), null);
+    assertThat(Provisioner.open(higher).listLatestGroups(console)).containsExactly(0, 1, 2);
+    assertThat(Provisioner.open(higher).isRevocationPending(console))
+        .isEqualTo(isRevocationPending);
   }
 
   @Test
