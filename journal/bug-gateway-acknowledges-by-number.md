@@ -9,7 +9,6 @@ had its sequence numbers. It was shown with a scripted group, not on a replayed 
 
 **Fix.** The port keeps the delivered events until it has acknowledged them, and calls `acknowledge(events)`, which sends
 their checksums. Cost: 4 bytes an event, and the memory of up to 256 events with their attachments, 17 MiB at most, which
-a standby reaches since it never acknowledges. An event that 256 later ones displace before its acknowledgement stays in
-the outbox until it expires or a gateway starts. That needs an outbox that drops the later ones as expired.
+a standby reaches since it never acknowledges. [Expired events are displaced first](bug-gateway-omits-acknowledgement.md).
 
 **Test.** `ClientGroupPortTest.loggedAcknowledgementCoversNoEventThatReplayHasChanged`.

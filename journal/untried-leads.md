@@ -9,11 +9,12 @@ Independent testers (models) found these by reading. Each still needs a run.
 | `erasePartialCopy`, `isRetryingJoin` | An exit on a full disk may count as a crash; a slow start may raise a false `data_missing`. |
 | `ResourceLimits` | Pinned and uncommitted checkpoints may exceed 3 copies of the state. 130 identities with 64 processes each exceed 8,192 descriptors. |
 | a replica's heap | About 300 clients that do not read, or the index of a crafted `state.dat`, may fill it. |
-| `ProposalVoter` | Padding that an accomplice console has signed may outrun the members' fetches. |
+| `ProposalVoter` | Large requests that stay early, from an accomplice console, may outrun the members' fetches. A client with conflicting bodies may use up correct proposers' allowance for padding. |
 | `Clients.adoptLink` | A forwarded connection may displace a client's real link. |
 | `RedialLimiter` | Dials to unreachable hosts may starve other links of a runtime with many groups. |
 | `watch --topic --cursor --acknowledge` | A kill after a skipped event may leave printed events unacknowledged. |
 | the gateway | An unconfirmed command during a backlog may block others for 10 minutes. Type 20 with SQ=1 may need an address step of 16. |
-| `client add` | Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
+| `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
 | the inventory | A lower `rebuild_interval_s` may remove 3 members of every group at once. A host name may resolve to 127.0.1.1. |
+| `Security.addProvider` | An application's provider is shared with the replica's TLS, and with the image's other versions. |
 | `upgrade` | A fork of the grid application that keeps the name `GridStateMachine` is replaced by the bundled one. |

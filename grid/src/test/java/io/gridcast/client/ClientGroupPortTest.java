@@ -75,6 +75,21 @@ class ClientGroupPortTest extends LoopbackFixture {
     assertThat(waitForAcknowledged()).hasSize(256).startsWith(45L).endsWith(300L);
   }
 
+  @Test
+  void expiredEventsDisplaceNoLiveOne() throws InterruptedException {
+    deliverEvents(1);
+    runInGroup(
+        () -> {
+          for (int count = 0; count < 300; count++) {
+            group.emitEvent(group.events.get(0).kind(), group.getCellMicros() - 1, new byte[1]);
+          }
+        });
+    deliveries.acquire(300);
+    port.acknowledgeOutbox(1).join();
+
+    assertThat(waitForAcknowledged()).containsExactly(1L);
+  }
+
   private void deliverEvents(int eventCount) throws InterruptedException {
     runInGroup(() -> group.emitEvents(eventCount));
     deliveries.acquire(eventCount);

@@ -72,7 +72,13 @@ public final class ClientGroupPort implements GroupPort {
           @Override
           public void onEvent(Event event) {
             if (deliveredEvents.size() >= Acknowledgement.MAX_EVENTS) {
-              deliveredEvents.pollFirstEntry();
+              // The outbox drops expired events out of order, so it may still hold the oldest.
+              deliveredEvents.values().stream()
+                  .filter(delivered -> delivered.expiryMicros() < event.timestampMicros())
+                  .findFirst()
+                  .ifPresentOrElse(
+                      expired -> deliveredEvents.remove(expired.sequence()),
+                      deliveredEvents::pollFirstEntry);
             }
             deliveredEvents.put(event.sequence(), event);
             gateway.enqueueEvent(
