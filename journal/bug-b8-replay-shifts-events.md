@@ -15,3 +15,5 @@ writer.
 
 **Test.** `DivergenceScenarioTest.replayIsAChangeOfHistoryForTheGroupsRunningClient`,
 `ForkTest.replayInvalidatesOnlyCursorsThatWereSavedBeforeIt`.
+
+The call budget now rejects the call with which the original script hangs its group, so the script was repeated with that call made through reflection.

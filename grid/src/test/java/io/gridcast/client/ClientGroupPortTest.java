@@ -8,6 +8,7 @@ import io.gridcast.grid.gateway.GatewaySettings;
 import io.gridcast.grid.iec104.CommandEncoder;
 import io.gridcast.grid.iec104.LinkParameters;
 import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Operation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -15,6 +16,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +89,8 @@ class ClientGroupPortTest extends LoopbackFixture {
     deliveries.acquire(300);
     port.acknowledgeOutbox(1).join();
 
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations)))
+        .anyMatch(operation -> operation.kind() == Operation.Kind.ACKNOWLEDGE);
     assertThat(waitForAcknowledged()).containsExactly(1L);
   }
 
