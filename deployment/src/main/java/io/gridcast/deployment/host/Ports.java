@@ -7,7 +7,8 @@ import io.gridcast.protocol.GroupDescriptor;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -78,11 +79,18 @@ public final class Ports {
     }
   }
 
-  private static Optional<String> findBindFailure(
-      InetAddress address, List<Integer> ports, boolean tcp) {
+  static Optional<String> findBindFailure(InetAddress address, List<Integer> ports, boolean tcp) {
     for (int port : ports) {
       try {
-        (tcp ? new ServerSocket(port, 1, address) : new DatagramSocket(port, address)).close();
+        if (tcp) {
+          // No listener: a child that forks meanwhile keeps a copy, which would fail the next bind.
+          try (Socket socket = new Socket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(address, port));
+          }
+        } else {
+          new DatagramSocket(port, address).close();
+        }
       } catch (IOException e) {
         return Optional.of(
             "%s port=%s on address=%s: %s"
