@@ -7,9 +7,7 @@ accepted a reply from 2 processes. Another announced the key of its own removed 
 
 **Cause.** `SlotLifecycle.addJoiner` compared the key with its own slot of the current view only.
 
-**Fix.** A join is refused, as a crash, if any slot or successor has the key, or if it is among the last 1,024 keys of
-the group. [Older keys](bug-hello-reuses-old-key.md) are an open bug.
+**Fix.** The first one refused a key of the view, or among the group's last 1,024. Now the wormhole
+[generates each key](bug-hello-reuses-old-key.md), and refuses any other.
 
-**Cost.** Up to 8 KiB for each group in the cell's snapshot.
-
-**Test.** `JoinerKeyTest.refusesKeyOfAnotherIncarnation`, also across a restart from snapshots.
+**Tests.** `JoinerKeyTest.refusesKeyOfARemovedIncarnation` and `refusesKeyOfAnotherMember`.

@@ -1,20 +1,21 @@
-# A key that left a view over 1,024 joins ago can return
+# A key that left a view over 1,024 joins ago could return
 
-**This bug is open.** It is what the fix of [hello-reuses-key](bug-hello-reuses-key.md) leaves.
+Found by the author (a model) of the first fix of [hello-reuses-key](bug-hello-reuses-key.md). Fixed.
 
-**Found by.** The author of that fix (a model).
+**Symptom.** A replica that was hostile before its first call announced a key that its group last saw over 1,024 joins ago, which
+is two days of the default schedule. A view named it.
 
-**How it shows.** A replica that is hostile before its first call announces a key that its group last saw over 1,024 joins ago,
-which is two days of the default schedule. A view names it. That replica already counts as a fault, and no other slot has the
-key, so no client counts a replica twice.
+**Cause.** The replica chose its key, and the wormholes could remember only a bounded number of them.
 
-**Cause.** `UsedKeys` is bounded.
+**Fix.** The wormhole generates the key pair of each incarnation, and sends it as the first 64 bytes on the socket. A `Hello` with any other key is a
+malformed call, so the slot is rebuilt. The list of used keys is gone. A wormhole could already forge every view, so it gains nothing from the private key.
 
-| option | outcome |
+| option | why not |
 | --- | --- |
-| Remember every key | Rejected: the snapshot of 60 groups grows by 84 MB a year, and faster in a crash loop. |
-| A Bloom filter | Rejected: it fills, and then refuses correct keys. |
-| The `Hello` signs its incarnation | No fix: an attacker has the private keys of the replicas that it owned. |
-| The wormhole generates each key | It would fix it. Not tried: it changes the start of every replica, and puts their private keys in the wormhole. |
+| Remember every key | The snapshot of 60 groups grows by 84 MB a year, and faster in a crash loop. |
+| A Bloom filter | It fills, and then refuses correct keys. |
+| The `Hello` signs its incarnation | An attacker has the private keys of the replicas that it owned. |
 
-**Test.** `JoinerKeyTest.remembersAKeyAfterAnyNumberOfJoins`, which is expected to fail.
+**Cost.** One key generation in the wormhole for each start, outside its event loop. The wormhole interface has version 3.
+
+**Tests.** `JoinerKeyTest`, on real wormhole processes. All three cases fail without the check. `refusesKeyOfWhichNoWormholeHasARecord` is the one that no list can pass.

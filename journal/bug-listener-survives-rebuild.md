@@ -9,8 +9,7 @@ received 50 of 50 connections to the clean replica.
 
 **Fix.** `restrict.pl` installs a seccomp filter before the replica starts. It refuses every call that can send a descriptor: `sendmsg`, `sendmmsg`,
 `io_uring_setup`, and the 32-bit interfaces. The JVM uses none. glibc's resolver uses `sendmmsg`, so the script sets `RES_OPTIONS=single-request`.
-Where the kernel has Landlock's scope for abstract sockets, a replica can connect to none outside its sandbox. An older kernel
-[still allows that](bug-abstract-sockets-on-old-kernels.md).
+A replica can also [connect to no abstract socket](bug-abstract-sockets-on-old-kernels.md).
 
 | option | why not |
 | --- | --- |

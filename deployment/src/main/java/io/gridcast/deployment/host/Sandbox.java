@@ -25,6 +25,10 @@ public final class Sandbox implements AutoCloseable {
   private static final String LOOPBACK_SCRIPT =
       "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && exec \"$@\"";
 
+  // The values of the argument SOCKET of restrict.pl.
+  private static final String NO_UNIX_SOCKETS = "";
+  private static final String ANY_UNIX_SOCKETS = "-";
+
   private static boolean probeSucceeded;
 
   private final Path directory;
@@ -68,7 +72,7 @@ public final class Sandbox implements AutoCloseable {
         new Sandbox(Files.createTempDirectory("gridcast-probe"), IsolationSpec.DEFAULT, true)) {
       List<String> command = List.of(JAVA_PROGRAM, "-Xmx16m", "-version");
       Optional<String> failure =
-          ChildProcesses.findFailure(sandbox.createCommand(List.of(), command));
+          ChildProcesses.findFailure(sandbox.createCommand(List.of(), NO_UNIX_SOCKETS, command));
       probeSucceeded = failure.isEmpty();
       return failure;
     }
@@ -89,13 +93,13 @@ public final class Sandbox implements AutoCloseable {
   public Process startProcess(List<Path> readOnlyPaths, List<String> command) throws IOException {
     List<String> prefix = List.of("unshare", "--net", "sh", "-c", LOOPBACK_SCRIPT, "loopback");
     boolean hasOwnNetwork = enforced && ChildProcesses.findFailure(prefix).isEmpty();
-    return startCommand(hasOwnNetwork ? prefix : List.of(), readOnlyPaths, command);
+    return startCommand(hasOwnNetwork ? prefix : List.of(), readOnlyPaths, ANY_UNIX_SOCKETS, command);
   }
 
-  /** Like {@link #startProcess}, on the host's network. */
+  /** Like {@link #startProcess}, on the host's network, and therefore without Unix sockets. */
   public Process startServerProcess(List<Path> readOnlyPaths, List<String> command)
       throws IOException {
-    return startCommand(List.of(), readOnlyPaths, command);
+    return startCommand(List.of(), readOnlyPaths, NO_UNIX_SOCKETS, command);
   }
 
   /** Kills a started process and its descendants, and waits until they have exited. */
@@ -114,14 +118,14 @@ public final class Sandbox implements AutoCloseable {
     return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
   }
 
-  private Process startCommand(List<String> prefix, List<Path> readOnlyPaths, List<String> command)
+  private Process startCommand(List<String> prefix, List<Path> readOnlyPaths, String unixSockets, List<String> command)
       throws IOException {
     List<String> words = new ArrayList<>(prefix);
-    words.addAll(enforced ? createCommand(readOnlyPaths, command) : command);
+    words.addAll(enforced ? createCommand(readOnlyPaths, unixSockets, command) : command);
     return ChildProcesses.startProcess(new ProcessBuilder(words));
   }
 
-  private List<String> createCommand(List<Path> readOnlyPaths, List<String> innerCommand)
+  private List<String> createCommand(List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand)
       throws IOException {
     // A replica's user is firstUserId plus a port, so the IDs below the lowest port are free.
     // Concurrent commands get different ones, since the limit on threads is per user.
@@ -129,7 +133,7 @@ public final class Sandbox implements AutoCloseable {
     String memoryBytes = Long.toString((long) spec.replicaMemoryMib() << 20);
     List<String> command =
         new ArrayList<>(Isolation.createSandboxCommand(directory, directory.resolve("root")));
-    command.addAll(List.of(Integer.toString(userId), memoryBytes, "", ""));
+    command.addAll(List.of(Integer.toString(userId), memoryBytes, "", unixSockets));
     command.add(Integer.toString(ResourceLimits.MIN_DESCRIPTOR_COUNT));
     command.addAll(Isolation.NO_GROUP_FILES);
     command.add(JavaCommands.JAVA_HOME.toString());

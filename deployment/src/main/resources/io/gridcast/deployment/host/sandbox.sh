@@ -12,7 +12,8 @@
 # BACKGROUND_THREADS moves a thread to the group that joiners share, and MEMORY_THREADS and
 # IO_THREADS to the replica's groups of those controllers.
 #
-# With DIRECTORY and SOCKET empty, COMMAND can write no file of the host, and gets a larger /tmp.
+# With DIRECTORY empty, COMMAND can write no file of the host, and gets a larger /tmp. SOCKET is then
+# empty or "-"; see restrict.pl.
 set -eu
 umask 022
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
@@ -106,7 +107,7 @@ mkfifo -m 622 "$admission_pipe"
     chroot "$root" \
     setpriv --reuid="$user_id" --regid="$user_id" --clear-groups --no-new-privs \
     --inh-caps=-all --bounding-set=-all \
-    perl /restrict.pl setsid "$@"
+    perl /restrict.pl "$socket" setsid "$@"
 } <&0 3>"$admission_pipe" &
 replica_pid=$!
 exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.

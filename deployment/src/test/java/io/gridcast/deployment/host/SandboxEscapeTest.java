@@ -16,7 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs two cooperating programs in sandboxes that share the network, as a host's replicas do. */
+/** Runs a program in a sandbox, beside an unrestricted accomplice on the network that they share. */
 @Timeout(120)
 class SandboxEscapeTest {
   private static final String LISTENER =
@@ -25,6 +25,8 @@ class SandboxEscapeTest {
       server = socket.socket(socket.AF_UNIX)
       server.bind("\\0" + sys.argv[1])
       server.listen()
+      receiver = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+      receiver.bind("\\0" + sys.argv[1])
       print("listening", flush=True)
       sys.stdin.read()
       """;
@@ -38,9 +40,19 @@ class SandboxEscapeTest {
       def require_success(result):
           if result < 0:
               raise OSError()
+      address = "\\0" + sys.argv[1]
+      def send_datagram(socket_type):
+          socket.socketpair(socket.AF_UNIX, socket_type)[0].sendto(b"x", address)
+      def reconnect_pair():
+          first, second = socket.socketpair()
+          second.close()
+          first.connect(address)
       operations = {
           "send": lambda: sender.send(b"x"),
-          "connect": lambda: socket.socket(socket.AF_UNIX).connect("\\0" + sys.argv[1]),
+          "connect": lambda: socket.socket(socket.AF_UNIX).connect(address),
+          "datagram": lambda: send_datagram(socket.SOCK_DGRAM),
+          "raw": lambda: send_datagram(socket.SOCK_RAW),
+          "reconnect": reconnect_pair,
           "sendmsg": lambda: socket.send_fds(sender, [b"x"], [sender.fileno()]),
           "sendmmsg": lambda: require_success(libc.sendmmsg(sender.fileno(), None, 0, 0)),
           "io_uring": lambda: require_success(libc.syscall(425, 1, ctypes.create_string_buffer(120))),
@@ -56,13 +68,13 @@ class SandboxEscapeTest {
   private final String socketName = "gridcast-test-" + UUID.randomUUID();
   private final List<Process> processes = new ArrayList<>();
   private Sandbox sandbox;
-  private Process listener;
 
   @BeforeEach
   void startListener() throws IOException {
     assumeTrue(Sandbox.findFailure().isEmpty(), "this machine lacks the sandbox");
     sandbox = Sandbox.open(IsolationSpec.DEFAULT);
-    listener = startInSandbox(LISTENER);
+    Process listener = new ProcessBuilder(createCommand(LISTENER)).start();
+    processes.add(listener);
     assertThat(listener.inputReader(StandardCharsets.UTF_8).readLine()).isEqualTo("listening");
   }
 
@@ -77,7 +89,7 @@ class SandboxEscapeTest {
   @Test
   void probesSucceedOutsideTheSandbox() throws IOException {
     assertThat(readLines(new ProcessBuilder(createCommand(PROBE)).start()))
-        .contains("send", "connect", "sendmsg", "sendmmsg");
+        .contains("send", "connect", "datagram", "raw", "sendmsg", "sendmmsg");
   }
 
   @Test
@@ -89,17 +101,11 @@ class SandboxEscapeTest {
 
   @Test
   void commandConnectsToNoAbstractSocketOfAnother() throws IOException {
-    // Landlock's ABI version 6 added the scope.
-    List<String> versionProbe =
-        createCommand("import ctypes; exit(ctypes.CDLL(None).syscall(444, None, 0, 1) < 6)");
-    assumeTrue(ChildProcesses.findFailure(versionProbe).isEmpty(), "this kernel lacks the scope");
-
-    assertThat(readLines(startInSandbox(PROBE))).contains("send").doesNotContain("connect");
+    assertThat(readLines(startInSandbox(PROBE))).containsExactly("send");
   }
 
   /** The filter makes the call that creates a ruleset fail with ENOSYS, as on an older kernel. */
   @Test
-  @ExpectedFailure("abstract-sockets-on-old-kernels")
   void commandWithoutLandlockConnectsToNoAbstractSocketOfAnother() throws Exception {
     String program =
         """
@@ -111,16 +117,18 @@ class SandboxEscapeTest {
         """;
     Path script = Path.of(Isolation.class.getResource("restrict.pl").toURI());
     List<String> command =
-        new ArrayList<>(List.of("/usr/bin/python3", "-c", program, script.toString()));
+        new ArrayList<>(List.of("/usr/bin/python3", "-c", program, script.toString(), ""));
     command.addAll(createCommand(PROBE));
 
     assertThat(readLines(new ProcessBuilder(command).start())).containsExactly("send");
   }
 
   @Test
-  void parentOfTheSandboxRootShowsNoFileOfTheHost() {
+  void parentOfTheSandboxRootShowsNoFileOfTheHost() throws IOException {
+    Process sandboxed = startInSandbox("print(flush=True); input()");
+    assertThat(sandboxed.inputReader(StandardCharsets.UTF_8).readLine()).isEmpty();
     ProcessHandle command =
-        listener
+        sandboxed
             .descendants()
             .filter(process -> process.children().findAny().isEmpty())
             .toList()

@@ -43,6 +43,15 @@ public final class Identity implements Signer {
     }
   }
 
+  /** Does not check that {@code key} is the public key of {@code seed}. */
+  public static Identity importKey(byte[] seed, VerificationKey key) {
+    try {
+      return new Identity(Ed25519Keys.toPrivateKey(seed), key);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot import an Ed25519 key", e);
+    }
+  }
+
   /**
    * Reads the text of {@link #formatPrivateKey}, ignoring surrounding white space.
    *
@@ -54,15 +63,8 @@ public final class Identity implements Signer {
       throw new IllegalArgumentException(
           "private key is malformed, expected " + TEXT_PREFIX + "<64 hex digits>:<64 hex digits>");
     }
-    Identity identity;
-    try {
-      identity =
-          new Identity(
-              Ed25519Keys.toPrivateKey(HexFormat.of().parseHex(matcher.group(1))),
-              VerificationKey.parseHex(matcher.group(2)));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("cannot import an Ed25519 key", e);
-    }
+    Identity identity =
+        importKey(HexFormat.of().parseHex(matcher.group(1)), VerificationKey.parseHex(matcher.group(2)));
     byte[] probe = identity.key.encode();
     if (!new Ed25519Verifier().verify(identity.key, probe, identity.sign(probe))) {
       throw new IllegalArgumentException("private key does not match its public key");

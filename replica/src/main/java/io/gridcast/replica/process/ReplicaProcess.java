@@ -39,8 +39,9 @@ public final class ReplicaProcess {
 
   private final ReplicaLaunch launch;
   private final ReplicaConfig config;
-  private final Identity identity = Identity.generate();
-  private final TlsContext tls = new TlsContext(identity);
+  private final WormholeConnection connection;
+  private final Identity identity;
+  private final TlsContext tls;
   private final SecureRandom random = new SecureRandom();
   private final EventLoop orderingLoop = new EventLoop();
   private final CoreHandle orderingHandle = orderingLoop.createHandle();
@@ -54,6 +55,9 @@ public final class ReplicaProcess {
   public ReplicaProcess(ReplicaLaunch launch) throws IOException {
     this.launch = launch;
     this.config = launch.readConfig();
+    this.connection = WormholeConnection.openConnection(launch.socket());
+    this.identity = Identity.importKey(connection.key().seed().encode(), connection.key().publicKey());
+    this.tls = new TlsContext(identity);
     this.heapGovernor = HeapGovernor.createForThisJvm(launch.slot());
     this.admissionSignal = new AdmissionSignal(launch.slot(), identity.getKey());
   }
@@ -92,7 +96,7 @@ public final class ReplicaProcess {
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
     WormholeSocket wormhole =
-        new WormholeSocket(launch.socket(), orderingLoop, this::deliverNotice);
+        new WormholeSocket(connection, orderingLoop, this::deliverNotice);
     CallMonitor monitor =
         new CallMonitor(
             config.descriptor().group(),

@@ -25,7 +25,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   /** A replica that has this many unread calls is better restarted than left to grow. */
   private static final int MAX_QUEUED_CALLS = 65_536;
 
-  private final SocketChannel channel;
+  private final WormholeConnection connection;
   private final SelectionKey key;
   private final Consumer<WormholeNotice> receiver;
   private final ByteBuffer input = ByteBuffer.allocateDirect(INPUT_BYTES);
@@ -34,15 +34,11 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
 
   private boolean awaitsWritable;
 
-  WormholeSocket(Path path, EventLoop loop, Consumer<WormholeNotice> receiver) throws IOException {
+  WormholeSocket(WormholeConnection connection, EventLoop loop, Consumer<WormholeNotice> receiver)
+      throws IOException {
+    this.connection = connection;
     this.receiver = receiver;
-    try {
-      channel = SocketChannel.open(UnixDomainSocketAddress.of(path));
-    } catch (IOException e) {
-      throw new IOException("cannot connect to wormhole socket=" + path + ": " + e.getMessage(), e);
-    }
-    channel.configureBlocking(false);
-    key = loop.register(channel, SelectionKey.OP_READ, this);
+    key = loop.register(connection.selectable().configureBlocking(false), SelectionKey.OP_READ, this);
   }
 
   @Override
@@ -73,7 +69,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
       output.put(queuedCalls.remove().encodeFrame());
     }
     try {
-      channel.write(output.flip());
+      connection.writer().write(output.flip());
     } catch (IOException e) {
       throw createFailure(e);
     }
@@ -101,7 +97,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
 
   private void readNotices() {
     try {
-      if (channel.read(input) < 0) {
+      if (connection.reader().read(input) < 0) {
         throw new EOFException("closed by the wormhole");
       }
     } catch (IOException e) {

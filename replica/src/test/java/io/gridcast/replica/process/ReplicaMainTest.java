@@ -1,5 +1,7 @@
 package io.gridcast.replica.process;
 
+import java.nio.ByteBuffer;
+import io.gridcast.wormhole.api.IncarnationKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupDescriptor;
@@ -57,9 +59,11 @@ class ReplicaMainTest {
       server.bind(UnixDomainSocketAddress.of(socketPath));
       process = startReplica(socketPath);
       try (SocketChannel socket = server.accept()) {
+        IncarnationKey key = IncarnationKey.generateKey();
+        socket.write(ByteBuffer.wrap(key.encode()));
         byte[] frame = Channels.newInputStream(socket).readNBytes(WormholeCall.FRAME_BYTES);
         assertThat(WormholeCall.readFrom(new Decoder(frame)))
-            .isInstanceOf(WormholeCall.Hello.class);
+            .isInstanceOfSatisfying(WormholeCall.Hello.class, hello -> assertThat(hello.key()).isEqualTo(key.publicKey()));
       }
     }
 

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.BootClock;
@@ -136,12 +137,13 @@ final class CommitBenchmark {
             connection.socket = SocketChannel.open(UnixDomainSocketAddress.of(path));
             return true;
           });
+      VerificationKey key = IncarnationKey.receiveKey(connection.socket).publicKey();
       connection
           .socket
           .configureBlocking(false)
           .register(selector, SelectionKey.OP_READ, connection);
       sendCall(
-          connection, new WormholeCall.Hello(new VerificationKey(new Digest(host, 1, 1, 1)), 0));
+          connection, new WormholeCall.Hello(key, 0));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
@@ -27,6 +28,9 @@ final class JoiningReplicaMain {
   /** With this file in its directory, the replica sends calls as fast as it can. */
   static final String FLOOD_FILE = "flood";
 
+  /** With this file in its directory, the replica announces the key in it instead of its own. */
+  static final String KEY_FILE = "announced-key";
+
   private JoiningReplicaMain() {}
 
   public static void main(String[] args) throws IOException {
@@ -43,10 +47,12 @@ final class JoiningReplicaMain {
           MARKER_IN_PREVIOUS_DIRECTORY,
           options.containsKey("--previous-directory")
               && Files.exists(Path.of(options.get("--previous-directory"), "marker")));
-      sendCall(
-          socket,
-          new WormholeCall.Hello(
-              new VerificationKey(new Digest(ProcessHandle.current().pid(), 0, 0, 0)), 0));
+      VerificationKey key = IncarnationKey.receiveKey(socket).publicKey();
+      Path keyFile = directory.resolve(KEY_FILE);
+      if (Files.exists(keyFile)) {
+        key = VerificationKey.parseHex(Files.readString(keyFile));
+      }
+      sendCall(socket, new WormholeCall.Hello(key, 0));
       while (Files.exists(directory.resolve(FLOOD_FILE))) {
         sendCounter(socket, CERTIFICATE_RECEIVED, false);
       }

@@ -8,10 +8,13 @@ import java.nio.charset.StandardCharsets;
  * #FRAME_BYTES}.
  */
 public sealed interface WormholeCall extends Encodable {
-  int VERSION = 2;
+  int VERSION = 3;
   int FRAME_BYTES = 64;
 
-  /** The first call of an incarnation: asks for a view that names it as a joiner. */
+  /**
+   * The first call of an incarnation: asks for a view that names it as a joiner. It is malformed
+   * unless {@code key} is that of its {@link IncarnationKey}.
+   */
   record Hello(VerificationKey key, long settings) implements WormholeCall {
     @Override
     public void writeTo(Encoder encoder) {

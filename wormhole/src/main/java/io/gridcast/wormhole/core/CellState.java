@@ -91,7 +91,7 @@ final class CellState {
 
   int estimateSnapshotBytes() {
     return groups.values().stream()
-        .mapToInt(group -> group.history.getEncodedSize() + group.usedKeys.getEncodedSize() + 4096)
+        .mapToInt(group -> group.history.getEncodedSize() + 4096)
         .sum();
   }
 

@@ -37,8 +37,6 @@ final class GroupState implements Encodable {
   /** The application versions of the retained entries, by the index of their activation. */
   final NavigableMap<Long, Digest> applications = new TreeMap<>();
 
-  final UsedKeys usedKeys = new UsedKeys();
-
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
   EntryHistory history = new EntryHistory(1);
@@ -197,7 +195,6 @@ final class GroupState implements Encodable {
     group.rebuildStartedAtMicros = decoder.getLong();
     group.rebuildFinishedAtMicros = decoder.getLong();
     group.reactiveRefillMicros = decoder.getLong();
-    group.usedKeys.restoreFrom(decoder);
 
     return group;
   }
@@ -217,7 +214,6 @@ final class GroupState implements Encodable {
         .putLong(lastTurnMicros)
         .putLong(rebuildStartedAtMicros)
         .putLong(rebuildFinishedAtMicros)
-        .putLong(reactiveRefillMicros)
-        .put(usedKeys);
+        .putLong(reactiveRefillMicros);
   }
 }

@@ -8,7 +8,6 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.core.Command.StopCause;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /** The state machine's transitions for one slot: starts, stops, admissions and rebuilds. */
 final class SlotLifecycle {
@@ -141,25 +140,16 @@ final class SlotLifecycle {
   }
 
   private void addJoiner(Occupant occupant, Command.Join join) {
-    if (isKeyUsed(join.key())) {
-      stopIncarnation(occupant, StopCause.CRASHED);
-    } else if (group.applications.isEmpty()) {
+    if (group.applications.isEmpty()) {
       selectFirstApplication(occupant);
     }
     if (occupant.isRunning(join.incarnation())) {
-      group.usedKeys.addKey(join.key());
       occupant.wipePending = false;
       occupant.joinIndex = group.getNextIndex();
       occupant.requiredIndex = occupant.joinIndex;
       occupant.joinCheckpoint = group.checkpoint;
       commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
     }
-  }
-
-  /** Peers and clients tell incarnations apart by their keys. */
-  private boolean isKeyUsed(VerificationKey key) {
-    return group.usedKeys.containsKey(key)
-        || IntStream.range(0, group.slots.length).anyMatch(other -> group.view.hasKey(other, key));
   }
 
   /** The group falls back before its first member, so the next joiner selects the version again. */

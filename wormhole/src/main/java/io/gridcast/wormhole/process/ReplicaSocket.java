@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
@@ -45,6 +47,11 @@ final class ReplicaSocket {
       ByteBuffer.allocateDirect(CALLS_PER_READ * WormholeCall.FRAME_BYTES);
   private final ByteBuffer output = ByteBuffer.allocateDirect(OUTPUT_BYTES);
   private @Nullable SelectionKey key;
+  private VerificationKey issuedKey = VerificationKey.NONE;
+
+  /** Runs at the first read: a sandbox connects before it has started the replica's process. */
+  private @Nullable Runnable onFirstRead;
+
   private boolean closed;
 
   ReplicaSocket(
@@ -58,12 +65,16 @@ final class ReplicaSocket {
     this.onBackpressure = onBackpressure;
   }
 
-  void acceptOneConnection(EventLoop loop, ServerSocketChannel listener, Runnable onConnected)
+  void acceptOneConnection(
+      EventLoop loop, ServerSocketChannel listener, IncarnationKey incarnationKey, Runnable onFirstRead)
       throws IOException {
     if (closed) {
       listener.close();
       return;
     }
+    this.onFirstRead = onFirstRead;
+    issuedKey = incarnationKey.publicKey();
+    output.put(incarnationKey.encode());
     key =
         loop.register(
             listener,
@@ -73,7 +84,7 @@ final class ReplicaSocket {
               if (connection != null) {
                 listener.close();
                 key = loop.register(connection, SelectionKey.OP_READ, this::onReady);
-                onConnected.run();
+                flushNotices();
               }
             });
   }
@@ -143,6 +154,10 @@ final class ReplicaSocket {
   private boolean readCalls(SocketChannel channel) {
     long nowNanos = BootClock.getNanos();
     heardAtNanos = nowNanos;
+    if (onFirstRead != null) {
+      onFirstRead.run();
+      onFirstRead = null;
+    }
     try {
       if (channel.read(input) < 0) {
         return false;
@@ -152,8 +167,7 @@ final class ReplicaSocket {
       byte[] frame = new byte[WormholeCall.FRAME_BYTES];
       while (input.remaining() >= frame.length) {
         input.get(frame);
-        core.onReplicaCall(
-            endpoint.group(), incarnation, WormholeCall.readFrom(new Decoder(frame)));
+        core.onReplicaCall(endpoint.group(), incarnation, decodeCall(frame));
       }
       input.compact();
     } catch (IOException e) {
@@ -175,6 +189,14 @@ final class ReplicaSocket {
       onBackpressure.accept(this);
     }
     return true;
+  }
+
+  private WormholeCall decodeCall(byte[] frame) {
+    WormholeCall call = WormholeCall.readFrom(new Decoder(frame));
+    if (call instanceof WormholeCall.Hello hello && !hello.key().equals(issuedKey)) {
+      throw new MalformedDataException("hello has key=" + hello.key() + ", expected " + issuedKey);
+    }
+    return call;
   }
 
   private void setInterest(int operation, boolean enabled) {

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.BootClock;
@@ -187,12 +188,13 @@ final class ReplicaSupervisor {
     directories.createDirectory(endpoint);
     // The replica may run as another user. Only its sandbox is given a path to the socket.
     ServerSocketChannel listener = bindSocket(config.getReplicaSocket(endpoint), "rw-rw-rw-");
-    Runnable onConnected =
+    IncarnationKey key = IncarnationKey.generateKey();
+    Runnable onFirstRead =
         () -> getWorker(endpoint).execute(() -> watchReplica(socket, reportExit));
     loop.execute(
         () -> {
           try {
-            socket.acceptOneConnection(loop, listener, onConnected);
+            socket.acceptOneConnection(loop, listener, key, onFirstRead);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -50,8 +50,6 @@ final class SimulatedHost implements WormholePorts {
   long sentBytes;
   int erasedCount;
   long freeBytes = Long.MAX_VALUE;
-  Supplier<VerificationKey> keySource =
-      () -> new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
   String imageError = "";
   Consumer<byte[]> onFrameSent = frame -> {};
   Consumer<ScriptedReplica> onReplicaStarted = replica -> {};
@@ -197,7 +195,7 @@ final class SimulatedHost implements WormholePorts {
     (replicas.containsKey(launch.group()) ? successors : replicas).put(launch.group(), replica);
     launches.add(launch);
     onReplicaStarted.accept(replica);
-    VerificationKey key = keySource.get();
+    VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
     scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key, 0)));
     scheduleHeartbeat(replica);
   }

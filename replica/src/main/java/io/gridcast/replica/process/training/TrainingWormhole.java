@@ -1,5 +1,6 @@
 package io.gridcast.replica.process.training;
 
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -69,6 +70,7 @@ final class TrainingWormhole {
     return () -> {
       try (server;
           SocketChannel socket = server.accept()) {
+        socket.write(ByteBuffer.wrap(IncarnationKey.generateKey().encode()));
         ByteBuffer frame = ByteBuffer.allocate(WormholeCall.FRAME_BYTES);
         while (socket.read(frame) >= 0) {
           if (!frame.hasRemaining()) {
