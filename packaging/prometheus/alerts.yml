@@ -97,7 +97,7 @@ groups:
       - alert: GridcastSafetyAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"fork|diverged|data_missing|files_lost|exposure_exceeded|throttled"}) > 0
+          (gridcast_alarms{type=~"fork|diverged|divergence_undecided|data_missing|files_lost|exposure_exceeded|throttled"}) > 0
         labels: {severity: critical}
         annotations:
           summary: Cell {{ $labels.cell }} has the alarm {{ $labels.type }}; gridcast status gives details.
@@ -105,7 +105,7 @@ groups:
       - alert: GridcastAlarm
         expr: >-
           max by (cell, type)
-          (gridcast_alarms{type=~"host_unreachable|clock_skew|transfer_too_slow|crash_loop|replica_diverged|application_failed|disk_low|resource_limit|files_restored|rollout_halted|image_refused"}) > 0
+          (gridcast_alarms{type=~"host_unreachable|stall_undecided|clock_skew|transfer_too_slow|crash_loop|replica_diverged|application_failed|disk_low|resource_limit|files_restored|rollout_halted|image_refused"}) > 0
         for: 30s
         labels: {severity: warning}
         annotations:

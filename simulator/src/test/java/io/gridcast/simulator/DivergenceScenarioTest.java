@@ -15,9 +15,9 @@ import io.gridcast.simulator.cluster.ReplicaWrapper;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedImages;
 import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -150,20 +150,23 @@ class DivergenceScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("five-member-divergence")
-  void reportsDivergenceThatSplitsFiveMembersThreeToTwo() {
-    installFault(replica -> replica.getSlot() < 2 ? 0 : TRIGGER);
-    scenario.faults.killWormhole(2);
-    scenario.faults.killWormhole(3);
+  void reportsSplitOfFiveMembersAsUndecidedUntilFurtherMembersVote() {
+    installFault(replica -> replica.getSlot() < 4 ? replica.getSlot() / 2 : TRIGGER);
+    List<Fault> outages = List.of(scenario.faults.killWormhole(2), scenario.faults.killWormhole(3));
     sendUpdate(TRIGGER);
     sendUpdate(2);
-    scenario.cell.runFor(10 * Nanos.SECOND);
-    assertThat(findAlarms(AlarmType.DIVERGED)).as("alarms of type=DIVERGED").isNotEmpty();
+    waitForAlarm(AlarmType.DIVERGENCE_UNDECIDED);
+    assertThat(findAlarms(AlarmType.DIVERGED)).isEmpty();
+
+    outages.forEach(Fault::end);
+    waitForAlarm(AlarmType.DIVERGED);
+    assertThat(findAlarms(AlarmType.DIVERGENCE_UNDECIDED)).isEmpty();
+    replayAndExpect(1, TRIGGER, 2);
   }
 
   @Test
   void ignoresTwoHostileVotesThatPreventCheckpointOfFiveMembers() {
-    scenario.faults.killWormhole(2);
+    Fault outage = scenario.faults.killWormhole(2);
     scenario.faults.killWormhole(3);
     for (int slot = 0; slot < 2; slot++) {
       Digest root = new Digest(slot, 1, 1, 1);
@@ -180,6 +183,11 @@ class DivergenceScenarioTest {
     scenario.runTraffic(10, 5 * Nanos.SECOND);
     assertThat(getGroupStatus(0).checkpointIndex()).isEqualTo(checkpointIndex);
     assertThat(scenario.getCoverage("DIVERGED")).isZero();
+
+    waitForAlarm(AlarmType.DIVERGENCE_UNDECIDED);
+    outage.end();
+    scenario.waitUntil("a checkpoint", () -> getGroupStatus(0).checkpointIndex() > checkpointIndex);
+    assertThat(findAlarms(AlarmType.DIVERGENCE_UNDECIDED)).isEmpty();
   }
 
   /** Restarts group 0 outside the simulator's checks of agreement, and applies the update 1. */

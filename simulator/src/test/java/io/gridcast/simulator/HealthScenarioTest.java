@@ -6,7 +6,6 @@ import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -82,12 +81,33 @@ class HealthScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("idle-stall-of-hostile-members")
-  void reportsStallOfIdleGroupWhoseHostileMembersWouldWithholdVotes() {
+  void reportsUndecidedStallOfIdleGroupUntilAMessageDecidesIt() {
     scenario.workload.setRate(0);
     compromiseTwoMembers(call -> call instanceof WormholeCall.Vote ? null : call);
-    pauseReplicas(2, 3);
+    pauseReplicas(2);
+    assertThat(scenario.cell.runUntil(this::isStallUndecided, 2 * DETECTION_NANOS)).isFalse();
+    pauseReplicas(3);
+    assertThat(scenario.cell.runUntil(this::isStallUndecided, DETECTION_NANOS)).isTrue();
+
+    scenario.workload.setRate(5);
+    assertThat(scenario.cell.runUntil(() -> !isStallUndecided(), 2 * DETECTION_NANOS)).isTrue();
+    assertThat(isStalled()).isTrue();
+  }
+
+  @Test
+  void reportsUndecidedStallThatTwoHostileMembersClaimUntilAMessageCommits() {
+    scenario.workload.setRate(0);
+    compromiseTwoMembers(
+        call ->
+            call instanceof WormholeCall.Heartbeat ? new WormholeCall.Heartbeat(true, 0) : call);
+    scenario.faults.killWormhole(2);
+    scenario.faults.killWormhole(3);
     assertThat(runUntilStalled(2 * DETECTION_NANOS)).isTrue();
+    assertThat(isStallUndecided()).isTrue();
+
+    scenario.workload.setRate(20);
+    assertThat(scenario.cell.runUntil(() -> !isStallUndecided(), DETECTION_NANOS)).isTrue();
+    assertThat(isStalled()).isFalse();
   }
 
   @Test
@@ -123,6 +143,11 @@ class HealthScenarioTest {
 
   private boolean runUntilStalled(long timeoutNanos) {
     return scenario.cell.runUntil(this::isStalled, timeoutNanos);
+  }
+
+  private boolean isStallUndecided() {
+    return Alarms.listAlarms(scenario.getStatus()).stream()
+        .anyMatch(alarm -> alarm.type() == CellStatus.AlarmType.STALL_UNDECIDED);
   }
 
   private boolean isStalled() {

@@ -93,7 +93,8 @@ public final class Sandbox implements AutoCloseable {
   public Process startProcess(List<Path> readOnlyPaths, List<String> command) throws IOException {
     List<String> prefix = List.of("unshare", "--net", "sh", "-c", LOOPBACK_SCRIPT, "loopback");
     boolean hasOwnNetwork = enforced && ChildProcesses.findFailure(prefix).isEmpty();
-    return startCommand(hasOwnNetwork ? prefix : List.of(), readOnlyPaths, ANY_UNIX_SOCKETS, command);
+    return startCommand(
+        hasOwnNetwork ? prefix : List.of(), readOnlyPaths, ANY_UNIX_SOCKETS, command);
   }
 
   /** Like {@link #startProcess}, on the host's network, and therefore without Unix sockets. */
@@ -118,15 +119,16 @@ public final class Sandbox implements AutoCloseable {
     return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
   }
 
-  private Process startCommand(List<String> prefix, List<Path> readOnlyPaths, String unixSockets, List<String> command)
+  private Process startCommand(
+      List<String> prefix, List<Path> readOnlyPaths, String unixSockets, List<String> command)
       throws IOException {
     List<String> words = new ArrayList<>(prefix);
     words.addAll(enforced ? createCommand(readOnlyPaths, unixSockets, command) : command);
     return ChildProcesses.startProcess(new ProcessBuilder(words));
   }
 
-  private List<String> createCommand(List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand)
-      throws IOException {
+  private List<String> createCommand(
+      List<Path> readOnlyPaths, String unixSockets, List<String> innerCommand) throws IOException {
     // A replica's user is firstUserId plus a port, so the IDs below the lowest port are free.
     // Concurrent commands get different ones, since the limit on threads is per user.
     int userId = spec.firstUserId() + ThreadLocalRandom.current().nextInt(Inventory.MIN_PORT);

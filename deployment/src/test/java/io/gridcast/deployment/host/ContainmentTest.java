@@ -264,7 +264,8 @@ class ContainmentTest {
             actual.groups().get(0).local(),
             Optional.empty());
     Diagnostics.Group facts =
-        new Diagnostics.Group(stateBytes, isViewCheckpointed, "", "", Optional.empty(), List.of());
+        new Diagnostics.Group(
+            stateBytes, isViewCheckpointed, false, "", "", Optional.empty(), List.of());
     return new CellStatus(
         actual.log(),
         0,

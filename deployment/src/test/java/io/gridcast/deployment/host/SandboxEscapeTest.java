@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.gridcast.deployment.config.IsolationSpec;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -16,7 +15,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs a program in a sandbox, beside an unrestricted accomplice on the network that they share. */
+/**
+ * Runs a program in a sandbox, beside an unrestricted accomplice on the network that they share.
+ */
 @Timeout(120)
 class SandboxEscapeTest {
   private static final String LISTENER =

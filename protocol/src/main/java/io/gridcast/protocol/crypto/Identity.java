@@ -64,7 +64,8 @@ public final class Identity implements Signer {
           "private key is malformed, expected " + TEXT_PREFIX + "<64 hex digits>:<64 hex digits>");
     }
     Identity identity =
-        importKey(HexFormat.of().parseHex(matcher.group(1)), VerificationKey.parseHex(matcher.group(2)));
+        importKey(
+            HexFormat.of().parseHex(matcher.group(1)), VerificationKey.parseHex(matcher.group(2)));
     byte[] probe = identity.key.encode();
     if (!new Ed25519Verifier().verify(identity.key, probe, identity.sign(probe))) {
       throw new IllegalArgumentException("private key does not match its public key");

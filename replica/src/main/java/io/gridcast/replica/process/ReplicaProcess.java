@@ -56,7 +56,8 @@ public final class ReplicaProcess {
     this.launch = launch;
     this.config = launch.readConfig();
     this.connection = WormholeConnection.openConnection(launch.socket());
-    this.identity = Identity.importKey(connection.key().seed().encode(), connection.key().publicKey());
+    this.identity =
+        Identity.importKey(connection.key().seed().encode(), connection.key().publicKey());
     this.tls = new TlsContext(identity);
     this.heapGovernor = HeapGovernor.createForThisJvm(launch.slot());
     this.admissionSignal = new AdmissionSignal(launch.slot(), identity.getKey());
@@ -95,8 +96,7 @@ public final class ReplicaProcess {
     StateStore stateStore = StateRuntime.start(stateSettings, assembly).getStore();
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
-    WormholeSocket wormhole =
-        new WormholeSocket(connection, orderingLoop, this::deliverNotice);
+    WormholeSocket wormhole = new WormholeSocket(connection, orderingLoop, this::deliverNotice);
     CallMonitor monitor =
         new CallMonitor(
             config.descriptor().group(),

@@ -9,11 +9,8 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
@@ -38,7 +35,8 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
       throws IOException {
     this.connection = connection;
     this.receiver = receiver;
-    key = loop.register(connection.selectable().configureBlocking(false), SelectionKey.OP_READ, this);
+    key =
+        loop.register(connection.selectable().configureBlocking(false), SelectionKey.OP_READ, this);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.gridcast.replica.process;
 
-import java.nio.ByteBuffer;
-import io.gridcast.wormhole.api.IncarnationKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.protocol.GroupDescriptor;
@@ -12,12 +10,14 @@ import io.gridcast.replica.process.training.TrainingRun;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
@@ -63,7 +63,9 @@ class ReplicaMainTest {
         socket.write(ByteBuffer.wrap(key.encode()));
         byte[] frame = Channels.newInputStream(socket).readNBytes(WormholeCall.FRAME_BYTES);
         assertThat(WormholeCall.readFrom(new Decoder(frame)))
-            .isInstanceOfSatisfying(WormholeCall.Hello.class, hello -> assertThat(hello.key()).isEqualTo(key.publicKey()));
+            .isInstanceOfSatisfying(
+                WormholeCall.Hello.class,
+                hello -> assertThat(hello.key()).isEqualTo(key.publicKey()));
       }
     }
 

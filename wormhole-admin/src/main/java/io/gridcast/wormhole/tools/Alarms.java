@@ -130,7 +130,14 @@ public final class Alarms {
           "no checkpoint since index=" + group.checkpointIndex() + "; batches are held back");
     }
     addUnlessEmpty(AlarmType.IMAGE_REFUSED, id, diagnostics.host(), facts.imageError());
-    if (!facts.divergence().isEmpty()) {
+    if (facts.divergence().startsWith(Diagnostics.UNDECIDED_PREFIX)) {
+      addAlarm(
+          AlarmType.DIVERGENCE_UNDECIDED,
+          id,
+          -1,
+          "no checkpoint of group=%s can commit; either its replicas diverged or a minority is hostile: %s"
+              .formatted(id, facts.divergence().substring(Diagnostics.UNDECIDED_PREFIX.length())));
+    } else if (!facts.divergence().isEmpty()) {
       addAlarm(
           AlarmType.DIVERGED,
           id,
@@ -150,7 +157,29 @@ public final class Alarms {
           "group=%s makes no progress: activeSlots=%s, quorum=%s"
               .formatted(id, activeSlots, Thresholds.QUORUM));
     }
+    if (!facts.hasRecentCommit()) {
+      checkIdleQuorum(group);
+    }
     checkJoiners(group);
+  }
+
+  /** Progress is each member's own claim, and an idle group has no commit that would confirm it. */
+  private void checkIdleQuorum(GroupStatus group) {
+    List<Integer> activeSlots = listSlots(group, true, Progress.ACTIVE);
+    List<Integer> blockedSlots = listSlots(group, true, Progress.BLOCKED);
+    int minVoterCount = activeSlots.size() - Thresholds.MAX_HOSTILE;
+    int maxVoterCount =
+        activeSlots.size()
+            + (blockedSlots.size() > Thresholds.MAX_HOSTILE ? 0 : blockedSlots.size());
+    if (minVoterCount < Thresholds.QUORUM && maxVoterCount >= Thresholds.QUORUM) {
+      addAlarm(
+          AlarmType.STALL_UNDECIDED,
+          group.group(),
+          -1,
+          ("group=%s is idle, and whether it can commit depends on the claims of members that may"
+                  + " be hostile: activeSlots=%s blockedSlots=%s quorum=%s")
+              .formatted(group.group(), activeSlots, blockedSlots, Thresholds.QUORUM));
+    }
   }
 
   /** One of the blocked joiners must be correct, so that hostile ones cannot raise the alarm. */

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.BootClock;
@@ -8,6 +7,7 @@ import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -142,8 +142,7 @@ final class CommitBenchmark {
           .socket
           .configureBlocking(false)
           .register(selector, SelectionKey.OP_READ, connection);
-      sendCall(
-          connection, new WormholeCall.Hello(key, 0));
+      sendCall(connection, new WormholeCall.Hello(key, 0));
     }
   }
 

@@ -56,7 +56,8 @@ class JoinerKeyTest {
   private static void assertKeyIsRefused(int host, VerificationKey key) throws Exception {
     long incarnation = getGroup(host).local().incarnation();
     var replica = cell.getClient(host).getStatus().replicas().get(0);
-    Files.writeString(Path.of(replica.dataDirectory(), JoiningReplicaMain.KEY_FILE), key.toString());
+    Files.writeString(
+        Path.of(replica.dataDirectory(), JoiningReplicaMain.KEY_FILE), key.toString());
     cell.processes[host].children().forEach(ProcessHandle::destroyForcibly);
 
     waitForMember(host, incarnation + 1);

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;

@@ -27,6 +27,7 @@ class AlarmsTest {
   private long transferRate = 70_000_000;
   private long ageMillis = 1_320_000;
   private boolean overdue;
+  private boolean hasRecentCommit = true;
   private int memberCount;
   private int blockedJoinerCount;
   private String rolloutFailure = "";
@@ -78,6 +79,16 @@ class AlarmsTest {
     assertThat(listAlarms()).isEmpty();
   }
 
+  @Test
+  void reportsUndecidedStallOfIdleGroupWhoseQuorumNeedsOneOfAnyTwoMembers() {
+    hasRecentCommit = false;
+    for (memberCount = 3; memberCount <= 7; memberCount++) {
+      assertThat(listAlarms().stream().anyMatch(alarm -> alarm.type() == AlarmType.STALL_UNDECIDED))
+          .as("memberCount=" + memberCount)
+          .isEqualTo(memberCount == 4 || memberCount == 5);
+    }
+  }
+
   private GroupStatus.Slot createSlot(int index) {
     boolean isJoiner = index >= memberCount && index < memberCount + blockedJoinerCount;
     Member.State otherState = index < memberCount ? Member.State.MEMBER : Member.State.DOWN;
@@ -108,6 +119,7 @@ class AlarmsTest {
         new Diagnostics.Group(
             4_000_000_000L,
             false,
+            hasRecentCommit,
             "",
             "",
             Optional.empty(),

@@ -73,6 +73,8 @@ public record CellStatus(
     STALLED,
     THROTTLED,
     TRANSFER_TOO_SLOW,
+    STALL_UNDECIDED,
+    DIVERGENCE_UNDECIDED,
     DATA_MISSING
   }
 }

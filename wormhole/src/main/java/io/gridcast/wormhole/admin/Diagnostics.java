@@ -24,14 +24,20 @@ public record Diagnostics(
     String rolloutFailure,
     List<Long> transferRates,
     List<Group> groups) {
+  /** Starts a {@link Group#divergence} that the hostile members alone could have caused. */
+  public static final String UNDECIDED_PREFIX = "undecided,";
+
   /**
    * One group. {@code imageError} and {@code failure} concern this host's replica.
    *
    * @param isViewCheckpointed whether a committed checkpoint includes the entry of the current view
+   * @param hasRecentCommit whether a batch has committed in the last 2 s
+   * @param divergence how the checkpoint votes differ, or empty
    */
   public record Group(
       long stateBytes,
       boolean isViewCheckpointed,
+      boolean hasRecentCommit,
       String imageError,
       String divergence,
       Optional<WormholeCall.FailureReport> failure,

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
@@ -90,9 +91,7 @@ final class CellState {
   }
 
   int estimateSnapshotBytes() {
-    return groups.values().stream()
-        .mapToInt(group -> group.history.getEncodedSize() + 4096)
-        .sum();
+    return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 4096).sum();
   }
 
   /** The entries, which are nearly all of it, are copied only when the result is encoded. */
@@ -196,9 +195,12 @@ final class CellState {
   }
 
   private void markDiverged(GroupState group, Command.MarkDiverged mark) {
-    if (mark.checkpointIndex() == group.checkpoint.index() && group.divergence.isEmpty()) {
+    if (mark.checkpointIndex() == group.checkpoint.index()
+        && group.acceptsDivergence(mark.evidence())) {
       group.divergence = mark.evidence();
-      recordAudit(AuditEvent.Type.DIVERGED, group, -1, 0, RebuildKind.NONE, mark.evidence());
+      if (!mark.evidence().startsWith(Diagnostics.UNDECIDED_PREFIX)) {
+        recordAudit(AuditEvent.Type.DIVERGED, group, -1, 0, RebuildKind.NONE, mark.evidence());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -93,6 +94,13 @@ final class GroupState implements Encodable {
   boolean hasHadMember() {
     return countMembersExcept(-1) > 0
         || Arrays.stream(slots).anyMatch(slot -> !slot.provenImage.equals(Image.NONE));
+  }
+
+  /** Returns whether {@code evidence} is the first, or the first that proves a divergence. */
+  boolean acceptsDivergence(String evidence) {
+    return divergence.isEmpty()
+        || (divergence.startsWith(Diagnostics.UNDECIDED_PREFIX)
+            && !evidence.startsWith(Diagnostics.UNDECIDED_PREFIX));
   }
 
   boolean isThrottled() {

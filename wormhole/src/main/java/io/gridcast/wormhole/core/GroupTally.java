@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.Diagnostics;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
@@ -31,6 +33,7 @@ final class GroupTally {
   private long queuedCheckpointIndex;
   private long divergenceCheckAtNanos = Long.MIN_VALUE;
   private boolean isDiverged;
+  private boolean isDisputed;
 
   GroupTally(GroupState group, CommandQueue queue) {
     this.queue = queue;
@@ -82,8 +85,9 @@ final class GroupTally {
   }
 
   /**
-   * Describes the members' votes for the next checkpoint, if no quorum matches and the hostile
-   * members alone cannot explain that. It waits for late votes, so that it names them too.
+   * Describes the members' votes for the next checkpoint, if no quorum matches. The text is marked
+   * as undecided if the hostile members alone can explain that. It waits for late votes, so that it
+   * names them too.
    */
   Optional<String> findDivergence(GroupState group, long nowNanos) {
     if (nowNanos < divergenceCheckAtNanos) {
@@ -93,9 +97,11 @@ final class GroupTally {
     Map<Checkpoint, List<Integer>> votersByCheckpoint = new LinkedHashMap<>();
     int voterCount = 0;
     int maxMatchCount = 0;
+    int pendingVoteCount = 0;
     long lastIndex = 0;
     for (int slot = 0; slot < SLOT_COUNT; slot++) {
       MemberReport report = getMemberReport(group, slot);
+      int previousVoterCount = voterCount;
       for (Checkpoint vote : report == null ? List.<Checkpoint>of() : report.checkpoints()) {
         if (vote.index() > group.checkpoint.index()) {
           List<Integer> voters = votersByCheckpoint.computeIfAbsent(vote, key -> new ArrayList<>());
@@ -106,16 +112,28 @@ final class GroupTally {
           break;
         }
       }
+      if (voterCount == previousVoterCount
+          && group.view.isMember(slot)
+          && group.slots[slot].current.progress == Progress.ACTIVE) {
+        pendingVoteCount++;
+      }
     }
     boolean wasDiverged = isDiverged;
     isDiverged =
         maxMatchCount < Thresholds.QUORUM && voterCount - maxMatchCount > Thresholds.MAX_HOSTILE;
-    return wasDiverged && isDiverged
-        ? Optional.of(
-            "indexes=%s..%s,agreeing_slots=%s"
-                .formatted(group.checkpoint.index() + 1, lastIndex, votersByCheckpoint.values())
-                .replace(" ", ""))
-        : Optional.empty();
+    boolean wasDisputed = isDisputed;
+    isDisputed = voterCount > maxMatchCount && maxMatchCount + pendingVoteCount < Thresholds.QUORUM;
+    if (isDiverged ? !wasDiverged : !(wasDisputed && isDisputed)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "%sindexes=%s..%s,agreeing_slots=%s"
+            .formatted(
+                isDiverged ? "" : Diagnostics.UNDECIDED_PREFIX,
+                group.checkpoint.index() + 1,
+                lastIndex,
+                votersByCheckpoint.values())
+            .replace(" ", ""));
   }
 
   private void decideCheckpoint(GroupState group) {

@@ -140,13 +140,12 @@ final class RebuildScheduler {
           admissions[slot].addJoiner(group.getStateBytes());
         }
       }
-      if (group.divergence.isEmpty()) {
-        getTally
-            .apply(group)
-            .findDivergence(group, nowNanos)
-            .map(evidence -> new Command.MarkDiverged(groupId, group.checkpoint.index(), evidence))
-            .ifPresent(this::proposeCommand);
-      }
+      getTally
+          .apply(group)
+          .findDivergence(group, nowNanos)
+          .filter(group::acceptsDivergence)
+          .map(evidence -> new Command.MarkDiverged(groupId, group.checkpoint.index(), evidence))
+          .ifPresent(this::proposeCommand);
       if (state.rollout.canActivate(group)) {
         proposeCommand(new Command.Activate(group.id));
       }

@@ -87,6 +87,7 @@ final class StatusBuilder {
     return new Diagnostics.Group(
         group.getStateBytes(),
         group.checkpoint.index() >= group.history.getViewIndex(),
+        hasRecentCommit(group),
         replica.imageError,
         group.divergence,
         replica.findRecentFailure(),
@@ -146,8 +147,11 @@ final class StatusBuilder {
             .count();
     return activeCount < Thresholds.QUORUM
         && group.hasQuorumExcept(-1)
-        && (activeCount <= Thresholds.MAX_HOSTILE
-            || nowMicros - group.lastBatchMicros >= RECENT_COMMIT_MICROS);
+        && (activeCount <= Thresholds.MAX_HOSTILE || !hasRecentCommit(group));
+  }
+
+  private boolean hasRecentCommit(GroupState group) {
+    return nowMicros - group.lastBatchMicros < RECENT_COMMIT_MICROS;
   }
 
   private GroupStatus.Slot buildSlot(GroupState group, int index) {

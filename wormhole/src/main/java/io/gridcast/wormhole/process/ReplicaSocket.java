@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
@@ -66,7 +66,10 @@ final class ReplicaSocket {
   }
 
   void acceptOneConnection(
-      EventLoop loop, ServerSocketChannel listener, IncarnationKey incarnationKey, Runnable onFirstRead)
+      EventLoop loop,
+      ServerSocketChannel listener,
+      IncarnationKey incarnationKey,
+      Runnable onFirstRead)
       throws IOException {
     if (closed) {
       listener.close();

@@ -1,6 +1,5 @@
 package io.gridcast.replica.process.training;
 
-import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -8,6 +7,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
