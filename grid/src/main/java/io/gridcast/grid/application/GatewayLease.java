@@ -24,7 +24,7 @@ final class GatewayLease {
   private boolean hasStandby;
   private long reportCount;
   private long acknowledgedReportCount;
-  private long maxAcknowledgedReportCount;
+  private boolean mayHaveOpenConnection;
 
   GatewayLease(StateReader state, int substation, Message message) {
     this.substation = substation;
@@ -39,8 +39,7 @@ final class GatewayLease {
       hasStandby = decoder.getBoolean();
       reportCount = decoder.getCounter();
       acknowledgedReportCount = decoder.getCounter();
-      maxAcknowledgedReportCount =
-          decoder.getRemaining() > 0 ? decoder.getCounter() : GatewayLeaseState.UNKNOWN_COUNT;
+      mayHaveOpenConnection = decoder.getRemaining() == 0 || decoder.getBoolean();
     }
   }
 
@@ -50,7 +49,7 @@ final class GatewayLease {
         Math.max(0, expiryMicros - timestampMicros),
         reportCount,
         acknowledgedReportCount,
-        maxAcknowledgedReportCount);
+        mayHaveOpenConnection);
   }
 
   boolean isHeldBy(long candidateId) {
@@ -78,7 +77,7 @@ final class GatewayLease {
         checkCurrent(update.leaseId());
         leaseId = 0;
         expiryMicros = 0;
-        maxAcknowledgedReportCount = update.maxAcknowledgedReportCount();
+        mayHaveOpenConnection = update.mayHaveOpenConnection();
         if (hasStandby) {
           notifyGateways(transaction);
         }
@@ -139,7 +138,7 @@ final class GatewayLease {
   private void endExpiredLease() {
     if (leaseId != 0 && !isHeldBy(leaseId)) {
       leaseId = 0;
-      maxAcknowledgedReportCount = GatewayLeaseState.UNKNOWN_COUNT;
+      mayHaveOpenConnection = true;
     }
   }
 
@@ -177,7 +176,7 @@ final class GatewayLease {
         .putBoolean(hasStandby)
         .putLong(reportCount)
         .putLong(acknowledgedReportCount)
-        .putLong(maxAcknowledgedReportCount);
+        .putBoolean(mayHaveOpenConnection);
     transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
   }
 

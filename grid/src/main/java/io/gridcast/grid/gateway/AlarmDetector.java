@@ -36,13 +36,21 @@ final class AlarmDetector {
     @Nullable Reading lastReading;
     @Nullable RaisedAlarm inferredAlarm;
 
-    /** A stored value without a source time, which may be the first of two transmissions. */
-    @Nullable RaisedAlarm possibleStoredAlarm;
+    /** Until then, the double transmission of an alarm that the queue lacks may follow. */
+    long unpairedUntilNanos = Long.MIN_VALUE;
 
     /** Whether no change report can have been missed since {@code lastReading}. */
     boolean isMonitored;
 
+    /** Whether {@code lastReading} was polled. */
     boolean isPolled;
+
+    void discardUntaggedAlarms() {
+      if (!untaggedAlarms.isEmpty()) {
+        unpairedUntilNanos = untaggedAlarms.getLast().raisedAtNanos() + REPORT_DELAY_NANOS;
+        untaggedAlarms.clear();
+      }
+    }
   }
 
   private final Map<PointId, PointHistory> histories = new HashMap<>();
@@ -52,8 +60,6 @@ final class AlarmDetector {
     Reading reading = new Reading(stored.update());
     history.lastReading = reading;
     history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, nowNanos) : null;
-    history.possibleStoredAlarm =
-        stored.update().sourceTimeMicros() == 0 ? new RaisedAlarm(reading, nowNanos) : null;
   }
 
   /** Records that change reports may have been missed. */
@@ -73,11 +79,13 @@ final class AlarmDetector {
   }
 
   /**
-   * Returns whether {@code update} repeats the present reading of a point that has one. A point
-   * that is never polled may be an event, which reports the same value each time.
+   * Returns whether {@code update} repeats a status that was polled after the point's last report.
+   * Any other point may be an event, which reports the same value each time, or may have drifted.
    */
   boolean isUnchangedStatus(PointUpdate update) {
-    return getHistory(update.point()).isPolled && !isChange(update);
+    return getHistory(update.point()).isPolled
+        && !update.type().isMeasurement()
+        && !isChange(update);
   }
 
   /**
@@ -88,12 +96,10 @@ final class AlarmDetector {
   Verdict evaluateChangeReport(ChangeReport report, boolean isOutdated, long nowNanos) {
     PointHistory history = getHistory(report.update().point());
     Reading reading = new Reading(report.update());
-    boolean mayRepeatStoredAlarm =
-        history.possibleStoredAlarm != null
-            && history.possibleStoredAlarm.isRepeatedBy(reading, nowNanos)
-            && report.update().sourceTimeMicros() != 0;
-    history.possibleStoredAlarm = null;
-    Verdict verdict = mayRepeatStoredAlarm ? Verdict.POSSIBLE_REPEAT : Verdict.NEW;
+    Verdict verdict =
+        report.hasTimeTag() && nowNanos <= history.unpairedUntilNanos
+            ? Verdict.POSSIBLE_REPEAT
+            : Verdict.NEW;
     if (history.inferredAlarm != null && history.inferredAlarm.isRepeatedBy(reading, nowNanos)) {
       history.inferredAlarm = null;
       // After other reports, the point may also have returned to this value.
@@ -104,16 +110,24 @@ final class AlarmDetector {
     if (!report.hasTimeTag()) {
       if (untaggedAlarms.size() < MAX_UNTAGGED_ALARMS) {
         untaggedAlarms.add(new RaisedAlarm(reading, nowNanos));
+      } else {
+        history.unpairedUntilNanos = nowNanos + REPORT_DELAY_NANOS;
       }
     } else if (!untaggedAlarms.isEmpty()
-        && untaggedAlarms.remove().isRepeatedBy(reading, nowNanos)) {
+        && untaggedAlarms.element().isRepeatedBy(reading, nowNanos)) {
+      untaggedAlarms.remove();
       verdict = Verdict.REPEAT;
     } else {
-      untaggedAlarms.clear();
+      if (verdict == Verdict.NEW
+          && untaggedAlarms.stream().anyMatch(alarm -> alarm.isRepeatedBy(reading, nowNanos))) {
+        verdict = Verdict.POSSIBLE_REPEAT;
+      }
+      history.discardUntaggedAlarms();
     }
     if (!isOutdated || verdict != Verdict.REPEAT) {
       history.lastReading = reading;
       history.isMonitored = true;
+      history.isPolled = false;
     }
     return verdict;
   }
@@ -130,8 +144,7 @@ final class AlarmDetector {
     history.isPolled = true;
     if (alarm) {
       history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
-      history.untaggedAlarms.clear();
-      history.possibleStoredAlarm = null;
+      history.discardUntaggedAlarms();
     }
     return alarm;
   }

@@ -6,16 +6,15 @@ import java.time.Instant;
 /**
  * A change at an alarm address, as the outstation reported it.
  *
- * @param fingerprint a digest and two flags. Its {@link #getIdentity} is equal for a replay.
- * @param hasTimeTag of either length, valid or not
+ * @param fingerprint equal for a report and its replay
+ * @param untaggedFingerprint that of the same report without a time tag
  */
-record ChangeReport(PointUpdate update, long fingerprint, boolean hasTimeTag) {
+record ChangeReport(PointUpdate update, long fingerprint, long untaggedFingerprint) {
   /** A clock that was never set starts in 1970 or 2000, and repeats its times after each boot. */
   private static final long MIN_UNIQUE_TIME_MICROS =
       Instant.parse("2010-01-01T00:00:00Z").toEpochMilli() * 1000;
 
   private static final long UNIQUE_BIT = 1;
-  private static final long CONTINUED_BIT = 1L << 63;
 
   /** Whether the alarm of a report has been raised before. The order is that of certainty. */
   enum Verdict {
@@ -24,15 +23,9 @@ record ChangeReport(PointUpdate update, long fingerprint, boolean hasTimeTag) {
     REPEAT
   }
 
-  /** {@code isContinued} is whether another report follows in the same frame. */
-  static ChangeReport createReport(
-      PointUpdate update, long digest, boolean hasTimeTag, boolean isContinued) {
-    return new ChangeReport(
-        update,
-        getIdentity(digest << 1)
-            | (update.sourceTimeMicros() >= MIN_UNIQUE_TIME_MICROS ? UNIQUE_BIT : 0)
-            | (isContinued ? CONTINUED_BIT : 0),
-        hasTimeTag);
+  static ChangeReport createReport(PointUpdate update, long digest, long untaggedDigest) {
+    long uniqueBit = update.sourceTimeMicros() >= MIN_UNIQUE_TIME_MICROS ? UNIQUE_BIT : 0;
+    return new ChangeReport(update, digest << 1 | uniqueBit, untaggedDigest << 1);
   }
 
   /** Returns whether a time tag normally makes the report differ from every other. */
@@ -40,12 +33,8 @@ record ChangeReport(PointUpdate update, long fingerprint, boolean hasTimeTag) {
     return (fingerprint & UNIQUE_BIT) != 0;
   }
 
-  static boolean isContinued(long fingerprint) {
-    return (fingerprint & CONTINUED_BIT) != 0;
-  }
-
-  /** An outstation may divide a replay into other frames, so this omits the continuation flag. */
-  static long getIdentity(long fingerprint) {
-    return fingerprint & ~CONTINUED_BIT;
+  /** Returns whether it has a time tag of either length, valid or not. */
+  boolean hasTimeTag() {
+    return fingerprint != untaggedFingerprint;
   }
 }

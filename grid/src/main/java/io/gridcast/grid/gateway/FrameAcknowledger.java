@@ -4,7 +4,6 @@ import io.gridcast.grid.iec104.LinkLayer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Acknowledges received frames once the group has committed them, and tells the publisher when the
@@ -13,9 +12,6 @@ import java.util.concurrent.TimeUnit;
 final class FrameAcknowledger {
   /** Bounds the queued updates, at 127 a frame, for an outstation with a large window. */
   private static final int MAX_PENDING_COMMITS = 64;
-
-  /** Far longer than the outstation takes to answer a test frame that it has received. */
-  private static final long TEST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** What a commit is for. */
   enum Source {
@@ -32,10 +28,6 @@ final class FrameAcknowledger {
   private long committedReportCount;
   private long verifyingReportCount;
   private long verifiedReportCount;
-
-  // When the pending verification began, and the reports that had been acknowledged before that.
-  private long verificationStartNanos;
-  private long previouslyAcknowledgedCount;
 
   FrameAcknowledger(LinkLayer link, TelemetryPublisher publisher) {
     this.link = link;
@@ -55,11 +47,10 @@ final class FrameAcknowledger {
   }
 
   /** Releases the committed frames to the link layer. */
-  void releaseCommittedFrames(long nowNanos) {
-    long previousCount = committedReportCount;
+  void releaseCommittedFrames() {
     while (!pendingCommits.isEmpty() && pendingCommits.element().commit().isDone()) {
       PendingCommit next = pendingCommits.remove();
-      long reportCount = Math.max(next.commit().join(), publisher.getSettledReportCount());
+      long reportCount = Math.max(next.commit().join(), publisher.getInheritedReportCount());
       committedReportCount = Math.max(committedReportCount, reportCount);
       link.releaseFrame();
       if (next.source() == Source.CHANGE_FRAME) {
@@ -69,8 +60,7 @@ final class FrameAcknowledger {
     recordVerification();
     if (!link.isVerificationPending() && verifyingReportCount < committedReportCount) {
       verifyingReportCount = committedReportCount;
-      verificationStartNanos = nowNanos;
-      previouslyAcknowledgedCount = previousCount;
+
       link.verifyAcknowledgement();
     }
   }
@@ -81,18 +71,6 @@ final class FrameAcknowledger {
       verifiedReportCount = verifyingReportCount;
     }
     publisher.recordAcknowledgement(verifiedReportCount);
-  }
-
-  /**
-   * Returns the last report whose acknowledgement the outstation may have. One that has closed the
-   * connection long after a test frame, without answering it, lacks what was sent with that frame.
-   */
-  long getMaxAcknowledgedCount(boolean isClosedByOutstation, long nowNanos) {
-    return isClosedByOutstation
-            && verifiedReportCount < verifyingReportCount
-            && nowNanos - verificationStartNanos >= TEST_TIMEOUT_NANOS
-        ? previouslyAcknowledgedCount
-        : committedReportCount;
   }
 
   /** Advances a shutdown, and returns whether the outstation has every acknowledgement. */

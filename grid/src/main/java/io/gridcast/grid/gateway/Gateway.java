@@ -256,7 +256,7 @@ public final class Gateway implements AutoCloseable {
     }
     long servedNanos = connection.getTransferNanos();
     connection.getPublisher().drainReports(() -> BootClock.getNanos() >= drainDeadlineNanos);
-    lease.releaseLease(connection.getMaxAcknowledgedReportCount());
+    lease.releaseLease(connection.mayHaveOpenConnection());
     if (servedNanos > 0) {
       invalidator.requestScan();
     }

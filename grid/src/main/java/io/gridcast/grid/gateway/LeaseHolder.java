@@ -128,14 +128,14 @@ final class LeaseHolder {
     }
   }
 
-  /** See {@link GatewayLeaseState#maxAcknowledgedReportCount}. */
-  void releaseLease(long maxAcknowledgedReportCount) throws InterruptedException {
+  /** See {@link GatewayLeaseState#mayHaveOpenConnection}. */
+  void releaseLease(boolean mayHaveOpenConnection) throws InterruptedException {
     group.callFencedUpdate(
         new GatewayLeaseUpdate(
             GatewayLeaseUpdate.Action.RELEASE,
             getLeaseId(),
             acknowledgedReportCount,
-            maxAcknowledgedReportCount));
+            mayHaveOpenConnection));
   }
 
   private <R> CompletableFuture<R> submitExtension(GridUpdate<R> update) {

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One TCP connection to the outstation. Its methods exclude each other, except while it waits. */
 final class OutstationConnection {
-  /** Lets a replay arrive whole, before interrogated values can fill the outstation's window. */
-  private static final long REPLAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** Beyond this count, only each power of two is logged. */
   private static final int MAX_LOGGED_MALFORMED = 16;
 
@@ -58,7 +55,7 @@ final class OutstationConnection {
   private @Nullable String closeCause;
   private long startNanos;
   private long malformedCount;
-  private long maxAcknowledgedReportCount = GatewayLeaseState.UNKNOWN_COUNT;
+  private boolean isEndKnownToOutstation;
   private volatile boolean hasBacklog = true;
 
   /** The caller owns the connected {@code channel} and the {@code selector}. */
@@ -99,16 +96,11 @@ final class OutstationConnection {
     return link.isStarted() ? BootClock.getNanos() - startNanos : 0;
   }
 
-  /** Returns {@link GatewayLeaseState#maxAcknowledgedReportCount} once the connection has ended. */
-  long getMaxAcknowledgedReportCount() {
-    GatewayLeaseState initialState = lease.getInitialState();
-    if (!link.isStarted() || publisher.isLateReplayPossible()) {
-      return initialState.maxAcknowledgedReportCount();
-    }
-    long inheritedCount =
-        Math.min(initialState.maxAcknowledgedReportCount(), initialState.reportCount());
-    return Math.max(
-        maxAcknowledgedReportCount, Math.max(inheritedCount, publisher.getSettledReportCount()));
+  /** Returns {@link GatewayLeaseState#mayHaveOpenConnection} once the connection has ended. */
+  boolean mayHaveOpenConnection() {
+    return link.isStarted()
+        ? !isEndKnownToOutstation || publisher.isLateReplayPossible()
+        : lease.getInitialState().mayHaveOpenConnection();
   }
 
   /** Serves the connection until it fails, or has drained after {@code stopRequested}. */
@@ -124,10 +116,7 @@ final class OutstationConnection {
       }
     } catch (IOException e) {
       cause = Objects.requireNonNullElse(e.getMessage(), cause);
-      if (!(e instanceof SocketTimeoutException)) {
-        maxAcknowledgedReportCount =
-            acknowledger.getMaxAcknowledgedCount(e instanceof EOFException, BootClock.getNanos());
-      }
+      isEndKnownToOutstation = !(e instanceof SocketTimeoutException);
       throw e;
     } finally {
       markClosed(cause);
@@ -184,9 +173,7 @@ final class OutstationConnection {
       if (stopping) {
         drainDeadlineNanos = Math.min(drainDeadlineNanos, nowNanos + DRAIN_TIMEOUT_NANOS);
         if (acknowledger.drainFrames() || nowNanos >= drainDeadlineNanos) {
-          if (!link.isVerificationPending()) {
-            maxAcknowledgedReportCount = acknowledger.getMaxAcknowledgedCount(false, nowNanos);
-          }
+          isEndKnownToOutstation = !link.isVerificationPending();
           return;
         }
       }
@@ -194,10 +181,7 @@ final class OutstationConnection {
       if (link.isStarted() && !wasStarted) {
         startNanos = nowNanos;
         interrogations.scheduleInterrogation(
-            nowNanos
-                + (publisher.isAwaitingReplay()
-                    ? REPLAY_DELAY_NANOS
-                    : InterrogationSchedule.BACKLOG_END_TIMEOUT_NANOS));
+            nowNanos + InterrogationSchedule.BACKLOG_END_TIMEOUT_NANOS);
         startListener.run();
       }
     }
@@ -217,7 +201,7 @@ final class OutstationConnection {
     publisher.submitUpdates(BootClock.getNanos(), exchange != null && !exchange.isSent());
     checkOpen(byteCount);
     long nowNanos = BootClock.getNanos();
-    acknowledger.releaseCommittedFrames(nowNanos);
+    acknowledger.releaseCommittedFrames();
     publisher.advanceTime(nowNanos, link.isReceiveWindowFull());
     // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
     if (link.isStarted()) {

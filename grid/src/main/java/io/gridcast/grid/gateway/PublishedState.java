@@ -23,7 +23,6 @@ record PublishedState(ReplayFilter replayFilter, List<PointId> names) {
   static CompletableFuture<PublishedState> loadState(GroupCalls group, GatewayLeaseState lease) {
     long reportCount = lease.reportCount();
     long unverifiedCount = reportCount - lease.acknowledgedReportCount();
-    long unacknowledgedCount = Math.max(0, reportCount - lease.maxAcknowledgedReportCount());
     long count =
         Math.min(
             Math.max(unverifiedCount, MIN_REPORT_COUNT),
@@ -33,8 +32,7 @@ record PublishedState(ReplayFilter replayFilter, List<PointId> names) {
         .thenCombine(
             loadNames(group, PointId.ofNumber(Integer.MAX_VALUE), new ArrayList<>()),
             (fingerprints, names) ->
-                new PublishedState(
-                    new ReplayFilter(fingerprints, unverifiedCount, unacknowledgedCount), names));
+                new PublishedState(new ReplayFilter(fingerprints, unverifiedCount), names));
   }
 
   private static CompletableFuture<List<Long>> loadFingerprints(

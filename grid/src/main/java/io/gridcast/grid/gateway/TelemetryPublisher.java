@@ -43,11 +43,7 @@ final class TelemetryPublisher {
   private final BacklogClock clock = new BacklogClock();
   private final long startNanos = BootClock.getNanos();
 
-  /** Completes when the reports that the filter held are committed or known to be replays. */
-  private final CompletableFuture<CompletableFuture<Long>> heldReportsCommit =
-      new CompletableFuture<>();
-
-  private ReplayFilter replayFilter = new ReplayFilter(List.of(), 0, 0);
+  private ReplayFilter replayFilter = new ReplayFilter(List.of(), 0);
   private long lastAmbiguousReportNumber;
   private boolean hasReceivedAsdu;
   private boolean hasSentInterrogation;
@@ -99,9 +95,7 @@ final class TelemetryPublisher {
     boolean followsInterrogation = hasSentInterrogation;
     CompletableFuture<Long> commit = new CompletableFuture<>();
     loader.addTask(
-        () ->
-            publishObjects(objects, asdu, type.hasTimeTag(asdu), followsInterrogation)
-                .thenAccept(commit::complete));
+        () -> publishObjects(objects, asdu, followsInterrogation).thenAccept(commit::complete));
     return commit;
   }
 
@@ -109,7 +103,7 @@ final class TelemetryPublisher {
   @SuppressWarnings("FutureReturnValueIgnored") // No commit fails.
   void submitUpdates(long nowNanos, boolean isPaused) throws IOException {
     loader.runTasks();
-    publishReports(replayFilter.advanceTime(clock.getNanos()));
+    replayFilter.advanceTime(clock.getNanos());
     for (PointUpdate update : staleValues.takeContradictedUpdates(nowNanos)) {
       alarms.recordDataLoss(update.point());
       queue.addUpdate(markNotTopical(update.withAlarm(false)), Kind.VALUE, 0);
@@ -117,7 +111,7 @@ final class TelemetryPublisher {
     queue.submitUpdates(nowNanos, isPaused);
   }
 
-  /** Advances the timeouts. Frames that only the replay filter holds are no backlog. */
+  /** Advances the timeouts. */
   void advanceTime(long nowNanos, boolean isReceiveWindowFull) {
     clock.advanceTime(nowNanos, (isReceiveWindowFull && hasBacklog()) || !hasReceivedAsdu);
   }
@@ -130,21 +124,15 @@ final class TelemetryPublisher {
     return hasSentInterrogation;
   }
 
-  boolean isAwaitingReplay() {
-    return replayFilter.isMatching();
-  }
-
   /** Returns whether a connection that the outstation still takes for open may be replayed. */
   boolean isLateReplayPossible() {
-    return lease.getInitialState().maxAcknowledgedReportCount() == GatewayLeaseState.UNKNOWN_COUNT
+    return lease.getInitialState().mayHaveOpenConnection()
         && BootClock.getNanos() - startNanos < ReplayFilter.LATE_REPLAY_TIMEOUT_NANOS;
   }
 
-  /**
-   * Returns the number of earlier connections' reports that no replayed sequence can still match.
-   */
-  long getSettledReportCount() {
-    return replayFilter.isMatching() ? 0 : lease.getInitialState().reportCount();
+  /** Returns the number of reports that earlier connections have committed. */
+  long getInheritedReportCount() {
+    return lease.getInitialState().reportCount();
   }
 
   /** Records that the outstation will not replay the first {@code count} reports. */
@@ -205,9 +193,9 @@ final class TelemetryPublisher {
   }
 
   private CompletableFuture<Long> publishObjects(
-      List<MonitorObject> objects, Asdu asdu, boolean hasTimeTag, boolean followsInterrogation) {
+      List<MonitorObject> objects, Asdu asdu, boolean followsInterrogation) {
     List<CompletableFuture<Long>> commits = new ArrayList<>();
-    long remainingAlarmCount = objects.stream().filter(this::isAlarm).count();
+
     for (MonitorObject object : objects) {
       PointUpdate update = mapper.mapUpdate(object.update(), asdu.isInterrogated());
       if (!isAlarm(object)) {
@@ -220,10 +208,9 @@ final class TelemetryPublisher {
                     0)
                 : publishValue(update, Kind.VALUE));
       } else if (asdu.isChangeReport()) {
-        ChangeReport report =
-            ChangeReport.createReport(
-                update, object.digest(), hasTimeTag, --remainingAlarmCount > 0);
-        commits.add(publishReports(replayFilter.filterReport(report, clock.getNanos())));
+        commits.add(
+            publishReport(
+                ChangeReport.createReport(update, object.digest(), object.untaggedDigest())));
       } else if (!asdu.isInterrogated()
           && alarms.isChange(update)
           && (!followsInterrogation || replayFilter.isAwaitingReplay(clock.getNanos()))) {
@@ -239,19 +226,8 @@ final class TelemetryPublisher {
     return combineCommits(commits);
   }
 
-  private CompletableFuture<Long> publishReports(List<ReplayFilter.Decision> decisions) {
-    List<CompletableFuture<Long>> commits = new ArrayList<>();
-    for (ReplayFilter.Decision decision : decisions) {
-      commits.add(publishReport(decision.report(), decision.verdict()));
-    }
-    CompletableFuture<Long> commit = combineCommits(commits);
-    if (!replayFilter.isMatching()) {
-      heldReportsCommit.complete(commit);
-    }
-    return replayFilter.hasHeldReports() ? heldReportsCommit.thenCompose(held -> held) : commit;
-  }
-
-  private CompletableFuture<Long> publishReport(ChangeReport report, Verdict replayVerdict) {
+  private CompletableFuture<Long> publishReport(ChangeReport report) {
+    Verdict replayVerdict = replayFilter.filterReport(report, clock.getNanos());
     PointUpdate update = report.update();
     if (replayVerdict == Verdict.REPEAT
         || (replayVerdict == Verdict.POSSIBLE_REPEAT && alarms.isUnchangedStatus(update))) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +63,6 @@ public enum MonitorType {
     return null;
   }
 
-  /** Returns whether {@code asdu}, which is of this type, has a time tag of either length. */
-  public boolean hasTimeTag(Asdu asdu) {
-    return asdu.typeId() != plainTypeId;
-  }
-
   /** Decodes all objects of {@code asdu}, or none: after a wrong length, no offset is certain. */
   public List<MonitorObject> decodeObjects(Asdu asdu, ZoneId zone) throws MalformedAsduException {
     boolean timeTagged = asdu.typeId() == timeTaggedTypeId;
@@ -102,11 +98,18 @@ public enum MonitorType {
       if (timeTagged) {
         update = update.withSourceTime(TimeTag.readMicros(content.position(elementBytes), zone));
       }
-      Encoder identity =
-          new Encoder(32).putByte(asdu.typeId()).putInt(address).putFixedBytes(content.array());
-      objects.add(new MonitorObject(update, Digest.compute(identity.toBytes()).word0()));
+      objects.add(
+          new MonitorObject(
+              update,
+              computeDigest(asdu.typeId(), address, content.array()),
+              computeDigest(plainTypeId, address, Arrays.copyOf(content.array(), elementBytes))));
     }
     return objects;
+  }
+
+  private static long computeDigest(int typeId, int address, byte[] content) {
+    Encoder identity = new Encoder(32).putByte(typeId).putInt(address).putFixedBytes(content);
+    return Digest.compute(identity.toBytes()).word0();
   }
 
   private static MalformedAsduException createException(Asdu asdu, String defect) {

@@ -11,15 +11,14 @@ import io.gridcast.wormhole.api.Encoder;
  * @param remainingMicros the agreed time until the lease expires; 0 if it is vacant
  * @param reportCount the number of the last committed report; see {@link GatewayOrigin}
  * @param acknowledgedReportCount the outstation has received acknowledgements through this report
- * @param maxAcknowledgedReportCount the last connection that has ended acknowledged no later
- *     report; {@link #UNKNOWN_COUNT} if the outstation may not have seen that connection end
+ * @param mayHaveOpenConnection whether the outstation may not have seen the last connection end
  */
 public record GatewayLeaseState(
     long leaseId,
     long remainingMicros,
     long reportCount,
     long acknowledgedReportCount,
-    long maxAcknowledgedReportCount)
+    boolean mayHaveOpenConnection)
     implements Encodable {
   /** Any message of the holder extends the lease to this duration. */
   public static final long DURATION_MICROS = 20_000_000;
@@ -30,8 +29,6 @@ public record GatewayLeaseState(
   /** The identifier in the messages of a gateway that holds no lease. */
   public static final long NO_LEASE_ID = 1L << 62;
 
-  public static final long UNKNOWN_COUNT = 1L << 62;
-
   /** The reason of each rejection that the lease causes starts with this text. */
   public static final String REJECTION_PREFIX = "gateway lease: ";
 
@@ -41,10 +38,7 @@ public record GatewayLeaseState(
   @Override
   public void writeTo(Encoder encoder) {
     GridFormat.putVersion(encoder).putLong(leaseId).putLong(remainingMicros);
-    encoder
-        .putLong(reportCount)
-        .putLong(acknowledgedReportCount)
-        .putLong(maxAcknowledgedReportCount);
+    encoder.putLong(reportCount).putLong(acknowledgedReportCount).putBoolean(mayHaveOpenConnection);
   }
 
   static GatewayLeaseState readFrom(Decoder decoder) {
@@ -54,7 +48,7 @@ public record GatewayLeaseState(
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getCounter());
+        decoder.getBoolean());
   }
 
   static void checkLeaseId(long leaseId) {

@@ -7,11 +7,10 @@ import io.gridcast.wormhole.api.Encoder;
  * A gateway's operation on its substation's lease.
  *
  * @param acknowledgedReportCount raises {@link GatewayLeaseState#acknowledgedReportCount}
- * @param maxAcknowledgedReportCount a release sets {@link
- *     GatewayLeaseState#maxAcknowledgedReportCount}
+ * @param mayHaveOpenConnection a release sets {@link GatewayLeaseState#mayHaveOpenConnection}
  */
 public record GatewayLeaseUpdate(
-    Action action, long leaseId, long acknowledgedReportCount, long maxAcknowledgedReportCount)
+    Action action, long leaseId, long acknowledgedReportCount, boolean mayHaveOpenConnection)
     implements GridUpdate<GatewayLeaseState> {
   /** The operation. The ordinal is the wire code. */
   public enum Action {
@@ -30,11 +29,10 @@ public record GatewayLeaseUpdate(
   public GatewayLeaseUpdate {
     GatewayLeaseState.checkLeaseId(leaseId);
     GridFormat.checkCounter("acknowledgedReportCount", acknowledgedReportCount);
-    GridFormat.checkCounter("maxAcknowledgedReportCount", maxAcknowledgedReportCount);
   }
 
   public GatewayLeaseUpdate(Action action, long leaseId, long acknowledgedReportCount) {
-    this(action, leaseId, acknowledgedReportCount, GatewayLeaseState.UNKNOWN_COUNT);
+    this(action, leaseId, acknowledgedReportCount, true);
   }
 
   @Override
@@ -46,8 +44,8 @@ public record GatewayLeaseUpdate(
   public void writeTo(Encoder encoder) {
     RequestType.GATEWAY_LEASE_UPDATE.writeHeader(encoder).putEnum(action);
     encoder.putLong(leaseId).putLong(acknowledgedReportCount);
-    if (maxAcknowledgedReportCount != GatewayLeaseState.UNKNOWN_COUNT) {
-      encoder.putLong(maxAcknowledgedReportCount);
+    if (!mayHaveOpenConnection) {
+      encoder.putBoolean(false);
     }
   }
 
@@ -55,12 +53,10 @@ public record GatewayLeaseUpdate(
     Action action = decoder.getEnum(Action.values());
     long leaseId = decoder.getCounter();
     long acknowledgedCount = decoder.getCounter();
-    if (decoder.getRemaining() == 0) {
-      return new GatewayLeaseUpdate(action, leaseId, acknowledgedCount);
+    boolean isOmitted = decoder.getRemaining() == 0;
+    if (!isOmitted) {
+      GridFormat.checkRange("mayHaveOpenConnection", decoder.getByte(), 0, 0);
     }
-    long maxCount = decoder.getCounter();
-    GridFormat.checkRange(
-        "maxAcknowledgedReportCount", maxCount, 0, GatewayLeaseState.UNKNOWN_COUNT - 1);
-    return new GatewayLeaseUpdate(action, leaseId, acknowledgedCount, maxCount);
+    return new GatewayLeaseUpdate(action, leaseId, acknowledgedCount, isOmitted);
   }
 }

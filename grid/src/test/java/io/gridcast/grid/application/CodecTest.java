@@ -52,7 +52,7 @@ class CodecTest {
           new CommandResult(1, CommandResult.Status.FAILED, "", 9),
           new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5, 1),
           new PointUpdate(NUMBER, SwitchState.OFF).withOrigin(new GatewayOrigin(5, 1, -1)),
-          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5, 1, 2),
+          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5, 1, false),
           new PointUpdate(NUMBER, 0.1).withOrigin(GatewayOrigin.INVALIDATION),
           new CommandResult(1, CommandResult.Status.UNKNOWN, "détail"),
           new RecordWrite(4, new byte[] {3}),

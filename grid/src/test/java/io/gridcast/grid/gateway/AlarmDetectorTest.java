@@ -64,8 +64,20 @@ class AlarmDetectorTest {
     assertThat(evaluateMeasurement(9)).isTrue();
   }
 
+  @Test
+  void flagsSecondTransmissionsThatCannotBePaired() {
+    for (int index = 0; index < 20; index++) {
+      detector.evaluateChangeReport(new ChangeReport(index % 2 == 0 ? ON : OFF, 2, 2), false, 0);
+    }
+    for (int index = 0; index < 20; index++) {
+      assertThat(evaluateReport(index % 2 == 0 ? ON : OFF, 1))
+          .isEqualTo(index < 16 ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT);
+    }
+    assertThat(evaluateReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isEqualTo(Verdict.NEW);
+  }
+
   private Verdict evaluateReport(PointUpdate update, long nowNanos) {
-    return detector.evaluateChangeReport(new ChangeReport(update, 0, true), false, nowNanos);
+    return detector.evaluateChangeReport(new ChangeReport(update, 1, 2), false, nowNanos);
   }
 
   private boolean evaluateMeasurement(double value) {

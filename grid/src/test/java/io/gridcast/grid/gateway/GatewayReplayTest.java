@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change raises one alarm or a flagged repeat, and an old value never stays as a good one. */
@@ -39,7 +40,7 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  void dropsReplayThatFollowsLongInterrogation() throws Exception {
+  void flagsReplayThatFollowsLongInterrogation() throws Exception {
     GatewayProcess process = commitPulseWithoutAcknowledgement();
     waitUntil(() -> outstation.connectionCount.get() == 2);
     process.pointResultGate = new CompletableFuture<>();
@@ -48,7 +49,8 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     outstation.sendEvents(PULSE);
     process.pointResultGate.complete(null);
     waitUntilPublished();
-    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0");
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
   }
 
   @Test
@@ -67,13 +69,38 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
 
   /** The frames are those of an outstation that buffers events and replays the first pulse. */
   @Test
-  @ExpectedFailure("b2-new-alarm-taken-for-replay")
   void raisesEqualNewPulseOfOutstationThatDiscardedUnacknowledgedOne() throws Exception {
     commitPulseWithoutAcknowledgement();
     waitUntil(() -> outstation.connectionCount.get() == 2);
     outstation.sendEvents(PULSE);
     waitUntilPublished();
-    assertThat(listAlarms()).hasSize(4);
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
+  @Test
+  void flagsAcknowledgedPulseThatSecondQueueRepeats() throws Exception {
+    restartAfterEvents(PULSE);
+    outstation.sendEvents(PULSE);
+    waitUntilPublished();
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
+  @Test
+  void raisesEachEventOfPointThatIsInterrogatedAsOff() throws Exception {
+    setPosition(0);
+    GatewayProcess first = startActiveGateway();
+    outstation.buffersEvents = false;
+    outstation.discardInput();
+    outstation.sendEvents(PULSE[0], PULSE[0]);
+    waitUntilPublished();
+    first.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    startActiveGateway();
+    outstation.sendEvents(PULSE[0], PULSE[0]);
+    waitUntilPublished();
+
+    assertThat(listAlarms()).filteredOn(alarm -> alarm.startsWith("500=1")).hasSize(4);
   }
 
   @Test
@@ -185,14 +212,15 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("500=1.0", "500=1.0?", "500=0.0", "500=1.0");
   }
 
-  @Test
-  @ExpectedFailure("double-transmission-across-restart")
-  void flagsSecondTransmissionOfPulseThatFollowsRestart() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"30, e8031e0a06011b", "30, e8039e0a06011b", "2, e8031e"})
+  void flagsSecondTransmissionOfPulseThatFollowsRestart(int typeId, String timeTag)
+      throws Exception {
     restartAfterEvents(PULSE);
-    reportPosition(1, 0);
-    reportPosition(0, 100);
+    outstation.sendEvents(
+        createAsdu(typeId, 3, 500, "01" + timeTag), createAsdu(typeId, 3, 500, "00" + timeTag));
     waitUntilPublished();
-    assertThat(listAlarms()).filteredOn(alarm -> !alarm.endsWith("?")).hasSize(2);
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
   }
 
   @Test
