@@ -2,7 +2,6 @@ package io.gridcast.grid.application;
 
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.grid.message.Quality;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 
@@ -29,13 +28,13 @@ record PointRow(PointState state, long leaseId, long inferredAlarmMicros) {
     return (inferredAlarmMicros == 0 ? encoder : encoder.putLong(inferredAlarmMicros)).toBytes();
   }
 
-  /** Returns whether {@code update} differs at most in its source time and {@code NOT_TOPICAL}. */
+  /**
+   * Returns whether {@code update} differs at most in its source time and the flags for its age and
+   * time.
+   */
   boolean hasReading(PointUpdate update) {
     return state.value() == update.value()
         && state.type() == update.type()
-        && state
-            .quality()
-            .withFlag(Quality.Flag.NOT_TOPICAL)
-            .equals(update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
+        && state.quality().getReadingFlags().equals(update.quality().getReadingFlags());
   }
 }

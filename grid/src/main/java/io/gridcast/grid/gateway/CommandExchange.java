@@ -13,18 +13,21 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One claimed command on its way to the outstation, and the outstation's responses to it. */
 final class CommandExchange {
-  /** How long a response that may be a copy of an earlier one waits for a contradiction. */
+  /** The shortest wait of a response that may be a copy of an earlier one for a contradiction. */
   private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Bounds that wait under a full receive window, since later commands expire behind it. */
+  /** Bounds a select's wait under a full receive window, since its selection expires. */
   private static final long MAX_REPEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** The lease must be exclusive for this long after the write, to verify the frame's delivery. */
   private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long MAX_SHUTDOWN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** The longest interrogation, of 65,536 points at 64 kbit/s, takes less. */
   private static final long MAX_BLOCKED_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -35,6 +38,7 @@ final class CommandExchange {
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
   private final GatewaySettings settings;
+  private final BooleanSupplier isNextCommandOverdue;
   private final CompletableFuture<CommandResult> result = new CompletableFuture<>();
   private @Nullable Asdu sentRequest;
   private long frameNumber;
@@ -44,15 +48,24 @@ final class CommandExchange {
   private @Nullable Asdu repeatedConfirmation;
   private long repeatDeadlineNanos;
   private long repeatReceivedNanos;
-  private boolean expectsTermination;
-  private long confirmationNanos;
+  private @Nullable Asdu lastTermination;
+
   private long polledAtNanos;
 
   /** The time since the write in which unacknowledged frames may have held back a response. */
   private long blockedNanos;
 
-  /** {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry. */
-  CommandExchange(GridEvent.CommandIssued issued, long expiryNanos, GatewaySettings settings) {
+  /**
+   * {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry.
+   *
+   * @param isNextCommandOverdue whether a further wait could make a queued command expire
+   */
+  CommandExchange(
+      GridEvent.CommandIssued issued,
+      long expiryNanos,
+      GatewaySettings settings,
+      BooleanSupplier isNextCommandOverdue) {
+    this.isNextCommandOverdue = isNextCommandOverdue;
     this.issued = issued;
     this.expiryNanos = expiryNanos;
     this.settings = settings;
@@ -74,17 +87,28 @@ final class CommandExchange {
     return result;
   }
 
-  /** Adds the last positive or negative confirmation, if any, to {@code history}. */
+  /** Adds the last confirmation of a completed command to {@code history}, or the missing one. */
   void recordConfirmation(ConfirmationHistory history) {
-    if (lastConfirmation != null && sentRequest != null) {
-      history.addConfirmation(lastConfirmation, sentRequest, confirmationNanos);
+    if (sentRequest != null) {
+      history.addConfirmation(
+          Objects.requireNonNullElse(
+              lastConfirmation, sentRequest.withCause(getConfirmationCause())),
+          sentRequest,
+          result.join().status() == Status.UNKNOWN);
+    }
+    if (lastTermination != null) {
+      history.recordTermination(lastTermination);
     }
   }
 
-  /** Sends the command if it can, and throws when only a reset of the connection is safe. */
-  void advanceTime(LinkLayer link, LeaseHolder lease) throws IOException {
+  /**
+   * Sends the command if it can, and throws when only a reset of the connection is safe.
+   *
+   * @param outputShutdown makes the link's writes fail, also one that another thread has begun
+   */
+  void advanceTime(LinkLayer link, LeaseHolder lease, Runnable outputShutdown) throws IOException {
     if (sentRequest == null) {
-      sendCommand(link, lease);
+      sendCommand(link, lease, outputShutdown);
       return;
     }
     long nowNanos = BootClock.getNanos();
@@ -93,10 +117,7 @@ final class CommandExchange {
     }
     polledAtNanos = nowNanos;
     if (repeatedConfirmation != null) {
-      if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
-          || (!expectsTermination && nowNanos - repeatReceivedNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
-        acceptRepeatedConfirmation();
-      }
+      awaitContradiction(nowNanos);
       return;
     }
     if (!link.isDelivered(frameNumber) && !lease.isExclusiveUntil(nowNanos)) {
@@ -118,6 +139,13 @@ final class CommandExchange {
               + settings.confirmationTimeout().toMillis()
               + " ms");
     }
+    if (nowNanos - sendNanos >= settings.confirmationTimeout().toNanos()
+        && link.isAcknowledged(frameNumber)
+        && isNextCommandOverdue.getAsBoolean()) {
+      // A reset would restart the interrogation that may be the cause of the backlog.
+      completeWith(
+          Status.UNKNOWN, "no response during a backlog, and further commands are waiting");
+    }
   }
 
   /**
@@ -130,11 +158,7 @@ final class CommandExchange {
         || !response.isResponseTo(sentRequest)) {
       return false;
     }
-    int confirmationCause =
-        getCommand().action() == Command.Action.CANCEL
-            ? Asdu.CAUSE_DEACTIVATION_CONFIRMATION
-            : Asdu.CAUSE_ACTIVATION_CONFIRMATION;
-    return response.getCause() == confirmationCause
+    return response.getCause() == getConfirmationCause()
         || response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION
         || response.hasUnknownFieldCause();
   }
@@ -147,25 +171,22 @@ final class CommandExchange {
       return;
     }
     if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
-      handleTermination(response);
+      handleTermination(response, match);
       return;
     }
     lastConfirmation = response;
-    confirmationNanos = BootClock.getNanos();
+
     if (repeatedConfirmation != null) {
       if (response.causeOctet() != repeatedConfirmation.causeOctet()) {
         completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
       }
     } else if (match != ConfirmationHistory.Match.NONE && !confirmed) {
       repeatedConfirmation = response;
-      repeatReceivedNanos = confirmationNanos;
-      expectsTermination =
-          match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED
-              && response.describeRefusal() == null;
+      repeatReceivedNanos = BootClock.getNanos();
       repeatDeadlineNanos =
-          expectsTermination
-              ? sendNanos + settings.confirmationTimeout().toNanos()
-              : confirmationNanos - blockedNanos + REPEAT_TIMEOUT_NANOS;
+          Math.max(
+              repeatReceivedNanos - blockedNanos + REPEAT_TIMEOUT_NANOS,
+              sendNanos + (isSelect() ? 0 : settings.confirmationTimeout().toNanos()));
     } else {
       handleConfirmation(response);
     }
@@ -184,6 +205,31 @@ final class CommandExchange {
     String printable = detail.replaceAll("[^ -~]", "?");
     int length = Math.min(printable.length(), CommandResult.MAX_DETAIL_BYTES);
     result.complete(new CommandResult(issued, status, printable.substring(0, length)));
+  }
+
+  private int getConfirmationCause() {
+    return getCommand().action() == Command.Action.CANCEL
+        ? Asdu.CAUSE_DEACTIVATION_CONFIRMATION
+        : Asdu.CAUSE_ACTIVATION_CONFIRMATION;
+  }
+
+  private boolean isSelect() {
+    return getCommand().action() == Command.Action.SELECT;
+  }
+
+  /** The genuine response may follow a copy until the confirmation timeout. */
+  private void awaitContradiction(long nowNanos) {
+    long waitNanos = nowNanos - repeatReceivedNanos;
+    if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
+        || (isSelect() && waitNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
+      acceptRepeatedConfirmation();
+    } else if (!isSelect()
+        && waitNanos >= REPEAT_TIMEOUT_NANOS
+        && isNextCommandOverdue.getAsBoolean()) {
+      completeWith(
+          Status.UNKNOWN,
+          "the response may be a copy of an earlier one, and further commands are waiting");
+    }
   }
 
   private void acceptRepeatedConfirmation() {
@@ -207,8 +253,16 @@ final class CommandExchange {
   }
 
   /** A termination before the confirmation belongs to an earlier command to the same point. */
-  private void handleTermination(Asdu response) {
-    if (awaitsTermination() || expectsTermination) {
+  private void handleTermination(Asdu response, ConfirmationHistory.Match match) {
+    if (repeatedConfirmation != null) {
+      lastTermination = response;
+    }
+    boolean provesAcceptance =
+        match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED
+            && response.describeRefusal() == null
+            && repeatedConfirmation != null
+            && repeatedConfirmation.describeRefusal() == null;
+    if (awaitsTermination() || provesAcceptance) {
       acceptRepeatedConfirmation();
     }
     if (confirmed && response.describeRefusal() != null) {
@@ -225,7 +279,8 @@ final class CommandExchange {
         && (action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE);
   }
 
-  private void sendCommand(LinkLayer link, LeaseHolder lease) throws IOException {
+  private void sendCommand(LinkLayer link, LeaseHolder lease, Runnable outputShutdown)
+      throws IOException {
     Asdu request;
     try {
       request = settings.encoder().encodeCommand(getCommand(), Instant.now());
@@ -233,14 +288,48 @@ final class CommandExchange {
       completeWith(Status.FAILED, "not sent: " + e.getMessage());
       return;
     }
-    sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
-    if (sendNanos - expiryNanos >= 0) {
+    long exclusionEndNanos = lease.getExclusionEndNanos();
+    long nowNanos = BootClock.getNanos();
+    if (nowNanos - expiryNanos >= 0) {
       completeWith(Status.EXPIRED, "");
-    } else if (link.canSendAsdu() && lease.isExclusiveUntil(sendNanos + DELIVERY_TIMEOUT_NANOS)) {
+    } else if (link.canSendAsdu() && exclusionEndNanos - nowNanos > DELIVERY_TIMEOUT_NANOS) {
+      long deadlineNanos = Math.min(expiryNanos, exclusionEndNanos);
+      CompletableFuture<Boolean> isLate =
+          scheduleShutdown(deadlineNanos - nowNanos, outputShutdown);
+      try {
+        writeRequest(link, request, nowNanos);
+      } finally {
+        isLate.complete(false);
+      }
+    }
+  }
+
+  /**
+   * Writes nothing if this thread has stalled since {@code scheduledAtNanos}, which delays the
+   * shutdown.
+   */
+  private void writeRequest(LinkLayer link, Asdu request, long scheduledAtNanos)
+      throws IOException {
+    sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
+    if (sendNanos - expiryNanos < 0 && sendNanos - scheduledAtNanos < MAX_SHUTDOWN_DELAY_NANOS) {
       polledAtNanos = sendNanos;
       sentRequest = request; // Set first: a write that fails may still have reached the outstation.
       frameNumber = link.sendAsdu(request, sendNanos);
       link.verifyDelivery();
     }
+  }
+
+  /** This thread can stall between its check and its write, which the kernel then refuses. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Neither stage fails.
+  private static CompletableFuture<Boolean> scheduleShutdown(
+      long timeoutNanos, Runnable outputShutdown) {
+    CompletableFuture<Boolean> isLate = new CompletableFuture<>();
+    isLate.thenAccept(
+        late -> {
+          if (late) {
+            outputShutdown.run();
+          }
+        });
+    return isLate.completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS);
   }
 }

@@ -9,6 +9,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.wormhole.api.BootClock;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +34,19 @@ final class CommandExecutor {
   private final GatewayRole role;
   private final Consumer<String> log;
   private final ExpiredCommands expiredCommands;
+  private final BooleanSupplier isNextCommandOverdue;
 
   CommandExecutor(
-      GatewaySettings settings, GroupCalls group, GatewayRole role, Consumer<String> log) {
+      GatewaySettings settings,
+      GroupCalls group,
+      GatewayRole role,
+      Consumer<String> log,
+      BooleanSupplier isNextCommandOverdue) {
     this.settings = settings;
     this.group = group;
     this.role = role;
     this.log = log;
+    this.isNextCommandOverdue = isNextCommandOverdue;
     expiredCommands = new ExpiredCommands(group);
   }
 
@@ -181,7 +188,8 @@ final class CommandExecutor {
       }
       case GRANTED -> {
         long expiryNanos = computeExpiry(issued, claim, leaseId, claimNanos);
-        CommandExchange exchange = new CommandExchange(issued, expiryNanos, settings);
+        CommandExchange exchange =
+            new CommandExchange(issued, expiryNanos, settings, isNextCommandOverdue);
         OutstationConnection connection = role.getConnection();
         // Between two leases, another gateway may have reported this command and sent the next.
         if (connection == null || connection.getLeaseId() != leaseId) {

@@ -164,7 +164,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void processEvents() throws InterruptedException {
-    CommandExecutor executor = new CommandExecutor(settings, group, role, log);
+    CommandExecutor executor =
+        new CommandExecutor(settings, group, role, log, this::isNextCommandOverdue);
     long unacknowledgedSequence = 0;
     int unacknowledgedCount = 0;
     boolean reported = false;
@@ -196,6 +197,17 @@ public final class Gateway implements AutoCloseable {
         reported = false;
       }
     }
+  }
+
+  /** Returns whether a queued command has waited for half of its lifetime. Thread-safe. */
+  private boolean isNextCommandOverdue() {
+    long nowNanos = BootClock.getNanos();
+    return events.stream()
+        .anyMatch(
+            queued ->
+                queued.event() instanceof GridEvent.CommandIssued issued
+                    && nowNanos - queued.arrivalNanos()
+                        >= TimeUnit.MILLISECONDS.toNanos(issued.command().lifetimeMillis()) / 2);
   }
 
   private void maintainConnection() throws InterruptedException {

@@ -99,7 +99,11 @@ final class LeaseHolder {
 
   /** Returns whether no other gateway can hold the lease before {@code nanos}, even by a probe. */
   boolean isExclusiveUntil(long nanos) {
-    return nanos - extendedAtNanos.get() < EXCLUSION_NANOS;
+    return nanos - getExclusionEndNanos() < 0;
+  }
+
+  long getExclusionEndNanos() {
+    return extendedAtNanos.get() + EXCLUSION_NANOS;
   }
 
   /** An update extends the lease, so only an idle gateway sends periodic renewals. */

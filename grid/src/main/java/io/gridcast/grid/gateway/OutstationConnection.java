@@ -284,7 +284,7 @@ final class OutstationConnection {
               + HexFormat.of().formatHex(asdu.objects()));
     }
     if (asdu.isProcessCommand() && asdu.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
-      confirmations.recordTermination(asdu, BootClock.getNanos());
+      confirmations.recordTermination(asdu);
     }
     return TelemetryPublisher.NO_COMMIT;
   }
@@ -300,8 +300,19 @@ final class OutstationConnection {
 
   private void advanceExchange() throws IOException {
     if (exchange != null) {
-      exchange.advanceTime(link, lease);
+      exchange.advanceTime(link, lease, this::shutDownOutput);
       finishExchange();
+    }
+  }
+
+  /** Unlike a close, it does not wait for a thread that is inside a write. Thread-safe. */
+  private void shutDownOutput() {
+    try {
+      channel.shutdownOutput();
+      log.accept(
+          "the write of a command has stalled until its deadline, so the connection is shut down");
+    } catch (IOException e) {
+      log.accept("cannot shut down the connection: " + e);
     }
   }
 

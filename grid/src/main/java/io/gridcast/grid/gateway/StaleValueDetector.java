@@ -3,6 +3,7 @@ package io.gridcast.grid.gateway;
 import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,7 +42,7 @@ final class StaleValueDetector {
    */
   boolean recordReportTime(PointUpdate update, long nowNanos) {
     long timeMicros = update.sourceTimeMicros();
-    if (timeMicros == 0) {
+    if (timeMicros == 0 || update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)) {
       return false;
     }
     long lagMicros = lastReportMicros.getOrDefault(update.point(), 0L) - timeMicros;

@@ -48,6 +48,10 @@ public record Asdu(
         new byte[] {0, 0, 0, STATION_INTERROGATION});
   }
 
+  public Asdu withCause(int cause) {
+    return new Asdu(typeId, structure, cause, originator, commonAddress, objects);
+  }
+
   public int getCause() {
     return causeOctet & 0x3f;
   }

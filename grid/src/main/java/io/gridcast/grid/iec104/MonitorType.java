@@ -96,7 +96,7 @@ public enum MonitorType {
       input.get(content.array());
       PointUpdate update = readElement(PointId.ofNumber(address), content).withType(pointType);
       if (timeTagged) {
-        update = update.withSourceTime(TimeTag.readMicros(content.position(elementBytes), zone));
+        update = TimeTag.readSourceTime(content.position(elementBytes), zone, update);
       }
       objects.add(
           new MonitorObject(
@@ -157,7 +157,7 @@ public enum MonitorType {
         Quality quality = new Quality(flags & 0x80);
         yield (flags & 0x20) != 0 ? quality.withFlag(Quality.Flag.OVERFLOW) : quality; // Carry.
       }
-      default -> new Quality(input.get() & Quality.ALL_BITS);
+      default -> new Quality(input.get() & 0xf1);
     };
   }
 }

@@ -1,5 +1,7 @@
 package io.gridcast.grid.iec104;
 
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -35,10 +37,10 @@ final class TimeTag {
   private TimeTag() {}
 
   /**
-   * Returns microseconds since the Unix epoch, or 0 if the time is flagged invalid, impossible or
-   * earlier.
+   * Returns {@code update} with its source time, or without one if that is flagged invalid,
+   * impossible or before the Unix epoch.
    */
-  static long readMicros(ByteBuffer input, ZoneId zone) {
+  static PointUpdate readSourceTime(ByteBuffer input, ZoneId zone, PointUpdate update) {
     int millis = Short.toUnsignedInt(input.getShort());
     int minute = input.get();
     int hour = input.get();
@@ -46,7 +48,7 @@ final class TimeTag {
     int month = input.get() & 0x0f;
     int year = input.get() & 0x7f;
     if ((minute & INVALID_BIT) != 0 || year > 99) {
-      return 0;
+      return update;
     }
     try {
       LocalDateTime time =
@@ -58,13 +60,11 @@ final class TimeTag {
               minute & 0x3f,
               millis / 1000,
               millis % 1000 * 1_000_000);
-      Instant instant =
-          (hour & SUMMER_TIME_BIT) != 0
-              ? resolveSummerTime(time, zone)
-              : resolveStandardTime(time, zone);
-      return Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, instant));
+      return (hour & SUMMER_TIME_BIT) != 0
+          ? setSourceTime(update, resolveSummerTime(time, zone))
+          : resolveStandardTime(time, zone, update);
     } catch (DateTimeException e) {
-      return 0;
+      return update;
     }
   }
 
@@ -83,18 +83,25 @@ final class TimeTag {
   }
 
   /**
-   * Some outstations never set the bit, so it decides only shortly after a transition of {@code
-   * zone}, and not if the time would be in the future.
+   * Some outstations never set the bit, so in summer a clear one is ambiguous unless standard time
+   * would be in the future. Standard time is the likelier one only shortly after a transition.
    */
-  private static Instant resolveStandardTime(LocalDateTime time, ZoneId zone) {
-    Instant zoned = time.atZone(zone).withLaterOffsetAtOverlap().toInstant();
+  private static PointUpdate resolveStandardTime(
+      LocalDateTime time, ZoneId zone, PointUpdate update) {
+    Instant zoned = time.atZone(zone).withEarlierOffsetAtOverlap().toInstant();
     Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
+    if (standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD))) {
+      return setSourceTime(update, zoned);
+    }
     ZoneOffsetTransition transition = zone.getRules().previousTransition(standard.plusNanos(1));
     boolean followsTransition =
         transition != null && transition.getInstant().plus(MAX_TRANSITION_DELAY).isAfter(standard);
-    return followsTransition && !standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD))
-        ? standard
-        : zoned;
+    return setSourceTime(update, followsTransition ? standard : zoned)
+        .withQuality(update.quality().withFlag(Quality.Flag.AMBIGUOUS_TIME));
+  }
+
+  private static PointUpdate setSourceTime(PointUpdate update, Instant instant) {
+    return update.withSourceTime(Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, instant)));
   }
 
   static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {

@@ -6,10 +6,11 @@ import java.util.List;
 /**
  * The quality of a point's value.
  *
- * @param bits the {@link Flag} masks that are set; they are those of IEC 60870-5's QDS octet
+ * @param bits the {@link Flag} masks that are set; all but {@link Flag#AMBIGUOUS_TIME} are those of
+ *     IEC 60870-5's QDS octet
  */
 public record Quality(int bits) {
-  public static final int ALL_BITS = 0xf1;
+  public static final int ALL_BITS = 0xf3;
   public static final Quality GOOD = new Quality(0);
 
   /** A reason to doubt a value. */
@@ -18,7 +19,11 @@ public record Quality(int bits) {
     NOT_TOPICAL(0x40),
     SUBSTITUTED(0x20),
     BLOCKED(0x10),
-    OVERFLOW(0x01);
+    OVERFLOW(0x01),
+    /**
+     * The source time may be wrong by the offset of summer time. It says nothing about the value.
+     */
+    AMBIGUOUS_TIME(0x02);
 
     private final int mask;
 
@@ -35,6 +40,11 @@ public record Quality(int bits) {
 
   public Quality withFlag(Flag flag) {
     return new Quality(bits | flag.mask);
+  }
+
+  /** Returns the flags that describe the outstation's reading, and not its age or its time. */
+  public Quality getReadingFlags() {
+    return new Quality(bits & ~Flag.NOT_TOPICAL.mask & ~Flag.AMBIGUOUS_TIME.mask);
   }
 
   public boolean hasFlag(Flag flag) {

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -133,8 +134,22 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void doesNotWriteCommandThatExpiresWhileThreadIsSuspended() throws Exception {
+    assertNoLateWrite(10_000);
+  }
+
+  /** The writer resumes before the timer that was suspended with it. */
+  @Test
   @ExpectedFailure("b5-execute-after-expiry")
   void doesNotWriteCommandThatExpiresWhileProcessIsSuspended() throws Exception {
+    assertNoLateWrite(-1);
+  }
+
+  /**
+   * The write stalls until the expiry, and then until the shutdown or for {@code stallMillis}; no
+   * timer runs if that is negative.
+   */
+  private void assertNoLateWrite(long stallMillis) throws Exception {
     Command command =
         new Command(3, PointId.ofNumber(7), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
     GroupCalls calls = new GroupCalls(createIdlePort(), logLines::add);
@@ -142,6 +157,7 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
     settings.encoder().encodeCommand(command, Instant.EPOCH); // Loads the classes.
     AtomicLong expiryNanos = new AtomicLong(Long.MIN_VALUE);
     List<Boolean> isWrittenInTime = new ArrayList<>();
+    CompletableFuture<Boolean> isShutDown = new CompletableFuture<>();
     LinkLayer link =
         new LinkLayer(
             LinkParameters.DEFAULT,
@@ -149,15 +165,30 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
               while (BootClock.getNanos() < expiryNanos.get()) {
                 LockSupport.parkNanos(1_000_000);
               }
-              isWrittenInTime.add(expiryNanos.get() == Long.MIN_VALUE);
+              boolean isCommand = expiryNanos.get() != Long.MIN_VALUE;
+              if (!isCommand
+                  || stallMillis < 0
+                  || !isShutDown
+                      .completeOnTimeout(false, stallMillis, TimeUnit.MILLISECONDS)
+                      .join()) {
+                isWrittenInTime.add(!isCommand);
+              }
             });
     link.startDataTransfer(0);
     link.receiveAsdu(ByteBuffer.wrap(HexFormat.of().parseHex("68040b000000")), 0);
 
     LeaseHolder lease = LeaseHolder.acquireLease(calls);
     expiryNanos.set(BootClock.getNanos() + TimeUnit.SECONDS.toNanos(2));
-    new CommandExchange(new GridEvent.CommandIssued(1, 0, 1, command), expiryNanos.get(), settings)
-        .advanceTime(link, lease);
+    CommandExchange exchange =
+        new CommandExchange(
+            new GridEvent.CommandIssued(1, 0, 1, command),
+            expiryNanos.get(),
+            settings,
+            () -> false);
+    while (!exchange.isSent() && !exchange.getResult().isDone()) {
+      exchange.advanceTime(link, lease, () -> isShutDown.complete(true));
+    }
+
     assertThat(isWrittenInTime).containsOnly(true);
   }
 

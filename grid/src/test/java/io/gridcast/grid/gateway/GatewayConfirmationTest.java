@@ -8,8 +8,10 @@ import static io.gridcast.grid.gateway.ScriptedOutstation.replaceCause;
 import static io.gridcast.grid.gateway.ScriptedOutstation.replaceOctet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -84,14 +86,81 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("b12-copy-of-confirmation")
   void doesNotReportSuccessForCopyFromOutstationWithoutTerminations() throws Exception {
     startActiveGateway();
     awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
-    long number = issueCommand(7, Action.DIRECT_OPERATE);
-    Status status = awaitStatus(number);
+
+    assertThat(runCommandWithLateRefusal()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void outstationWithTerminationsDelaysNoResultButRepeatedRefusal() throws Exception {
+    confirmationTimeout = Duration.ofMinutes(10);
+    startActiveGateway();
+    for (boolean accepted : new boolean[] {true, true, false, true, true}) {
+      outstation.responder =
+          command ->
+              accepted
+                  ? List.of(replaceCause(command, CONFIRMATION), replaceCause(command, TERMINATION))
+                  : List.of(replaceCause(command, NEGATIVE_CONFIRMATION));
+      assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE)))
+          .isEqualTo(accepted ? Status.SUCCEEDED : Status.FAILED);
+    }
+  }
+
+  @Test
+  void lateTerminationOfEarlierCommandDoesNotProveAcceptance() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    outstation.responder =
+        command -> List.of(replaceCause(command, CONFIRMATION), replaceCause(command, TERMINATION));
+
+    assertThat(runCommandWithLateRefusal()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void doesNotReportFailureForCopyOfRefusal() throws Exception {
+    startActiveGateway();
+    outstation.responder = command -> List.of(replaceCause(command, NEGATIVE_CONFIRMATION));
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+
+    assertThat(runCommandWithLateResponse(CONFIRMATION)).isEqualTo(Status.UNKNOWN);
+  }
+
+  /** Until the refusal, the frames are those of a select that is confirmed twice. */
+  @Test
+  @ExpectedFailure("b12-copy-of-confirmation")
+  void doesNotReportSuccessForCopyOfSelectConfirmation() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.SELECT));
+    Status status = awaitStatus(issueCommand(7, Action.SELECT));
     outstation.sendEvents(replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION));
+
     assertThat(status).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void possibleCopyDoesNotMakeNextCommandExpire() throws Exception {
+    confirmationTimeout = Duration.ofMinutes(10);
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+
+    assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
+  }
+
+  @Test
+  void unconfirmedCommandDuringBacklogDoesNotMakeNextCommandExpire() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    GatewayProcess process = startActiveGateway();
+    outstation.responder =
+        command ->
+            command.equals(ScriptedOutstation.createAsdu(45, 6, 7, "01"))
+                ? List.of(ScriptedOutstation.createAsdu(1, 3, 7, "00"))
+                : List.of(replaceCause(command, CONFIRMATION));
+    fillReceiveWindow(process);
+
+    assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
+    assertThat(outstation.connectionCount).hasValue(1);
   }
 
   @Test
@@ -132,29 +201,47 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   void repeatedSelectCompletesWhileReceiveWindowStaysFull() throws Exception {
     GatewayProcess process = startActiveGateway();
     assertThat(awaitStatus(issueCommand(7, Action.SELECT))).isEqualTo(Status.SUCCEEDED);
-    process.pointResultGate = new CompletableFuture<>();
-    outstation.sendEvents(
-        IntStream.range(1, 12)
-            .mapToObj(address -> ScriptedOutstation.createAsdu(1, 20, address, "01"))
-            .toArray(String[]::new));
-
+    fillReceiveWindow(process);
     long number = issueCommand(7, Action.SELECT);
     assertWithinTimeout("the select has a result", () -> findResult(number) != null);
     assertThat(findResult(number).status()).isEqualTo(Status.SUCCEEDED);
   }
 
+  private void fillReceiveWindow(GatewayProcess process) {
+    process.pointResultGate = new CompletableFuture<>();
+    outstation.sendEvents(
+        IntStream.range(1, 12)
+            .mapToObj(address -> ScriptedOutstation.createAsdu(1, 20, address, "01"))
+            .toArray(String[]::new));
+  }
+
+  private void assertNextCommandSucceeds(long blockingNumber) throws InterruptedException {
+    long number =
+        issueCommand(
+            new Command(3, PointId.ofNumber(8), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
+                .withLifetime(4_000));
+
+    assertWithinTimeout("the next command has a result", () -> findResult(number) != null);
+    assertThat(findResult(number).status()).isEqualTo(Status.SUCCEEDED);
+    assertThat(findResult(blockingNumber).status()).isEqualTo(Status.UNKNOWN);
+  }
+
   private Status runCommandWithLateRefusal() throws InterruptedException {
+    return runCommandWithLateResponse(NEGATIVE_CONFIRMATION);
+  }
+
+  private Status runCommandWithLateResponse(int causeOctet) throws InterruptedException {
     int previousCount = outstation.commands.size();
     long number = issueCommand(7, Action.DIRECT_OPERATE);
     GatewayFixture.waitUntil(() -> outstation.commands.size() > previousCount);
     Thread.sleep(1_000);
-    outstation.sendEvents(
-        replaceCause(outstation.commands.get(previousCount), NEGATIVE_CONFIRMATION));
+    outstation.sendEvents(replaceCause(outstation.commands.get(previousCount), causeOctet));
     return awaitStatus(number);
   }
 
   @Test
   void reportsUnknownWhenCopyOfEarlierConfirmationIsContradicted() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(5);
     startActiveGateway();
     assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
     assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);

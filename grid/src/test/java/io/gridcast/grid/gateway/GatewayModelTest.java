@@ -236,12 +236,9 @@ class GatewayModelTest {
         assertThat(listValues(alarms, COUNTER))
             .as(label)
             .containsAll(listAcknowledgedValues(port, COUNTER));
-        // Without a queue and time tags, an equal new change can be taken for a replay.
-        if (hasTimeTags || queue != EventQueue.NONE) {
-          assertThat(listValues(alarms, ALARM_SWITCH))
-              .as(label)
-              .hasSizeGreaterThanOrEqualTo(listAcknowledgedValues(port, ALARM_SWITCH).size());
-        }
+        assertThat(listValues(alarms, ALARM_SWITCH))
+            .as(label)
+            .hasSizeGreaterThanOrEqualTo(listAcknowledgedValues(port, ALARM_SWITCH).size());
       }
       assertThat(listValues(alarms, COUNTER)).as(label).contains(image.get(COUNTER));
       assertThat(alarms)

@@ -52,8 +52,12 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"30, 500=1.0 500=0.0 501=1.0", "1, 500=1.0 500=0.0 501=1.0 500=1.0? 500=0.0? 501=1.0?"})
-  void raisesEachAlarmOnceAndInOrderAfterOneCommitFails(int typeId, String expected) throws Exception {
+  @CsvSource({
+    "30, 500=1.0 500=0.0 501=1.0",
+    "1, 500=1.0 500=0.0 501=1.0 500=1.0? 500=0.0? 501=1.0?"
+  })
+  void raisesEachAlarmOnceAndInOrderAfterOneCommitFails(int typeId, String expected)
+      throws Exception {
     AtomicInteger alarmCount = new AtomicInteger();
     startActiveGateway().failingUpdates =
         update ->
@@ -67,7 +71,7 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly(expected.split(" "));
   }
 
-@Test
+  @Test
   void rejectedPointDoesNotBlockLaterAlarms() throws Exception {
     startActiveGateway().rejectedUpdates =
         update -> update instanceof PointUpdate point && point.point().number() == 500;

@@ -3,6 +3,9 @@ package io.gridcast.grid.iec104;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
@@ -12,6 +15,8 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MonitorTypeTest {
   private static final ZoneId ZONE = ZoneId.of("Europe/Vienna");
@@ -44,9 +49,36 @@ class MonitorTypeTest {
       ByteBuffer tag = ByteBuffer.allocate(TimeTag.BYTES).order(ByteOrder.LITTLE_ENDIAN);
       TimeTag.writeTime(tag, instant, zone);
       tag.put(3, (byte) (tag.get(3) & 0x7f)).flip();
-      Instant expected = instant.atZone(zone).withLaterOffsetAtOverlap().toInstant();
-      assertThat(TimeTag.readMicros(tag, zone)).isEqualTo(expected.toEpochMilli() * 1000);
+      PointUpdate update =
+          TimeTag.readSourceTime(tag, zone, new PointUpdate(PointId.ofNumber(1), 0));
+      // In the second occurrence of a repeated hour, both readings are possible.
+      boolean isRepeated =
+          !instant.atZone(zone).withEarlierOffsetAtOverlap().toInstant().equals(instant);
+      assertThat(update.sourceTimeMicros()).isEqualTo(instant.toEpochMilli() * 1000);
+      assertThat(update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)).isEqualTo(isRepeated);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "first day of summer time, 00001e031d031a, true",
+    "midsummer, 00001e0c01071a, true",
+    "repeated hour, 00001e02190a1a, true",
+    "midsummer with the bit, 00001e8c01071a, false",
+    "winter, 00001e0c01011a, false"
+  })
+  void flagsPastTimeThatHasTwoReadings(String label, String timeHex, boolean isAmbiguous)
+      throws IOException {
+    assertThat(decodeUpdate(timeHex).quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME))
+        .as(label)
+        .isEqualTo(isAmbiguous);
+  }
+
+  @Test
+  void ignoresReservedBitsOfQualityOctet() throws IOException {
+    Asdu asdu = new Asdu(11, 1, 3, 1, HexFormat.of().parseHex("01000000000e"));
+    assertThat(MonitorType.SCALED_VALUE.decodeObjects(asdu, ZONE).get(0).update().quality())
+        .isEqualTo(Quality.GOOD);
   }
 
   @Test
@@ -72,9 +104,11 @@ class MonitorTypeTest {
   }
 
   private static Instant decodeSourceTime(String timeHex) throws IOException {
+    return Instant.ofEpochMilli(decodeUpdate(timeHex).sourceTimeMicros() / 1000);
+  }
+
+  private static PointUpdate decodeUpdate(String timeHex) throws IOException {
     Asdu asdu = new Asdu(30, 1, 3, 1, HexFormat.of().parseHex("01000001" + timeHex));
-    return Instant.ofEpochMilli(
-        MonitorType.SINGLE_POINT.decodeObjects(asdu, ZONE).get(0).update().sourceTimeMicros()
-            / 1000);
+    return MonitorType.SINGLE_POINT.decodeObjects(asdu, ZONE).get(0).update();
   }
 }
