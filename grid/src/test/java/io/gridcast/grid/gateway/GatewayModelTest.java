@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandResult.Status;
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -77,6 +80,7 @@ class GatewayModelTest {
     private final List<ScriptedOutstation> ports = new ArrayList<>();
     private final GatewayProcess[] gateways = new GatewayProcess[2];
     private final int[] repairSteps = new int[2];
+    private final Closeable[] cutConnections = {() -> {}, () -> {}};
     private int commandCount;
     private long eventCount;
     private long advancedAtNanos = System.nanoTime();
@@ -85,7 +89,7 @@ class GatewayModelTest {
       this.queue = queue;
       this.hasTimeTags = hasTimeTags;
       random = new Random(seed);
-      label = "seed=" + SEED + ", queue=" + queue + ", hasTimeTags=" + hasTimeTags;
+      label = "seed=" + seed / 6 + ", queue=" + queue + ", hasTimeTags=" + hasTimeTags;
     }
 
     @Override
@@ -165,7 +169,7 @@ class GatewayModelTest {
     private int injectFault(int index) throws IOException {
       GatewayProcess process = gateways[index];
       Random faults = new Random(random.nextLong());
-      switch (random.nextInt(8)) {
+      switch (random.nextInt(9)) {
         case 0 -> {
           process.killProcess();
           startGateway(index);
@@ -179,6 +183,7 @@ class GatewayModelTest {
         case 4 -> process.failingUpdates = update -> faults.nextInt(20) == 0;
         case 5 -> process.unansweredUpdates = update -> faults.nextInt(20) == 0;
         case 6 -> ports.get(index % ports.size()).closeConnection();
+        case 7 -> cutConnections[index] = ports.get(index % ports.size()).cutConnection();
         default -> {
           process.gateway.close();
           startGateway(index);
@@ -187,7 +192,8 @@ class GatewayModelTest {
       return random.nextInt(40);
     }
 
-    private void repairGateway(int index) {
+    private void repairGateway(int index) throws IOException {
+      cutConnections[index].close();
       GatewayProcess process = gateways[index];
       process.uplink.isCut = false;
       process.uplink.delayMillis = 0;
@@ -246,6 +252,17 @@ class GatewayModelTest {
           .filteredOn(alarm -> !alarm.possibleRepeat() && alarm.update().sourceTimeMicros() != 0)
           .map(alarm -> alarm.update().sourceTimeMicros())
           .doesNotHaveDuplicates();
+      assertThat(group.getGroupStream())
+          .as(label + ": the counter's reports that raised an alarm without the flag")
+          .filteredOn(PointUpdate.class::isInstance)
+          .map(PointUpdate.class::cast)
+          .filteredOn(
+              update ->
+                  update.point().number() == COUNTER
+                      && update.alarm()
+                      && update.origin().kind() == GatewayOrigin.Kind.REPORT)
+          .map(PointUpdate::value)
+          .doesNotHaveDuplicates();
     }
 
     private void checkCommands() {
@@ -258,6 +275,9 @@ class GatewayModelTest {
               .as("%s: command=%d, status=%s", label, number, status)
               .isEqualTo(received.contains(number) && isAccepted(number));
         }
+        assertThat(status == Status.EXPIRED && received.contains(number))
+            .as("%s: command=%d is reported as expired, but was written", label, number)
+            .isFalse();
       }
       System.out.printf(
           "%s: alarmCount=%d, commandCount=%d, receivedCount=%d, connectionCount=%d%n",

@@ -1,6 +1,7 @@
 package io.gridcast.grid.gateway;
 
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -122,6 +123,16 @@ final class ScriptedOutstation implements AutoCloseable {
   /** Discards what the gateway sends on the current connection from now on. */
   synchronized void discardInput() {
     activeSession.discarding = true;
+  }
+
+  /** Like {@link #discardInput}, if there is a connection. Closing the result ends it. */
+  synchronized Closeable cutConnection() {
+    Session session = activeSession;
+    if (session == null) {
+      return () -> {};
+    }
+    session.discarding = true;
+    return session.socket;
   }
 
   synchronized void closeConnection() throws IOException {
