@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.grid.message.GatewayLeaseState;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -56,6 +57,12 @@ final class GridJson {
   }
 
   static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {
+    putUpdateFields(json, update);
+    // A gateway that is killed or cut off sends nothing, so a follower needs the timeout.
+    return GatewayLeaseState.extendsLease(update) ? json.put("topical_for_ms", GatewayLeaseState.TOPICAL_DURATION_MICROS / 1000) : json;
+  }
+
+  private static ObjectNode putUpdateFields(ObjectNode json, GridUpdate<?> update) {
     if (update instanceof PointUpdate point) {
       putMeasurement(
           json.put("type", "update"),

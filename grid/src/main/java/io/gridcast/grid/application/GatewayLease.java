@@ -56,6 +56,11 @@ final class GatewayLease {
     return leaseId == candidateId && expiryMicros > timestampMicros;
   }
 
+  boolean isTopical(long candidateId) {
+    return isHeldBy(candidateId)
+        && timestampMicros - renewalMicros < GatewayLeaseState.TOPICAL_DURATION_MICROS;
+  }
+
   /** Returns whether {@code candidateId} can no longer be renewed. */
   boolean hasEnded(long candidateId) {
     return leaseId != candidateId;

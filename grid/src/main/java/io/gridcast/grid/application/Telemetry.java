@@ -177,7 +177,7 @@ final class Telemetry {
         lease = new GatewayLease(state, substation, message);
       }
       PointState point = row.state();
-      if (!lease.isHeldBy(row.leaseId())) {
+      if (!lease.isTopical(row.leaseId())) {
         point = point.withQuality(point.quality().withFlag(Quality.Flag.NOT_TOPICAL));
       }
       states.add(point.encode());

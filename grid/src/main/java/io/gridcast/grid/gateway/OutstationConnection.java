@@ -46,6 +46,7 @@ final class OutstationConnection {
   private final LinkLayer link;
   private final ByteBuffer input = ByteBuffer.allocate(16 * LinkLayer.MAX_FRAME_BYTES).flip();
   private final FrameAcknowledger acknowledger;
+  private final ConnectionHandover handover;
   private final InterrogationSchedule interrogations;
   private final ConfirmationHistory confirmations = new ConfirmationHistory();
   private final ConfirmedSelections selections = new ConfirmedSelections();
@@ -76,6 +77,7 @@ final class OutstationConnection {
     publisher =
         new TelemetryPublisher(settings, group, lease, interrogations, log, selector::wakeup);
     acknowledger = new FrameAcknowledger(link, publisher);
+    handover = new ConnectionHandover(channel.socket().getRemoteSocketAddress());
   }
 
   long getLeaseId() {
@@ -206,6 +208,7 @@ final class OutstationConnection {
     // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
     if (link.isStarted()) {
       lease.renewLease(nowNanos);
+      handover.checkConnection(lease.mayBeReplaced(nowNanos));
       if (link.canSendAsdu() && interrogations.pollInterrogation(nowNanos)) {
         link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
         publisher.recordInterrogationRequest();

@@ -23,6 +23,9 @@ public record GatewayLeaseState(
   /** Any message of the holder extends the lease to this duration. */
   public static final long DURATION_MICROS = 20_000_000;
 
+  /** The holder's points are topical for this long after any message that extends the lease. */
+  public static final long TOPICAL_DURATION_MICROS = 4_000_000;
+
   /** No other gateway can hold the lease for this long after a message of its holder. */
   public static final long PROBE_TIMEOUT_MICROS = 3_000_000;
 
@@ -34,6 +37,20 @@ public record GatewayLeaseState(
 
   /** The reason of the rejection of a report that is out of sequence starts with this text. */
   public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
+
+  /** Returns whether {@code update}, from the group stream, has extended its sender's lease. */
+  public static boolean extendsLease(GridUpdate<?> update) {
+    long leaseId = 0;
+    if (update instanceof GatewayLeaseUpdate lease) {
+      return lease.action() == GatewayLeaseUpdate.Action.ACQUIRE
+          || lease.action() == GatewayLeaseUpdate.Action.RENEW;
+    } else if (update instanceof PointUpdate point && point.origin() != null) {
+      leaseId = point.origin().leaseId();
+    } else if (update instanceof CommandClaim claim) {
+      leaseId = claim.leaseId();
+    }
+    return leaseId != 0 && leaseId != NO_LEASE_ID;
+  }
 
   @Override
   public void writeTo(Encoder encoder) {

@@ -45,10 +45,11 @@ class GatewayLeaseTest {
   @Test
   void onlyTheGatewaysPointsAreNotTopicalAfterExpiry() {
     publishPoint(2, null);
-    group.advanceTime(DURATION_MICROS - 1);
+    group.advanceTime(4_000_000 - 1);
     assertThat(readQualities()).containsExactly(Quality.GOOD, Quality.GOOD);
     group.advanceTime(1);
     assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD);
+    group.advanceTime(DURATION_MICROS);
     updateLease(Action.RENEW, HOLDER);
     assertThat(readQualities()).containsExactly(Quality.GOOD, Quality.GOOD);
   }

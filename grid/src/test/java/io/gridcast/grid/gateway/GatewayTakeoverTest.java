@@ -118,11 +118,36 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
 
   /** The client's lease lasts for up to 10 s after the link fails. */
   @Test
-  @ExpectedFailure("late-takeover-with-one-connection")
-  void standbyGetsOnlyConnectionAsSoonAsItHasLease() throws Exception {
+  void standbyGetsOnlyConnectionWhileClientLeaseLasts() throws Exception {
     cutOffActiveGateway();
-    waitUntil(() -> outstation.acceptedCount.get() >= 3 || outstation.connectionCount.get() == 2);
-    assertThat(outstation.connectionCount).hasValue(2);
+    long cutNanos = System.nanoTime();
+
+    assertWithinTimeout("the standby connects", () -> outstation.connectionCount.get() == 2);
+    assertThat(Duration.ofNanos(System.nanoTime() - cutNanos)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  @Test
+  void shortOutageKeepsConnectionOfOutstationThatAcceptsTwo() throws Exception {
+    GatewayProcess active = startGatewayWithStandby();
+    active.uplink.isCut = true;
+    assertWithinTimeout(
+        "the gateway tests a second connection", () -> outstation.acceptedCount.get() == 2);
+    Thread.sleep(1_000);
+    active.uplink.isCut = false;
+    waitUntilPublished();
+
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  @Test
+  void idleGatewayRenewsBeforeItsPointsBecomeNotTopical() throws Exception {
+    outstation.sendEvents(createAsdu(1, 3, 7, "01"));
+    startActiveGateway();
+    group.advanceTime(GatewayLeaseState.TOPICAL_DURATION_MICROS);
+    long startNanos = System.nanoTime();
+
+    assertWithinTimeout("the point is topical", () -> hasGoodValue(7, 1));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(8));
   }
 
   @Test
@@ -168,13 +193,18 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     return process;
   }
 
-  /** Returns once the standby may take the lease for a waiting command. */
-  private GatewayProcess cutOffActiveGateway() throws Exception {
-    outstation.acceptsOneConnection = true;
+  private GatewayProcess startGatewayWithStandby() throws Exception {
     GatewayProcess active = startActiveGateway();
     new GatewayProcess(outstation.getPort());
     waitUntil(() -> !group.getOutbox(SUBSTATION).isEmpty());
     waitUntil(() -> readLease().remainingMicros() == GatewayLeaseState.DURATION_MICROS);
+    return active;
+  }
+
+  /** Returns once the standby may take the lease for a waiting command. */
+  private GatewayProcess cutOffActiveGateway() throws Exception {
+    outstation.acceptsOneConnection = true;
+    GatewayProcess active = startGatewayWithStandby();
     active.uplink.isCut = true;
     issueCommand(1, Action.DIRECT_OPERATE);
     waitUntil(() -> readLease().remainingMicros() <= 3_000_000);
