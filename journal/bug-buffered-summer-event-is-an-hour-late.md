@@ -8,9 +8,14 @@ and the point's next alarm had `not_topical` and `possible_repeat`.
 **Cause.** Since the fix of [summer-time-bit-ignored](bug-summer-time-bit-ignored.md), a clear bit selected standard time all summer,
 unless the result was over 30 minutes in the future.
 
-**Fix.** A clear bit overrides the zone's rules only in the first 3 days of summer time.
+**Tried and failed.** Letting a clear bit decide only in the first 3 days of summer time left the error in those days. The tag equals that of an
+outstation that changes its offset late, so no rule gets both right.
 
-**Cost.** In those 3 days the error remains, since the tag equals that of an outstation that changes its offset late. An outstation
-that keeps standard time for longer needs a fixed offset as `--time-zone`, as before that fix.
+**Fix.** That rule only chooses the likelier reading. Whenever both are possible, the update has the new quality flag `ambiguous_time`, and its
+time is not compared with that of other reports.
 
-**Test.** `MonitorTypeTest.bufferedTimeWithoutSummerTimeBitFollowsRulesOfZone`.
+**Cost.** The flag takes a reserved bit of the quality. With a zone that has summer time, it is also set in the repeated hour of autumn for
+an outstation that uses the bit correctly.
+
+**Test.** `MonitorTypeTest.flagsPastTimeThatHasTwoReadings` and `bufferedTimeWithoutSummerTimeBitFollowsRulesOfZone`;
+`StaleValueDetectorTest.ambiguousTimeDoesNotOutdateLaterReport`.

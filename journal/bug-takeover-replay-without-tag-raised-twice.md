@@ -1,22 +1,22 @@
 # After a takeover, an alarm without a time tag was raised twice
 
-**Status.** Open for a point that is not interrogated, as in the reported case, and for a pulse. The second
-alarm now has `possible_repeat`.
+**Status.** The second alarm has `possible_repeat`. That it is raised at all is open, and no fix is possible.
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell with a scripted outstation.
 
-**How it showed.** The outstation replayed a committed alarm only when the replaced gateway's connection
-ended, behind a new report.
+**How it showed.** The outstation replayed a committed alarm only when the replaced gateway's connection ended, behind a new report.
 
-**Cause.** A replay without time tags was recognized only at the start of a connection.
+**Cause.** A replay without time tags was recognized only at the start of a connection, and only if it was unacknowledged.
 
-**Fix.** For 40 s, a report that equals an unverified alarm is a possible repeat. It is dropped if it does not
-change a point that the interrogation has reported.
+**Fix.** A report that equals an unverified alarm is a possible repeat for 40 s. One that equals an acknowledged alarm is so for 5 s, since an
+outstation with a queue for each gateway repeats those too. It is dropped if it equals a status that was polled after the point's last report.
 
-**Tried and failed.** On paper: dropping each match that equals the point's last reading. A point that is only
-an event reports the same value each time, and the successor cannot know whether the first was acknowledged.
-That is [b2-new-alarm-taken-for-replay](bug-b2-new-alarm-taken-for-replay.md) again, which loses an alarm.
+**Why the rest cannot be fixed.** Take a committed report whose acknowledgement is lost with the connection. In one execution the outstation
+keeps it and sends it again. In another it discards it, and the same event then occurs again. Without a time tag, the gateway receives the same
+bytes at the same times, and an interrogation gives the same values. The first needs one alarm and the second two. Dropping was built, and lost
+alarms: [b2-new-alarm-taken-for-replay](bug-b2-new-alarm-taken-for-replay.md).
 
-**Test.** `GatewayReplayTest.dropsLateReplayThatEqualsInterrogatedStatus` and
-`flagsLateReplayOfPointThatIsNotInterrogated`. Expected to fail:
-`dropsLateReplayOfPointThatIsNotInterrogated`.
+**Cost.** A new alarm without a time tag has the flag if it arrives in a connection's first 5 s and equals one of the last 1,024.
+
+**Test.** `GatewayReplayTest.flagsLateReplayOfPointThatIsNotInterrogated`, `flagsAcknowledgedPulseThatSecondQueueRepeats` and
+`dropsLateReplayThatEqualsInterrogatedStatus`. Expected to fail: `dropsLateReplayOfPointThatIsNotInterrogated`.

@@ -10,5 +10,5 @@ reading, not on a restored cell.
 **Set points are rounded.** 16777217 is sent as the nearest 32-bit float, and 1e-50 as 0. So is 0.1, and a
 refusal would break ordinary values. The manual now says so.
 
-**Type 20 in a sequence advances the address by 1.** The standard's text was not available, and no source that
-advances it by 16 was found. It is unchanged.
+**Type 20 in a sequence advances the address by 1.** lib60870 decodes it in the same way (`case M_PS_NA_1` adds the
+element's index to the first address). The standard's text was not available. It is unchanged.

@@ -1,5 +1,6 @@
 package io.gridcast.grid.gateway;
 
+import io.gridcast.grid.message.Quality;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.PointId;
@@ -31,6 +32,12 @@ class StaleValueDetectorTest {
   void flagsReplayThatContinuesAfterInterrogation() {
     assertThat(isOutdated(1, 3600, 0)).isTrue();
     assertThat(isOutdated(2, 3601, 5)).isTrue();
+  }
+
+  @Test
+  void ambiguousTimeDoesNotOutdateLaterReport() {
+    detector.recordReportTime(new PointUpdate(PointId.ofNumber(7), 1).withSourceTime(TimeUnit.SECONDS.toMicros(9000)).withQuality(Quality.GOOD.withFlag(Quality.Flag.AMBIGUOUS_TIME)), 0);
+    assertThat(isOutdated(7, 7800, 0)).isFalse();
   }
 
   private boolean isOutdated(int address, long tagSeconds, long arrivalSeconds) {
