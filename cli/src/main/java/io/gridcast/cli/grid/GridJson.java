@@ -1,12 +1,12 @@
 package io.gridcast.cli.grid;
 
-import io.gridcast.grid.message.GatewayLeaseState;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
@@ -59,7 +59,9 @@ final class GridJson {
   static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {
     putUpdateFields(json, update);
     // A gateway that is killed or cut off sends nothing, so a follower needs the timeout.
-    return GatewayLeaseState.extendsLease(update) ? json.put("topical_for_ms", GatewayLeaseState.TOPICAL_DURATION_MICROS / 1000) : json;
+    return GatewayLeaseState.extendsLease(update)
+        ? json.put("topical_for_ms", GatewayLeaseState.TOPICAL_DURATION_MICROS / 1000)
+        : json;
   }
 
   private static ObjectNode putUpdateFields(ObjectNode json, GridUpdate<?> update) {

@@ -18,11 +18,23 @@ class GridJsonTest {
 
   @Test
   void onlyMessagesOfActiveGatewayHaveTimeoutOfItsPoints() {
-    assertThat(List.<GridUpdate<?>>of(UPDATE.withOrigin(new GatewayOrigin(5)), new GatewayLeaseUpdate(Action.RENEW, 5, 0), new CommandClaim(1, 5, 1)))
-        .map(GridJsonTest::getTimeoutMillis).containsOnly(4_000);
-    assertThat(List.<GridUpdate<?>>of(UPDATE, UPDATE.withOrigin(GatewayOrigin.INVALIDATION), new GatewayLeaseUpdate(Action.PROBE, 5, 0),
-        new GatewayLeaseUpdate(Action.RELEASE, 5, 0), new CommandClaim(1, 0, 1), new CommandClaim(1, GatewayLeaseState.NO_LEASE_ID, 1)))
-        .map(GridJsonTest::getTimeoutMillis).containsOnly(0);
+    assertThat(
+            List.<GridUpdate<?>>of(
+                UPDATE.withOrigin(new GatewayOrigin(5)),
+                new GatewayLeaseUpdate(Action.RENEW, 5, 0),
+                new CommandClaim(1, 5, 1)))
+        .map(GridJsonTest::getTimeoutMillis)
+        .containsOnly(4_000);
+    assertThat(
+            List.<GridUpdate<?>>of(
+                UPDATE,
+                UPDATE.withOrigin(GatewayOrigin.INVALIDATION),
+                new GatewayLeaseUpdate(Action.PROBE, 5, 0),
+                new GatewayLeaseUpdate(Action.RELEASE, 5, 0),
+                new CommandClaim(1, 0, 1),
+                new CommandClaim(1, GatewayLeaseState.NO_LEASE_ID, 1)))
+        .map(GridJsonTest::getTimeoutMillis)
+        .containsOnly(0);
   }
 
   private static int getTimeoutMillis(GridUpdate<?> update) {

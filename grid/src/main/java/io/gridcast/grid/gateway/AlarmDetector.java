@@ -45,6 +45,16 @@ final class AlarmDetector {
     /** Whether {@code lastReading} was polled. */
     boolean isPolled;
 
+    /** Removes the oldest untagged alarm if it has {@code reading}, and returns whether it has. */
+    boolean takeUntaggedAlarm(Reading reading, long nowNanos) {
+      boolean isMatch =
+          !untaggedAlarms.isEmpty() && untaggedAlarms.element().isRepeatedBy(reading, nowNanos);
+      if (isMatch) {
+        untaggedAlarms.remove();
+      }
+      return isMatch;
+    }
+
     void discardUntaggedAlarms() {
       if (!untaggedAlarms.isEmpty()) {
         unpairedUntilNanos = untaggedAlarms.getLast().raisedAtNanos() + REPORT_DELAY_NANOS;
@@ -102,8 +112,9 @@ final class AlarmDetector {
             : Verdict.NEW;
     if (history.inferredAlarm != null && history.inferredAlarm.isRepeatedBy(reading, nowNanos)) {
       history.inferredAlarm = null;
-      // After other reports, the point may also have returned to this value.
-      verdict = isOutdated || !isChange(report.update()) ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT;
+      // After other reports, the point may also have returned to this value, and a time tag
+      // does not rule that out, since the clock may have been set back.
+      verdict = isChange(report.update()) ? Verdict.POSSIBLE_REPEAT : Verdict.REPEAT;
     }
     Deque<RaisedAlarm> untaggedAlarms = history.untaggedAlarms;
     untaggedAlarms.removeIf(alarm -> nowNanos - alarm.raisedAtNanos() > REPORT_DELAY_NANOS);
@@ -113,9 +124,7 @@ final class AlarmDetector {
       } else {
         history.unpairedUntilNanos = nowNanos + REPORT_DELAY_NANOS;
       }
-    } else if (!untaggedAlarms.isEmpty()
-        && untaggedAlarms.element().isRepeatedBy(reading, nowNanos)) {
-      untaggedAlarms.remove();
+    } else if (history.takeUntaggedAlarm(reading, nowNanos)) {
       verdict = Verdict.REPEAT;
     } else {
       if (verdict == Verdict.NEW
@@ -130,6 +139,13 @@ final class AlarmDetector {
       history.isPolled = false;
     }
     return verdict;
+  }
+
+  /** Records a report that is dropped as a replay, though its first transmission may not be. */
+  void recordReplay(ChangeReport report, long nowNanos) {
+    if (report.hasTimeTag()) {
+      getHistory(report.update().point()).takeUntaggedAlarm(new Reading(report.update()), nowNanos);
+    }
   }
 
   /** Returns whether an interrogated or cyclic value reveals a change that was not reported. */

@@ -257,15 +257,15 @@ final class CommandExchange {
     if (repeatedConfirmation != null) {
       lastTermination = response;
     }
-    boolean provesAcceptance =
-        match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED
-            && response.describeRefusal() == null
-            && repeatedConfirmation != null
-            && repeatedConfirmation.describeRefusal() == null;
-    if (awaitsTermination() || provesAcceptance) {
+    boolean mayBeAccepted =
+        repeatedConfirmation != null && repeatedConfirmation.describeRefusal() == null;
+    boolean isNegative = response.describeRefusal() != null;
+    if (!isNegative
+        && (awaitsTermination()
+            || (mayBeAccepted && match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED))) {
       acceptRepeatedConfirmation();
     }
-    if (confirmed && response.describeRefusal() != null) {
+    if (isNegative && (confirmed || mayBeAccepted)) {
       completeWith(
           Status.UNKNOWN, "the outstation accepted the command, then terminated it negatively");
     } else if (confirmed) {

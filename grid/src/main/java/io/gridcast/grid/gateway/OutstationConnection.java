@@ -12,7 +12,7 @@ import io.gridcast.grid.message.GridEvent;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.SocketTimeoutException;
+import java.net.SocketException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
@@ -118,7 +118,8 @@ final class OutstationConnection {
       }
     } catch (IOException e) {
       cause = Objects.requireNonNullElse(e.getMessage(), cause);
-      isEndKnownToOutstation = !(e instanceof SocketTimeoutException);
+      // The gateway's own reset may be lost.
+      isEndKnownToOutstation = e instanceof EOFException || e instanceof SocketException;
       throw e;
     } finally {
       markClosed(cause);
@@ -173,7 +174,10 @@ final class OutstationConnection {
       pollConnection(stopping);
       long nowNanos = BootClock.getNanos();
       if (stopping) {
-        drainDeadlineNanos = Math.min(drainDeadlineNanos, nowNanos + DRAIN_TIMEOUT_NANOS);
+        if (drainDeadlineNanos == Long.MAX_VALUE) {
+          drainDeadlineNanos = nowNanos + DRAIN_TIMEOUT_NANOS;
+          link.verifyConnection();
+        }
         if (acknowledger.drainFrames() || nowNanos >= drainDeadlineNanos) {
           isEndKnownToOutstation = !link.isVerificationPending();
           return;
@@ -215,7 +219,7 @@ final class OutstationConnection {
       }
     }
     link.advanceTime(BootClock.getNanos());
-    hasBacklog = publisher.hasBacklog() || !publisher.hasSentInterrogation();
+    hasBacklog = publisher.hasWaitingUpdates() || !publisher.hasSentInterrogation();
   }
 
   /** Returns the number of bytes read, or -1 at the end of the stream. */

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class PointInvalidator {
   private static final long BUSY_POLL_MILLIS = 50;
 
+  /** The link may stay busy for ever. */
+  private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final GroupCalls group;
   private final BooleanSupplier isLinkBusy;
 
@@ -68,7 +71,8 @@ final class PointInvalidator {
   /** Returns the last point of the page, or null if no page follows. */
   private @Nullable PointId invalidatePage(@Nullable PointId afterPoint)
       throws InterruptedException {
-    while (isLinkBusy.getAsBoolean()) {
+    long deadlineNanos = BootClock.getNanos() + BUSY_TIMEOUT_NANOS;
+    while (isLinkBusy.getAsBoolean() && BootClock.getNanos() < deadlineNanos) {
       Thread.sleep(BUSY_POLL_MILLIS);
     }
     GridQuery.ListStalePoints.Page page =

@@ -120,6 +120,11 @@ final class TelemetryPublisher {
     return loader.hasTasks() || !queue.isEmpty();
   }
 
+  /** Unlike {@link #hasBacklog}, it disregards the updates in flight. */
+  boolean hasWaitingUpdates() {
+    return loader.hasTasks() || queue.hasWaitingUpdates();
+  }
+
   boolean hasSentInterrogation() {
     return hasSentInterrogation;
   }
@@ -231,6 +236,7 @@ final class TelemetryPublisher {
     PointUpdate update = report.update();
     if (replayVerdict == Verdict.REPEAT
         || (replayVerdict == Verdict.POSSIBLE_REPEAT && alarms.isUnchangedStatus(update))) {
+      alarms.recordReplay(report, clock.getNanos());
       staleValues.recordReplay(update, BootClock.getNanos());
       return NO_COMMIT;
     }

@@ -139,6 +139,10 @@ final class UpdateQueue {
     remainingValueCount = MAX_DRAINED_VALUES;
   }
 
+  boolean hasWaitingUpdates() {
+    return !waiting.isEmpty();
+  }
+
   boolean hasUpdatesInFlight() {
     return !inFlight.isEmpty();
   }

@@ -64,6 +64,11 @@ public final class LinkLayer {
   private long testedSentCount;
   private long deliveredCount;
 
+  // Counts of activations: sent, confirmed, and to be confirmed for a verification.
+  private long activationCount;
+  private long confirmedActivationCount;
+  private long activationTargetCount;
+
   public LinkLayer(LinkParameters parameters, FrameWriter writer) {
     this.parameters = parameters;
     this.writer = writer;
@@ -180,8 +185,14 @@ public final class LinkLayer {
     verificationTargetCount = releasedCount;
   }
 
+  /** Starts a verification that needs a new test frame, even if no frame is unverified. */
+  public void verifyConnection() {
+    activationTargetCount = activationCount + 1;
+  }
+
   public boolean isVerificationPending() {
-    return verifiedCount < verificationTargetCount;
+    return verifiedCount < verificationTargetCount
+        || confirmedActivationCount < activationTargetCount;
   }
 
   /** Enforces t1, and sends the acknowledgement or test frame that is due. */
@@ -243,6 +254,7 @@ public final class LinkLayer {
       started = true;
       verifiedCount = testedCount;
       deliveredCount = testedSentCount;
+      confirmedActivationCount = activationCount;
       awaitedConfirmation = 0;
     } else if (control != TESTFR_CON) {
       throw new ProtocolException("unexpected U frame: control=0x" + Integer.toHexString(control));
@@ -251,6 +263,7 @@ public final class LinkLayer {
 
   private void sendActivation(int activation, int confirmation, long nowNanos) throws IOException {
     awaitedConfirmation = confirmation;
+    activationCount++;
     activationSendNanos = nowNanos;
     writeFrame(activation, 0, NO_ASDU);
   }

@@ -119,6 +119,17 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void reportsUnknownForNegativeTerminationOfPossibleCopy() throws Exception {
+    startActiveGateway();
+    outstation.responder =
+        command -> List.of(replaceCause(command, CONFIRMATION), replaceCause(command, TERMINATION));
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    outstation.responder = command -> List.of(replaceCause(command, CONFIRMATION));
+
+    assertThat(runCommandWithLateResponse(TERMINATION | 0x40)).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
   void doesNotReportFailureForCopyOfRefusal() throws Exception {
     startActiveGateway();
     outstation.responder = command -> List.of(replaceCause(command, NEGATIVE_CONFIRMATION));

@@ -224,7 +224,7 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  void lateReplayOfInferredAlarmIsNotRaisedOrStored() throws Exception {
+  void lateReplayOfInferredAlarmIsFlaggedAndNotStoredAsGood() throws Exception {
     setPosition(1);
     startActiveGateway();
     setPosition(0);
@@ -233,9 +233,69 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     outstation.sendEvents(createAsdu(30, 3, 500, "00" + createTimeTag(0)));
     waitUntilPublished();
 
-    assertThat(readPoint("500").value()).isEqualTo(1);
+    assertThat(hasGoodValue(500, 0)).isFalse();
     assertWithinTimeout("the position is good", () -> hasGoodValue(500, 1));
-    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0");
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0?", "500=1.0");
+  }
+
+  @Test
+  void raisesReturnToInferredValueAfterClockWasSetBack() throws Exception {
+    startActiveGateway();
+    reportPosition(1, 3_600_000);
+    waitUntil(outstation::isAcknowledged);
+    setPosition(0);
+    reconnectGateway();
+    setPosition(1);
+    outstation.sendEvents(
+        createAsdu(30, 3, 500, "01" + createTimeTag(0)),
+        createAsdu(30, 3, 500, "00" + createTimeTag(300)),
+        createAsdu(30, 3, 500, "01" + createTimeTag(600)));
+    waitUntilPublished();
+
+    assertThat(listAlarms())
+        .containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?", "500=1.0?");
+  }
+
+  @Test
+  void doubleTransmissionAfterReplayRaisesOneAlarm() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    outstation.discardInput();
+    outstation.sendEvents(PULSE[0], createAsdu(30, 3, 500, "01" + createTimeTag(0)));
+    waitUntilPublished();
+    first.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    startActiveGateway();
+    outstation.sendEvents(PULSE[1], createAsdu(30, 3, 500, "00" + createTimeTag(100)));
+    waitUntilPublished();
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=1.0?", "500=0.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interrogatesAfterLateReplayOfConnectionThatGatewayHasReset(boolean isStopped)
+      throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 7, "01"));
+    GatewayProcess first = startActiveGateway();
+    waitUntil(outstation::isAcknowledged);
+    Thread.sleep(200); // No frame is unverified when the link fails.
+    outstation.discardInput();
+    if (isStopped) {
+      first.gateway.close();
+      startActiveGateway();
+    } else {
+      first.failingUpdates =
+          update ->
+              update instanceof GatewayLeaseUpdate lease
+                  && lease.action() == GatewayLeaseUpdate.Action.RENEW
+                  && outstation.connectionCount.get() == 1;
+      waitUntil(() -> outstation.interrogationCount.get() == 2);
+      waitUntilPublished();
+    }
+    outstation.sendEvents(createAsdu(1, 3, 7, "00"));
+    waitUntilPublished();
+
+    assertWithinTimeout("the position is interrogated", () -> hasGoodValue(7, 1));
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,6 +169,25 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     killOnlyGateway();
     new GatewayProcess(outstation.getPort());
     assertWithinTimeout("the point is invalidated", () -> isInvalidatedInStream(7));
+  }
+
+  @Test
+  void updateInFlightDoesNotStarveInvalidation() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    sendPoints(1000);
+    waitUntilPublished();
+    waitUntil(outstation::isAcknowledged);
+    first.killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    new GatewayProcess(outstation.getPort(), next -> next.uplink.delayMillis = 50);
+
+    assertWithinTimeout(
+        "the last point is invalidated",
+        () -> {
+          outstation.sendEvents(createAsdu(1, 3, 7, "01"));
+          LockSupport.parkNanos(10_000_000);
+          return isInvalidatedInStream(1999);
+        });
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.grid.message.Quality;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +36,11 @@ class StaleValueDetectorTest {
 
   @Test
   void ambiguousTimeDoesNotOutdateLaterReport() {
-    detector.recordReportTime(new PointUpdate(PointId.ofNumber(7), 1).withSourceTime(TimeUnit.SECONDS.toMicros(9000)).withQuality(Quality.GOOD.withFlag(Quality.Flag.AMBIGUOUS_TIME)), 0);
+    detector.recordReportTime(
+        new PointUpdate(PointId.ofNumber(7), 1)
+            .withSourceTime(TimeUnit.SECONDS.toMicros(9000))
+            .withQuality(Quality.GOOD.withFlag(Quality.Flag.AMBIGUOUS_TIME)),
+        0);
     assertThat(isOutdated(7, 7800, 0)).isFalse();
   }
 
