@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** One host fails or slows down under load, and no client notices. */
 class HostOutageScenarioTest {
@@ -57,36 +57,23 @@ class HostOutageScenarioTest {
     scenario.assertTimely();
   }
 
-  /** A sudden slowdown looks like a crash of the coordinator at about half of the start times. */
-  @Test
-  @ExpectedFailure("needless-elections")
-  void overloadOfAllHostsProvokesNoElection() {
-    for (int index = 0; index < START_TIME_COUNT; index++) {
-      assertThat(countElectionsUnderOverload(index)).as("startTimeIndex=" + index).isZero();
-    }
+  /** Until round trips have been measured, a sudden slowdown looks like a crash. */
+  @ParameterizedTest
+  @MethodSource("listStartTimeIndexes")
+  void overloadOfAllHostsProvokesNoElection(int startTimeIndex) {
+    scenario.cell.runFor(startTimeIndex * 7L * Nanos.MILLISECOND);
+    long initialCount = scenario.getCoverage("ELECTION_WON");
+    scenario.cell.limitCpu(1, 0.98);
+
+    scenario.runTraffic(1000, 10 * Nanos.SECOND);
+
+    assertThat(scenario.workload.getMaxLatencyNanos()).isGreaterThan(Scenario.DEADLINE_NANOS);
+    assertThat(scenario.getCoverage("HANDOVER_WON")).isLessThanOrEqualTo(1);
+    assertThat(scenario.getCoverage("ELECTION_WON")).isEqualTo(initialCount);
   }
 
-  /** With a fixed election timeout, the overload causes elections for as long as it lasts. */
-  @Test
-  void overloadOfAllHostsProvokesFewElections() {
-    assertThat(
-            IntStream.range(0, START_TIME_COUNT)
-                .mapToLong(HostOutageScenarioTest::countElectionsUnderOverload)
-                .sum())
-        .isLessThan(5L * START_TIME_COUNT / 4);
-  }
-
-  private static long countElectionsUnderOverload(int startTimeIndex) {
-    Scenario overloaded = new Scenario(SETTINGS);
-    overloaded.cell.runFor(startTimeIndex * 7L * Nanos.MILLISECOND);
-    long initialCount = overloaded.getCoverage("ELECTION_WON");
-    overloaded.cell.limitCpu(1, 0.98);
-
-    overloaded.runTraffic(1000, 10 * Nanos.SECOND);
-
-    assertThat(overloaded.workload.getMaxLatencyNanos()).isGreaterThan(Scenario.DEADLINE_NANOS);
-    assertThat(overloaded.getCoverage("HANDOVER_WON")).isLessThanOrEqualTo(1);
-    return overloaded.getCoverage("ELECTION_WON") - initialCount;
+  private static IntStream listStartTimeIndexes() {
+    return IntStream.range(0, START_TIME_COUNT);
   }
 
   private int getCoordinatorHost() {

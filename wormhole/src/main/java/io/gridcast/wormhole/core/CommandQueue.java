@@ -14,7 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 
-/** The coordinator's commands that wait for a record. Membership goes before batches. */
+/** The coordinator's commands that wait for a record. Membership gets its space first. */
 final class CommandQueue {
   private static final int FOLLOWER_COUNT = Thresholds.SLOT_COUNT - 1;
 
@@ -47,11 +47,13 @@ final class CommandQueue {
         || (!batches.isEmpty() && budget.isAvailable(Share.VOTES));
   }
 
+  /** The batches come first in the record, since a view or a checkpoint would void them. */
   byte[] takePayload() {
+    Encoder suffix = new Encoder(32);
+    int size = moveCommands(membership, Share.MEMBERSHIP, suffix, 0);
     Encoder payload = new Encoder(128);
-    int size = moveCommands(membership, Share.MEMBERSHIP, payload, 0);
     moveCommands(batches, Share.VOTES, payload, size);
-    return payload.toBytes();
+    return payload.putFixedBytes(suffix.toBytes()).toBytes();
   }
 
   /** Returns the payload's new size. The first command also pays for the round's frames. */

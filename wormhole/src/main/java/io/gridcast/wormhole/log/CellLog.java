@@ -454,6 +454,9 @@ public final class CellLog {
   /** Time in which this process did not run says nothing about its peers. */
   private void allowForLocalPause(long nowNanos) {
     long latenessNanos = nowNanos - pollDeadlineNanos;
+    if (coordinator != null) {
+      node.links.recordRoundTrip(latenessNanos); // Its followers' answers wait as long.
+    }
     if (latenessNanos > node.heartbeatNanos) {
       graceUntilNanos = nowNanos + 2 * node.heartbeatNanos;
       election.postponeCampaign(graceUntilNanos);

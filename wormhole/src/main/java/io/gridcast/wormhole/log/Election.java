@@ -28,7 +28,8 @@ final class Election {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A cold start needs the grant of each of {@code coldBoots}; the others need a quorum. */
-  private record Campaign(long term, Event outcome, List<Boot> coldBoots, Set<Boot> grants) {}
+  private record Campaign(
+      long term, Event outcome, List<Boot> coldBoots, Set<Boot> grants, long startNanos) {}
 
   private final LogNode node;
   private final BiConsumer<Kind, List<Boot>> onElected;
@@ -39,8 +40,13 @@ final class Election {
   /** While its last promise is being synced, a host neither campaigns nor supports a campaign. */
   private boolean syncingPromise;
 
+  private int lastCoordinatorHost = LogNode.NO_HOST;
   private long coordinatorHeardAtNanos;
   private long campaignAtNanos;
+
+  /** Until then this host's last vote may still win, so it supports no further term. */
+  private long voteOpenUntilNanos = Long.MIN_VALUE;
+
   private long forcedUntilNanos;
 
   /** Since when a rule has let this host form a term by a cold start, or {@link #NEVER}. */
@@ -60,11 +66,12 @@ final class Election {
 
   /** Hosts campaign in a fixed order after {@code coordinatorHost}, which avoids split votes. */
   void onCoordinatorHeard(int coordinatorHost, long nowNanos) {
-    int rank = Math.floorMod(node.host - coordinatorHost - 1, Thresholds.SLOT_COUNT);
+    lastCoordinatorHost = coordinatorHost;
     coordinatorHeardAtNanos = nowNanos;
-    campaignAtNanos = nowNanos + node.links.electionTimeoutNanos * (12 + rank) / 12;
+    campaignAtNanos = nowNanos + node.links.electionTimeoutNanos * (12 + getRank(node.host)) / 12;
     forcedUntilNanos = nowNanos;
     coldCandidateSinceNanos = NEVER;
+    voteOpenUntilNanos = Long.MIN_VALUE;
     campaigns.clear();
   }
 
@@ -101,7 +108,8 @@ final class Election {
   void onVoteRequest(int candidate, VoteRequest request, long nowNanos) {
     boolean eligible =
         switch (request.ballot()) {
-          case PRE_VOTE -> node.voter && !hasCoordinator(nowNanos);
+          case PRE_VOTE ->
+              node.voter && !hasCoordinator(nowNanos) && nowNanos >= voteOpenUntilNanos;
           case VOTE -> node.voter;
           case COLD_VOTE -> !hasCoordinator(nowNanos);
         };
@@ -114,7 +122,10 @@ final class Election {
     }
     VoteGrant grant = new VoteGrant(request.ballot(), request.term());
     if (request.ballot() == Ballot.PRE_VOTE) {
-
+      // Two hosts that both won a pre-vote would split the vote.
+      if (getRank(candidate) < getRank(node.host)) {
+        campaigns.remove(Ballot.PRE_VOTE);
+      }
       postponeCampaign(nowNanos + node.heartbeatNanos);
       node.sendMessage(candidate, grant);
       return;
@@ -126,7 +137,7 @@ final class Election {
         request.ballot(),
         request.term(),
         () -> {
-          postponeCampaign(node.ports.getNanos() + node.timeoutNanos);
+          awaitVoteOutcome(node.ports.getNanos() + node.links.electionTimeoutNanos);
           if (node.peers.get(candidate).bootId == candidateBootId) {
             node.sendMessage(candidate, grant);
           }
@@ -166,7 +177,12 @@ final class Election {
     }
     campaigns.remove(grant.ballot());
     if (grant.ballot() == Ballot.PRE_VOTE) {
-      if (grant.term() > node.store.getTerm()) {
+      // The pre-vote shows a sudden slowdown before the pings do.
+      node.links.recordRoundTrip(nowNanos - campaign.startNanos());
+      long silenceEndNanos = coordinatorHeardAtNanos + node.links.electionTimeoutNanos;
+      if (nowNanos < silenceEndNanos) {
+        postponeCampaign(silenceEndNanos);
+      } else if (grant.term() > node.store.getTerm()) {
         startCampaign(Ballot.VOTE, grant.term(), Event.ELECTION_WON, List.of(), nowNanos);
       }
     } else if (grant.term() == node.store.getTerm()) {
@@ -241,7 +257,7 @@ final class Election {
       Ballot ballot, long term, Event outcome, List<Boot> coldBoots, long nowNanos) {
     Boot boot = new Boot(node.host, node.bootId);
     VoteGrant grant = new VoteGrant(ballot, term);
-    campaigns.put(ballot, new Campaign(term, outcome, coldBoots, new HashSet<>()));
+    campaigns.put(ballot, new Campaign(term, outcome, coldBoots, new HashSet<>(), nowNanos));
     node.broadcastMessage(new VoteRequest(ballot, term, node.store.getLast()));
     if (ballot == Ballot.PRE_VOTE) {
       onVoteGrant(boot, grant, nowNanos);
@@ -256,17 +272,28 @@ final class Election {
           // The voters sync too, so a slow disk lengthens the time allowed for their answers.
           long syncNanos = node.ports.getNanos() - nowNanos;
           long answerNanos = Math.min(3 * syncNanos, node.settings.hostTimeout().toNanos());
-          postponeCampaign(
+          awaitVoteOutcome(
               nowNanos
                   + syncNanos
                   + answerNanos
-                  + (ballot == Ballot.COLD_VOTE ? 5 : 1) * node.timeoutNanos);
+                  + (ballot == Ballot.COLD_VOTE
+                      ? 5 * node.timeoutNanos
+                      : node.links.electionTimeoutNanos));
           onVoteGrant(boot, grant, nowNanos + syncNanos);
         });
     node.logRoleChange(
         outcome == Event.HANDOVER_WON
             ? "campaigning at the coordinator's request"
             : "campaigning, no coordinator is heard");
+  }
+
+  private int getRank(int host) {
+    return Math.floorMod(host - lastCoordinatorHost - 1, Thresholds.SLOT_COUNT);
+  }
+
+  private void awaitVoteOutcome(long untilNanos) {
+    voteOpenUntilNanos = untilNanos;
+    postponeCampaign(untilNanos);
   }
 
   private void promiseTerm(int candidate, Ballot ballot, long term, Runnable onDurable) {

@@ -26,6 +26,9 @@ final class LinkMonitor {
    */
   private static final int LOSS_COST_TIMEOUTS = 8;
 
+  private static final int SLOWDOWN_FACTOR = 10;
+  private static final int MAX_TIMEOUT_FACTOR = 12;
+
   /** What is known of the link to one boot of a peer. */
   private static final class Link {
     @Nullable Ping ping;
@@ -57,6 +60,9 @@ final class LinkMonitor {
   private final LogNode node;
   private final Link[] links = new Link[Thresholds.SLOT_COUNT];
   private long pingAtNanos;
+
+  /** A quorum's mean round trip over about 3 s, or 0 before the first. */
+  private long usualRoundTripNanos;
 
   LinkMonitor(LogNode node, long nowNanos) {
     this.node = node;
@@ -92,6 +98,19 @@ final class LinkMonitor {
     link.lastSampleNanos = sampleNanos;
     link.pingedAtNanos = nowNanos;
     link.framesSincePing = 0;
+  }
+
+  /**
+   * Lengthens the election timeout if a quorum's round trip is unusually long. A host that is short
+   * of CPU pauses for many times its mean delay, and an election would not cure that.
+   */
+  void recordRoundTrip(long roundTripNanos) {
+    long toleratedNanos =
+        Math.min(2 * usualRoundTripNanos + node.timeoutNanos / 16, node.timeoutNanos / 2);
+    long timeoutNanos = node.timeoutNanos + SLOWDOWN_FACTOR * (roundTripNanos - toleratedNanos);
+    electionTimeoutNanos =
+        Math.max(
+            electionTimeoutNanos, Math.min(timeoutNanos, MAX_TIMEOUT_FACTOR * node.timeoutNanos));
   }
 
   /** Returns the host's last ping, if the link works in both directions. */
@@ -170,6 +189,12 @@ final class LinkMonitor {
         Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
     electionTimeoutNanos =
         Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, electionTimeoutNanos * 15 / 16));
+    if (linkCount >= Thresholds.QUORUM - 1) {
+      long sampleNanos = roundTrips[Thresholds.QUORUM - 2];
+      usualRoundTripNanos =
+          usualRoundTripNanos == 0 ? sampleNanos : (15 * usualRoundTripNanos + sampleNanos) / 16;
+      recordRoundTrip(roundTripNanos);
+    }
     double excessLoss = Math.max(inboundLoss, outboundLoss) - COMMON_LOSS_FACTOR * commonLoss;
     double lossNanos =
         Math.max(0, excessLoss) / Math.max(1, linkCount) * LOSS_COST_TIMEOUTS * node.timeoutNanos;

@@ -9,9 +9,11 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.CellLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -102,10 +104,10 @@ class CellLogTest {
 
   /** Hosts 2s and 2s + 1 are site s, and round trips between sites take 10, 15 or 20 ms. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsWithin150MillisWhenCoordinatorsSiteIsCutOff(boolean hasCheckpoints) {
+  @CsvSource({"1, false", "1, true", "2, true", "3, true", "4, true"})
+  void commitsWithin150MillisWhenCoordinatorsSiteIsCutOff(long seed, boolean hasCheckpoints) {
     SimulatedCell wide =
-        new SimulatedCell(1, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 60));
+        new SimulatedCell(seed, host -> SimulatedCell.createSettings(host, 1, 0, 50_000_000, 60));
     wide.getDelayNanos =
         (sender, receiver) ->
             sender / 2 == receiver / 2
@@ -132,6 +134,37 @@ class CellLogTest {
                       >= Thresholds.QUORUM);
       assertThat(outageMillis).as("round=%d", round).isLessThanOrEqualTo(150);
     }
+  }
+
+  /** Delays that exceed the 4 ms between the hosts' turns let several hosts campaign at once. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 40})
+  void electsWithinOneTermWhileFramesAreDelayed(int maxDelayMillis) {
+    cell.getDelayNanos = (sender, receiver) -> cell.random.nextInt(maxDelayMillis * 1_000_000);
+    long extraTermCount = 0;
+
+    for (int round = 0; round < 100; round++) {
+      cell.linkFilter = (sender, receiver) -> true;
+      cell.runFor(1000 + cell.random.nextInt(100));
+      SimulatedHost isolated = cell.getCoordinator();
+      long term = isolated.getLogStatus().term();
+      cell.linkFilter =
+          (sender, receiver) -> sender != isolated.index && receiver != isolated.index;
+      BooleanSupplier isElected =
+          () ->
+              cell.hosts.stream()
+                  .anyMatch(
+                      host ->
+                          host != isolated && host.getLogStatus().coordinatorHost() == host.index);
+      cell.waitUntil(3000, isElected);
+      cell.runFor(200);
+      extraTermCount +=
+          cell.hosts.stream().mapToLong(host -> host.getLogStatus().term()).max().orElseThrow()
+              - term
+              - 1;
+    }
+
+    assertThat(extraTermCount).isLessThanOrEqualTo(2);
   }
 
   @ParameterizedTest
