@@ -1,14 +1,18 @@
 # A client that a hypervisor has frozen can deliver an expired event as live
 
-Found by a review of the code (a model), as an item to reproduce.
+Found by a review of the code (a model), as an item to reproduce. **It is open for an event that is in flight when the pause begins.**
 
-**Symptom.** It is open. An event that was in the socket during a hidden pause of 60 s goes to `onEvent`. The next lease
-or reply corrects the clock, within 5 s.
+**Symptom.** Every event that reached the socket during a hidden pause went to `onEvent`, however long ago it had expired.
 
-**Cause.** The client's monotonic clock does not count the pause, and nothing else that it has shows it.
+**Cause.** The client's monotonic clock does not count the pause.
 
-**Tried.** Only on paper. Voiding the bounds at a forward jump of the wall clock comes too late, since a guest steps its
-clock after it has resumed, and it would let a wall clock affect expiry. A round trip before each delivery leaves the
-same window after it. A claim is decided by the group, so it is exposed only to a pause after its grant.
+**Fix.** An event, a reply or a lease whose timestamp is over 100 ms above the clock's upper bound proves a pause. The client
+then discards its bounds, its lease and its nonces, and holds events that expire until a new lease arrives. A grant that proves a
+pause counts as expired, and an event that waits for the listener is checked against the newest bounds. Cost: one round trip after a pause.
 
-**Test.** `ForkTest.frozenClientWithholdsEventThatExpiredMeanwhile`, which is expected to fail.
+**What no fix can do.** Take a run that delivers a live event, and insert the pause after the client's last input before the
+call. The client has the same inputs and clock readings in both runs, so it makes the same call. A round trip before each
+delivery only moves that last input. The exposure is thus the events issued up to 100 ms into the pause that were not yet delivered.
+
+**Test.** `ForkTest.frozenClientWithholdsEventThatWasIssuedAndExpiredDuringThePause`.
+`frozenClientWithholdsEventThatExpiredMeanwhile` is the remaining case, and is expected to fail.

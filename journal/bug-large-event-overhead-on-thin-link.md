@@ -1,21 +1,26 @@
 # On a thin link, events of 64 KiB cost more than their size plus 5%
 
-Found by an independent tester (a model). It is what remains of [a stall](bug-thin-link-large-alarms-stall.md).
+Found by an independent tester (a model). It is what remains of [a stall](bug-thin-link-large-alarms-stall.md). **It is open at 64 kbit/s.**
 
-**Symptom.** It is open. With real TCP at 64 kbit/s, 4 such events cost 1.3 to 1.4 times their size. The simulator's link is
-the worst case: all connections share one unbounded FIFO queue, which keeps the bytes of a closed connection. There it is
-much worse:
+**Symptom.** The simulator's link is the worst case: all connections share one unbounded FIFO queue. For 4 events, beyond the idle traffic:
 
-| rate | events | received bytes, over their size | time |
-| --- | --- | --- | --- |
-| 64 kbit/s | 1 | 16 | 132 s |
-| 64 kbit/s | 4 | 9 so far | unfinished after 300 s |
-| 128 kbit/s | 4 | 3.4 (12 in release 0.2.0) | 57 s (194 s) |
-| 256 kbit/s | 4 | 1.06, with the idle traffic | 9 s |
+| rate | received bytes over their size, before | now |
+| --- | --- | --- |
+| 64 kbit/s | 9, and unfinished after 300 s | 1.2 |
+| 128 kbit/s | 3.4 | under 1.05 |
 
-**Cause.** With real TCP, the lease lapses behind each copy, and the client dials the second endpoints. The cause of the
-simulator's further copies was not traced.
+**Cause.** Traced frame by frame.
 
-**Tried.** Nothing beyond the fix of the stall.
+- A client without a rate sample gave a source 13 ms for its first packet, which takes 190 ms. Each further source was queued behind the
+  earlier copies, so it too seemed silent.
+- The lease's grant waited behind the copy, so the client asked all 7 members every 2 s, dialled their second endpoints, and restarted them.
+- A restart during a transfer made the link seem 6 times as fast, and the window then let 2 copies into the queue.
 
-**Test.** `ThinLinkScenarioTest.largeEventsCostTheirSizePlusFivePercent`, which is expected to fail at 64 and 128 kbit/s.
+**Fix.** Without a sample, the timeout includes the shortest handshake. While a copy that may take over 5 s arrives, no source is
+replaced for silence, and the client neither repeats its lease request, nor dials, nor restarts. The window's rate counts from the last progress.
+
+**What remains.** If the copy overtakes the third digest, the client cannot tell it from a hostile member's endless frame, and
+must keep asking for its lease. Those grants are the 20%.
+
+**Test.** `ThinLinkScenarioTest.largeEventsCostTheirSizePlusFivePercentAt128Kbit` and `receivesOneCopyOfLargeEventsAt64Kbit`.
+`largeEventsCostTheirSizePlusFivePercentAt64Kbit` is expected to fail.

@@ -6,9 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** A claim and a result had only the number, and a process without an outbox listener bound them to no history.
 
-**Fix.** They take the key `expiry`, which the group compares. Without it they are bound to the first history that the
-process saw, and the line fails after a change. [A process that starts later](bug-number-only-claim-in-new-process.md)
-needs the key.
+**Fix.** They take the key `expiry`, which the group compares. [Without it they are refused](bug-number-only-claim-in-new-process.md).
 
 **Test.** `CommandsTest.refusesClaimAndResultOfAnotherCommandWithTheSameNumber`,
 `HistoryChangeIT.numberNeverNamesAnotherCommand`.

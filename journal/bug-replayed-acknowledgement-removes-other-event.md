@@ -1,14 +1,18 @@
-# Under `replay`, an acknowledgement by number or by cursor can remove another event
+# Under `replay`, an acknowledgement by number or by cursor removed another event
 
 Found by a review of the code (a model).
 
-**Symptom.** It is open. If the new version emits other outbox events, a logged `acknowledge(sequence)` or
-`acknowledge(cursor)` removes those that now have its numbers, and nobody receives them. `consumeOutbox` and
-`watch --acknowledge` send the second kind once, when they resume from a cursor.
+**Symptom.** If the new version emitted other outbox events, a logged `acknowledge(sequence)` or `acknowledge(cursor)`
+removed those that now had its numbers, and nobody received them.
 
-**Cause.** Both name a range and a time, and a replay keeps the times. Only `acknowledge(events)` has checksums.
+**Cause.** Both named a range and a time, and a replay keeps the times.
 
-**Tried.** Nothing in code. `acknowledge(sequence)` may name unread events, which have no known checksum, and a cursor
-would have to store one for each event. The [gateway](bug-gateway-acknowledges-by-number.md) no longer uses either.
+**Fix.** The client reads the range's checksums with `READ_CHECKSUMS`, and acknowledges those. A placeholder keeps the
+acknowledgement's position among the client's messages. The same mistake was in two more forms, which now fail with
+`HistoryChangedException` if they would remove anything: a number that the client's listener has not reached, as one that
+an earlier process saved before a format, and a lagging thread's number from before a change.
 
-**Test.** `GroupClientTest.loggedAcknowledgementCoversNoEventThatReplayHasChanged`, which is expected to fail.
+**Cost.** One more round trip, for which later messages wait. A program without a listener can no longer empty its outbox by number.
+
+**Test.** `GroupClientTest.loggedAcknowledgementCoversNoEventThatReplayHasChanged`,
+`newClientAcknowledgesNoEventByUnreadNumber` and `laggingThreadAcknowledgesNoEventOfNewHistory`.

@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** The read that locates the start was queued only at the next poll with a lease.
 
-**Fix.** `subscribe` queues it. If it expires, its repetition goes before all queued messages; one with a longer expiry
-that is already in flight can still precede it.
+**Fix.** `subscribe` queues it. If it expires, its repetition goes before all queued messages; those
+[wait for it](bug-subscribe-now-after-stall-misses-message.md).
 
 **Test.** `RetryLoadTest.locatesStartBeforeTheCallersLaterMessage`.

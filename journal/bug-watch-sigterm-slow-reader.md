@@ -7,8 +7,8 @@ Found by an independent tester (a model).
 **Cause.** A blocked write held the monitor that the cursor needed, and wrote its buffer at arbitrary offsets.
 
 **Fix.** Each line is one write, outside the monitor. After 2 s the shutdown closes the channel, which fails a blocked
-write, so that no line follows the saved position. A pipe takes only 4,096 bytes atomically, so a longer line can still
-be [truncated](bug-watch-truncates-long-line.md) if the reader takes nothing for 2 s; the restart prints it again.
+write, so that no line follows the saved position. A pipe takes only 4,096 bytes atomically, so the shutdown
+[waits for a longer line](bug-watch-truncates-long-line.md).
 
 **Tried.** Interrupting the writer was rejected: an interrupted channel throws even if the write has completed.
 

@@ -1,13 +1,13 @@
-# After SIGTERM, `watch` can truncate a line of more than 4,096 bytes
+# After SIGTERM, `watch` truncated a line of more than 4,096 bytes
 
 Found by a review of the code (a model).
 
-**Symptom.** It is open. If the reader of the pipe takes nothing for 2 s, the output ends inside a line. The restart prints
-that line again, so a reader that appends both outputs gets one line of invalid JSON.
+**Symptom.** If the reader of the pipe took nothing for 2 s, the output ended inside a line.
 
-**Cause.** A pipe takes only 4,096 bytes atomically, and the [shutdown](bug-watch-sigterm-slow-reader.md) fails a write
-that is still blocked after 2 s.
+**Cause.** A pipe takes only 4,096 bytes atomically, and the [shutdown](bug-watch-sigterm-slow-reader.md) failed a write
+that was still blocked after 2 s.
 
-**Tried.** Nothing in code. Waiting for the reader would let it block the shutdown without a limit.
+**Fix.** The shutdown waits for a longer line that has begun, and then saves the cursor. Cost: `watch` then exits only when its
+reader takes the line or exits, or at SIGKILL.
 
-**Test.** `GridCommandsIT.LongLines.watchTruncatesNoLineLongerThanThePipeAfterSigterm`, which is expected to fail.
+**Test.** `GridCommandsIT.LongLines.watchTruncatesNoLineLongerThanThePipeAfterSigterm`.

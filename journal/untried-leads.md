@@ -12,7 +12,6 @@ Independent testers (models) found these by reading. Each still needs a run.
 | `ProposalVoter` | Large requests that stay early, from an accomplice console, may outrun the members' fetches. A client with conflicting bodies may use up correct proposers' allowance for padding. |
 | `Clients.adoptLink` | A forwarded connection may displace a client's real link. |
 | `RedialLimiter` | Dials to unreachable hosts may starve other links of a runtime with many groups. |
-| `watch --topic --cursor --acknowledge` | A kill after a skipped event may leave printed events unacknowledged. |
 | `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
 | the inventory | A lower `rebuild_interval_s` may remove 3 members of every group at once. A host name may resolve to 127.0.1.1. |
 | `Security.addProvider` | An application's provider is shared with the replica's TLS, and with the image's other versions. |

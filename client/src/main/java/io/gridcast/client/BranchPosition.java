@@ -19,13 +19,18 @@ public record BranchPosition(long branchMicros, long logIndex, long timestampMic
     return forks.isEmpty() ? 0 : forks.get(forks.size() - 1).startMicros();
   }
 
-  /** Returns whether the branch whose most recent forks are {@code forks} lacks this entry. */
+  /**
+   * Returns whether the branch whose most recent forks are {@code forks} lacks this entry, or may
+   * lack it because of a fork that is no longer listed.
+   */
   boolean isWithdrawn(List<Fork> forks) {
     int branchIndex = forks.stream().map(Fork::startMicros).toList().lastIndexOf(branchMicros);
-    boolean precedesList =
-        branchMicros == 0
-            || (forks.size() == Fork.MAX_COUNT && branchMicros < forks.get(0).startMicros());
-    return (branchIndex < 0 && !precedesList)
+    boolean isUnlisted =
+        forks.size() == Fork.MAX_COUNT
+            ? branchMicros > forks.get(0).startMicros()
+                || (logIndex > 0 && timestampMicros < forks.get(0).startMicros())
+            : branchMicros != 0;
+    return (branchIndex < 0 && isUnlisted)
         || forks.stream()
             .skip(branchIndex + 1L)
             .anyMatch(fork -> logIndex > fork.lastIndex() && timestampMicros < fork.startMicros());

@@ -19,7 +19,14 @@ final class CellClock {
   /** A further lease is unlikely to narrow such bounds by more than it takes. */
   private static final long NARROW_MICROS = 100_000;
 
+  /** The agreed time may step forward by this much when another host begins to coordinate. */
+  static final long MAX_STEP_MICROS = 100_000;
+
+  /** Counts samples that do not overlap, since one outage delays all that do. 0 without bounds. */
   private long sampleCount;
+
+  private long countedAtNanos;
+  private long pauseDetectedNanos = Long.MIN_VALUE;
   private long sampledAtNanos;
   private long earliestMicros;
   private long latestMicros;
@@ -39,8 +46,25 @@ final class CellClock {
     return Expiry.hasPassed(issuedMicros, expiryMicros, getLatestMicros(nowNanos), epochMicros);
   }
 
+  boolean hasBounds() {
+    return sampleCount > 0;
+  }
+
+  /**
+   * Returns whether the local clock has missed a pause, as when a hypervisor froze the machine,
+   * since the cell has reached {@code timestampMicros}. That discards the bounds.
+   */
+  boolean detectPause(long timestampMicros, long nowNanos) {
+    if (!hasBounds() || timestampMicros <= getLatestMicros(nowNanos) + MAX_STEP_MICROS) {
+      return false;
+    }
+    sampleCount = 0;
+    pauseDetectedNanos = nowNanos;
+    return true;
+  }
+
   void addSample(long timestampMicros, long askedAtNanos, long nowNanos) {
-    if (timestampMicros < epochMicros) {
+    if (timestampMicros < epochMicros || askedAtNanos < pauseDetectedNanos) {
       return;
     }
     long earliest = timestampMicros;
@@ -51,9 +75,13 @@ final class CellClock {
         && latest >= getEarliestMicros(nowNanos)) {
       earliest = Math.max(earliest, getEarliestMicros(nowNanos));
       latest = Math.min(latest, getLatestMicros(nowNanos));
-      sampleCount++;
+      if (askedAtNanos >= countedAtNanos) {
+        sampleCount++;
+        countedAtNanos = nowNanos;
+      }
     } else {
       sampleCount = 1;
+      countedAtNanos = nowNanos;
     }
     sampledAtNanos = nowNanos;
     earliestMicros = earliest;

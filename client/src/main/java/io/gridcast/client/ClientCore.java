@@ -80,7 +80,14 @@ public final class ClientCore {
 
     subscriptions =
         new Subscriptions(
-            access, links, estimate, lease, completions, this::addInternalMessage, nowNanos);
+            access,
+            links,
+            estimate,
+            lease,
+            completions,
+            this::addInternalMessage,
+            this::removeMessage,
+            nowNanos);
     statusSupplier = () -> getStatus(polledAtNanos);
     polledAtNanos = nowNanos;
   }
@@ -143,7 +150,10 @@ public final class ClientCore {
       return completions.isEmpty() ? Long.MAX_VALUE : nowNanos;
     }
     deadlineNanos = Math.min(deadlineNanos, pipeline.poll(statusSupplier, nowNanos));
-    deadlineNanos = Math.min(deadlineNanos, renewer.poll(pipeline.needsClockSample(), nowNanos));
+    deadlineNanos =
+        Math.min(
+            deadlineNanos,
+            renewer.poll(pipeline.needsClockSample(), pipeline.hasUnsentMessages(), nowNanos));
     deadlineNanos = Math.min(deadlineNanos, links.getDeadlineNanos());
     return completions.isEmpty() && !hasSubscriptionChange ? deadlineNanos : nowNanos;
   }
@@ -185,8 +195,34 @@ public final class ClientCore {
     addReservedMessage(message);
   }
 
+  /**
+   * Queues the acknowledgement of {@code range}, whose {@code message} has its budget reserved. The
+   * reads of several overtake the queue, so that together they delay it by one round trip.
+   */
+  void addAcknowledgement(RangeAcknowledger.Range range, PendingMessage message) {
+    message.isPlaceholder = true;
+    addReservedMessage(message);
+    if (!message.isCompleted) {
+      PendingMessage read =
+          message.withOperation(
+              message.operation,
+              new RangeAcknowledger(range, message, lease, pipeline, completions, budget));
+      read.isUnordered = true;
+      addInternalMessage(read);
+    }
+  }
+
+  private void removeMessage(PendingMessage message) {
+    pipeline.replaceMessage(message, null);
+    completions.failMessage(message, new ClientClosedException());
+  }
+
   int getHistoryCount() {
     return lease.getHistoryCount();
+  }
+
+  boolean hasClockBounds() {
+    return lease.getClock().hasBounds();
   }
 
   long getEpochMicros() {

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transport.EventLoop;
@@ -8,8 +9,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -32,6 +35,9 @@ public final class ClientRuntime implements AutoCloseable {
   private static final int MIN_CALLBACK_THREADS = 4;
   private static final long IDLE_THREAD_SECONDS = 60;
 
+  private record OutboxKey(String deployment, int group, ClientId client) {}
+
+  private final Map<OutboxKey, OutboxObservers> outboxObservers = new ConcurrentHashMap<>();
   private final List<EventLoop> loops = new ArrayList<>();
   private final Executor callbackExecutor;
   private final Executor listenerExecutor;
@@ -149,7 +155,11 @@ public final class ClientRuntime implements AutoCloseable {
       driver.getTermination().thenRun(() -> removeDriver(driver));
       driver.start();
     }
-    return new GroupClient(driver, access.credential(), identity);
+    OutboxObservers observers =
+        outboxObservers.computeIfAbsent(
+            new OutboxKey(access.getDeploymentId(), group, access.credential().client()),
+            unused -> new OutboxObservers());
+    return new GroupClient(driver, access.credential(), identity, observers);
   }
 
   /** Returns the bytes that all clients of this runtime have sent, handshakes excluded. */

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
 
 /**
@@ -9,6 +10,9 @@ import io.gridcast.wormhole.api.Thresholds;
 final class CopyFetcher {
   private static final int MAX_BACKOFF_SHIFT = 6;
 
+  /** A lease that is renewed behind a longer transfer lapses. */
+  private static final long BLOCKING_NANOS = Budgets.LEASE_NANOS / 2;
+
   private final ReplicaLinks links;
   private final LinkEstimate estimate;
   private int sourceSlot;
@@ -16,6 +20,7 @@ final class CopyFetcher {
   private int backoffShift;
   private long dueNanos = Long.MAX_VALUE;
   private boolean isReceiving;
+  private boolean isBlocking;
 
   CopyFetcher(ReplicaLinks links, LinkEstimate estimate, int sourceSlot) {
     this.links = links;
@@ -28,7 +33,11 @@ final class CopyFetcher {
   }
 
   /** Ends the wait. The source stays, since it sends the following copies too. */
-  void stopWaiting() {
+  void stopWaiting(long nowNanos) {
+    if (isBlocking) { // The frames that waited behind the copy arrive now.
+      links.setBlockedUntil(nowNanos + 2 * estimate.getFirstPacketTimeoutNanos());
+    }
+    isBlocking = false;
     dueNanos = Long.MAX_VALUE;
   }
 
@@ -42,13 +51,17 @@ final class CopyFetcher {
     if (nowNanos < dueNanos) {
       return -1;
     }
-    if (!isReceiving && Slots.contains(links.getReceivingMask(), sourceSlot)) {
+    long transferNanos = estimate.getTransferNanos(ballot.getAgreedLength());
+    boolean isLong = transferNanos > BLOCKING_NANOS;
+    // A long copy of an earlier source, or of another stream, delays this source's first packet.
+    if (!isReceiving && (links.getReceivingMask() & (isLong ? ~0 : 1 << sourceSlot)) != 0) {
       isReceiving = true;
-      dueNanos =
-          nowNanos
-              + ((estimate.getFirstPacketTimeoutNanos()
-                      + estimate.getTransferNanos(ballot.getAgreedLength()))
-                  << backoffShift);
+      long timeoutNanos = estimate.getFirstPacketTimeoutNanos() + transferNanos;
+      dueNanos = nowNanos + (timeoutNanos << backoffShift);
+      isBlocking = isLong;
+      if (isBlocking) {
+        links.setBlockedUntil(nowNanos + timeoutNanos);
+      }
       return -1;
     }
     return replaceSource(ballot, nowNanos);

@@ -1,7 +1,6 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Expiry;
-import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -105,12 +104,17 @@ final class CoreDriver {
   /** Thread-safe. */
   boolean mayHaveExpired(long issuedMicros, long expiryMicros) {
     long latestMicros = cellOffsetMicros + BootClock.getNanos() / 1000;
-    return Expiry.hasPassed(issuedMicros, expiryMicros, latestMicros, epochMicros);
+    boolean hasMissedPause = issuedMicros > latestMicros + CellClock.MAX_STEP_MICROS;
+    return Expiry.hasPassed(
+        issuedMicros, expiryMicros, hasMissedPause ? Long.MAX_VALUE : latestMicros, epochMicros);
   }
 
-  /** Returns whether an epoch that began after {@code event} has expired it. Thread-safe. */
-  boolean hasEpochExpired(Event event) {
-    return Expiry.hasPassed(event.timestampMicros(), event.expiryMicros(), 0, epochMicros);
+  /** Passes the core's bounds on the cell's time to other threads. Loop thread only. */
+  void publishClock(long nowNanos) {
+    if (core.hasClockBounds()) {
+      epochMicros = core.getEpochMicros();
+      cellOffsetMicros = core.getLatestCellMicros(nowNanos) - nowNanos / 1000;
+    }
   }
 
   long getSentBytes() {
@@ -215,8 +219,7 @@ final class CoreDriver {
     isPacing = core.isPacing();
     status = core.getStatus(nowNanos);
     if (status.leased()) {
-      epochMicros = core.getEpochMicros();
-      cellOffsetMicros = core.getLatestCellMicros(nowNanos) - nowNanos / 1000;
+      publishClock(nowNanos);
     }
     if (!wasReady && status.isReady()) {
       wasReady = true;

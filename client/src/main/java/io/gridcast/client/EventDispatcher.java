@@ -106,12 +106,13 @@ final class EventDispatcher implements Subscription, EventListener {
   public void onEvent(Event event) {
     long queuedAtNanos = BootClock.getNanos();
     long queuedAtMicros = driver.getCore().getLatestCellMicros(queuedAtNanos);
+    driver.publishClock(queuedAtNanos);
     addEventCall(
         event,
         () -> {
-          // The event may have waited behind a slow call, and through the start of an epoch.
+          // The event may have waited behind a slow call, through a pause or the start of an epoch.
           if (queuedAtMicros + (BootClock.getNanos() - queuedAtNanos) / 1000 >= event.expiryMicros()
-              || driver.hasEpochExpired(event)) {
+              || driver.mayHaveExpired(event.timestampMicros(), event.expiryMicros())) {
             listener.onExpired(event);
           } else {
             listener.onEvent(event);

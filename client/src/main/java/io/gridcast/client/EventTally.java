@@ -99,6 +99,11 @@ final class EventTally {
     return Slots.getThirdHighest(streamEnds);
   }
 
+  /** Returns the next event, if 3 members agree on it. */
+  @Nullable Event peekEvent() {
+    return matched.get(nextSequence);
+  }
+
   /** Removes and returns the next event, if 3 members agree on it. */
   @Nullable Event takeEvent() {
     Event event = matched.remove(nextSequence);

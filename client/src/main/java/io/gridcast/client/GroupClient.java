@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -32,10 +34,11 @@ public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
   private final Credential credential;
   private final Signer signer;
-  private final OutboxBinding outbox = new OutboxBinding();
+  private final OutboxBinding outbox;
   private final Map<StreamId, EventDispatcher> dispatchers = new EnumMap<>(StreamId.class);
 
-  GroupClient(CoreDriver driver, Credential credential, Signer signer) {
+  GroupClient(CoreDriver driver, Credential credential, Signer signer, OutboxObservers observers) {
+    this.outbox = new OutboxBinding(observers);
     this.driver = driver;
     this.signer = signer;
     this.credential = credential;
@@ -68,6 +71,11 @@ public final class GroupClient implements AutoCloseable {
    */
   public boolean mayHaveExpired(long issuedMicros, long expiryMicros) {
     return driver.mayHaveExpired(issuedMicros, expiryMicros);
+  }
+
+  /** Returns the executor on which this client's futures complete. */
+  public Executor getCallbackExecutor() {
+    return driver::runCallback;
   }
 
   /** Sends an update with {@link SendOptions#DEFAULT}. */
@@ -134,26 +142,13 @@ public final class GroupClient implements AutoCloseable {
   }
 
   /**
-   * Removes this client's outbox events through {@code sequence}, whether or not they were read.
-   * The number counts in the history of the outbox listener, or without one in this client's first.
-   * After a change of history, it must be that of an event that the listener was given since.
+   * Removes this client's outbox events through {@code sequence}, also those before its listener's
+   * start. It takes two round trips. It fails with {@link HistoryChangedException} if it would
+   * remove events and the number may count in another history: if this client's outbox listener has
+   * not reached it, or was also given it before a change of history.
    */
   public CompletableFuture<Result> acknowledge(long sequence) {
-    OutboxBinding.Position position = outbox.findPosition();
-    if (position == null) {
-      return submit(
-          Operations.createAcknowledge(sequence), SendOptions.DEFAULT.withHistoryNumber(1));
-    }
-    StreamCursor cursor = position.cursor();
-    boolean isUnread = sequence >= cursor.nextSequence();
-    if (isUnread && position.followsChange()) {
-      return CompletableFuture.failedFuture(new HistoryChangedException(cursor.historyId()));
-    }
-    long maxMicros = isUnread ? StreamCursor.NO_TIMESTAMP : cursor.maxPreviousMicros();
-    return submit(
-        Operations.createAcknowledge(
-            cursor.withPosition(sequence + 1, maxMicros).withFirstSequence(1)),
-        position.bindOptions(SendOptions.DEFAULT));
+    return outbox.resolveSequence(sequence, this::submitRange);
   }
 
   /**
@@ -171,8 +166,8 @@ public final class GroupClient implements AutoCloseable {
    * listener's {@code onStart}, since the process that saved it may have ended before it could.
    */
   public CompletableFuture<Result> acknowledge(StreamCursor cursor) {
-    return submit(
-        Operations.createAcknowledge(cursor),
+    return submitRange(
+        RangeAcknowledger.Range.createHandled(cursor),
         bindToOutbox(SendOptions.DEFAULT).withHistoryId(cursor.historyId()));
   }
 
@@ -194,7 +189,10 @@ public final class GroupClient implements AutoCloseable {
         .thenApply(result -> ByteBuffer.wrap(result.value()).getLong(Long.BYTES));
   }
 
-  /** Returns this client's one observer of {@code type}, which the first call creates. */
+  /**
+   * Returns the one observer of {@code type}, which the first call creates. All clients of this
+   * runtime, identity and group share it.
+   */
   public <T extends OutboxObserver> T getOutboxObserver(Class<T> type, Supplier<T> factory) {
     return outbox.getObserver(type, factory);
   }
@@ -259,7 +257,20 @@ public final class GroupClient implements AutoCloseable {
     return dispatcher;
   }
 
+  private CompletableFuture<Result> submitRange(
+      RangeAcknowledger.Range range, SendOptions options) {
+    return submit(
+        range.createRead(),
+        options,
+        message -> driver.postTask(core -> core.addAcknowledgement(range, message)));
+  }
+
   private CompletableFuture<Result> submit(Operation operation, SendOptions options) {
+    return submit(operation, options, driver::postMessage);
+  }
+
+  private CompletableFuture<Result> submit(
+      Operation operation, SendOptions options, Predicate<PendingMessage> poster) {
     FutureCompleter completer = new FutureCompleter(operation);
     PendingMessage message =
         new PendingMessage(operation, options, BootClock.getNanos(), completer);
@@ -267,7 +278,7 @@ public final class GroupClient implements AutoCloseable {
     if (refusal != null) {
       return CompletableFuture.failedFuture(refusal);
     }
-    if (!driver.postMessage(message)) {
+    if (!poster.test(message)) {
       driver.getBudget().release(operation);
       return CompletableFuture.failedFuture(new ClientClosedException());
     }

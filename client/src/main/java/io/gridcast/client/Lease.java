@@ -146,6 +146,9 @@ final class Lease {
     }
     forks = certificate.forks();
     adoptCertificate(certificate);
+    if (detectPause(certificate.timestampMicros(), nowNanos)) {
+      return;
+    }
     nonces.removeIf(other -> other.createdAtNanos <= nonce.createdAtNanos);
     expiryNanos = nonce.createdAtNanos + Budgets.LEASE_NANOS;
     clock.addSample(certificate.timestampMicros(), nonce.createdAtNanos, nowNanos);
@@ -173,7 +176,19 @@ final class Lease {
    */
   void observeReply(ReplicaFrame.Reply reply, long sentAtNanos, long nowNanos) {
     observeEntry(reply.logIndex(), reply.timestampMicros());
-    clock.addSample(reply.timestampMicros(), sentAtNanos, nowNanos);
+    if (!detectPause(reply.timestampMicros(), nowNanos)) {
+      clock.addSample(reply.timestampMicros(), sentAtNanos, nowNanos);
+    }
+  }
+
+  /** Ends the lease if {@link CellClock#detectPause} does, since it too was timed by that clock. */
+  boolean detectPause(long timestampMicros, long nowNanos) {
+    boolean wasPaused = clock.detectPause(timestampMicros, nowNanos);
+    if (wasPaused) {
+      nonces.clear(); // Their grants may have waited through the pause.
+      expiryNanos = Math.min(expiryNanos, nowNanos);
+    }
+    return wasPaused;
   }
 
   /** Learns that the entry at {@code logIndex} was committed by {@code timestampMicros}. */

@@ -72,8 +72,11 @@ final class LeaseRenewer {
    * @param needsClockSample whether messages wait for a fresh lease, which narrows the clock's
    *     bounds
    */
-  long poll(boolean needsClockSample, long nowNanos) {
+  long poll(boolean needsClockSample, boolean hasUnsentMessages, long nowNanos) {
     if (lease.getExpiryNanos() != observedExpiryNanos) {
+      if (lease.getExpiryNanos() < observedExpiryNanos) { // A pause or an epoch has ended it.
+        retryAtNanos = nowNanos;
+      }
       observedExpiryNanos = lease.getExpiryNanos();
       attemptCount = 0;
       Arrays.fill(repeatAtNanos, Long.MIN_VALUE);
@@ -85,6 +88,9 @@ final class LeaseRenewer {
     }
     if (links.getOpenMask() == 0) {
       return Long.MAX_VALUE;
+    }
+    if (attemptCount > 0 && links.isBlocked(nowNanos) && !hasUnsentMessages) {
+      return Long.MAX_VALUE; // Further grants would only queue behind the first.
     }
     if (needsClockSample && attemptCount == 0 && !lacksQuorum()) {
       requestFromNext(Thresholds.MATCHING_COPIES, true, nowNanos);

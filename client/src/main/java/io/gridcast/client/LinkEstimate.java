@@ -59,6 +59,9 @@ final class LinkEstimate {
   private long nanosPerByte = MAX_NANOS_PER_BYTE;
   private long meanNanos;
 
+  /** The shortest handshake, which moves about two full packets. */
+  private long handshakeNanos = Long.MAX_VALUE;
+
   /** The latency of the answered request that was sent last, at {@code lastSentAtNanos}. */
   private long lastLatencyNanos;
 
@@ -113,6 +116,10 @@ final class LinkEstimate {
     }
   }
 
+  void recordHandshake(long durationNanos) {
+    handshakeNanos = Math.min(handshakeNanos, durationNanos);
+  }
+
   boolean hasSample() {
     return sampleCount > 0;
   }
@@ -152,7 +159,9 @@ final class LinkEstimate {
   /** Returns how long a member gets to begin the whole copy of a reply or event. */
   long getFirstPacketTimeoutNanos() {
     long queueingNanos = Math.max(0, Math.min(meanNanos, lastLatencyNanos) - getMinLatencyNanos());
-    long packetNanos = hasSample() ? getTransferNanos(2 * FULL_PACKET_BYTES) : 0;
+    long packetNanos =
+        Math.min(
+            getTransferNanos(2 * FULL_PACKET_BYTES), hasSample() ? Long.MAX_VALUE : handshakeNanos);
     return hedgeDelayNanos + MARGIN_NANOS + queueingNanos + packetNanos;
   }
 

@@ -63,6 +63,27 @@ final class MessageQueue {
                 message -> message.expiryNanos - errorNanos < message.getEarliestExpiryNanos());
   }
 
+  boolean hasSendableMessage() {
+    return !messages.isEmpty() && !messages.getFirst().isPlaceholder;
+  }
+
+  /** Removes {@code message}, if it is queued, and puts any {@code successor} in its position. */
+  void replaceMessage(PendingMessage message, @Nullable PendingMessage successor) {
+    List<PendingMessage> head = new ArrayList<>();
+    while (!message.isCompleted && !messages.isEmpty()) {
+      PendingMessage next = messages.removeFirst();
+      countMessage(next, -1);
+      if (next.equals(message)) {
+        break;
+      }
+      head.add(next);
+    }
+    if (successor != null) {
+      head.add(successor);
+    }
+    addAllFirst(head);
+  }
+
   boolean isNextUrgent() {
     return messages.getFirst().options.urgent();
   }
@@ -90,7 +111,7 @@ final class MessageQueue {
     int takenQueryCount = 0;
     long latestExpiryNanos = Long.MAX_VALUE;
     long earliestExpiryNanos = Long.MIN_VALUE;
-    while (!messages.isEmpty() && taken.size() < Limits.MAX_OPERATIONS_PER_REQUEST) {
+    while (hasSendableMessage() && taken.size() < Limits.MAX_OPERATIONS_PER_REQUEST) {
       PendingMessage message = messages.getFirst();
       if (nowNanos >= message.expiryNanos) {
         completions.failMessage(message, new ExpiredException(null));

@@ -8,7 +8,6 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
-import java.util.List;
 import java.util.Optional;
 
 /** Builds the operations that the replicas themselves interpret. */
@@ -24,16 +23,8 @@ public final class Operations {
     return new Operation(Operation.Kind.ACKNOWLEDGE, acknowledgement.encode());
   }
 
-  /** Removes the events that {@code cursor} counts as handled, of which there must be one. */
-  static Operation createAcknowledge(StreamCursor cursor) {
-    return createAcknowledge(
-        new Acknowledgement(
-            cursor.firstSequence(),
-            cursor.nextSequence() - 1,
-            cursor.maxPreviousMicros() == StreamCursor.NO_TIMESTAMP
-                ? Acknowledgement.ANY_TIMESTAMP
-                : cursor.maxPreviousMicros(),
-            List.of()));
+  static Operation createChecksumRead(Acknowledgement range) {
+    return new Operation(Operation.Kind.READ_CHECKSUMS, range.encode());
   }
 
   /** Asks for the first retained and the next sequence number of {@code stream}. */

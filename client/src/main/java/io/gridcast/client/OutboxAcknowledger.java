@@ -30,7 +30,11 @@ final class OutboxAcknowledger {
   /** Acknowledges what the process that saved {@code cursor} may have handled last. */
   void acknowledgeEarlier(StreamCursor cursor) {
     if (cursor.firstSequence() < cursor.nextSequence()) {
-      submitOperation(Operations.createAcknowledge(cursor), true, BootClock.getNanos());
+      RangeAcknowledger.Range range = RangeAcknowledger.Range.createHandled(cursor);
+      Operation read = range.createRead();
+      core.getBudget().reserve(read);
+      core.addAcknowledgement(
+          range, createMessage(read, BootClock.getNanos(), () -> acknowledgeEarlier(cursor)));
     }
   }
 
@@ -54,6 +58,17 @@ final class OutboxAcknowledger {
   }
 
   private void submitOperation(Operation operation, boolean isDeferrable, long submittedAtNanos) {
+    PendingMessage message =
+        createMessage(
+            operation,
+            submittedAtNanos,
+            () -> submitOperation(operation, false, BootClock.getNanos()));
+    message.isDeferrable = isDeferrable;
+    isDeferred = isDeferrable;
+    core.addInternalMessage(message);
+  }
+
+  private PendingMessage createMessage(Operation operation, long submittedAtNanos, Runnable retry) {
     ResultListener listener =
         new ResultListener() {
           @Override
@@ -66,18 +81,15 @@ final class OutboxAcknowledger {
           public void onFailure(GridcastException failure) {
             inFlightCount--;
             if (failure instanceof ExpiredException || failure instanceof OutcomeUnknownException) {
-              submitOperation(
-                  operation, false, BootClock.getNanos()); // An acknowledgement is idempotent.
+              retry.run(); // An acknowledgement is idempotent.
             } else {
               sendIfDue();
             }
           }
         };
     PendingMessage message = new PendingMessage(operation, options, submittedAtNanos, listener);
-    message.isDeferrable = isDeferrable;
     message.isUnordered = true; // Behind a backlog of updates it would let the outbox fill.
     inFlightCount++;
-    isDeferred = isDeferrable;
-    core.addInternalMessage(message);
+    return message;
   }
 }

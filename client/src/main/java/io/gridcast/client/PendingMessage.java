@@ -20,6 +20,9 @@ final class PendingMessage {
   /** Whether it is one of the library's own, which need no order. Set before it is queued. */
   boolean isUnordered;
 
+  /** Whether it is never sent, and holds back later messages until it is replaced. */
+  boolean isPlaceholder;
+
   PendingMessage(
       Operation operation, SendOptions options, long submittedAtNanos, ResultListener listener) {
     this.operation = operation;
@@ -28,6 +31,29 @@ final class PendingMessage {
     this.submittedAtNanos = submittedAtNanos;
     this.expiryNanos = submittedAtNanos + options.expiry().toNanos();
     this.timeoutNanos = submittedAtNanos + options.timeout().toNanos();
+  }
+
+  /** Returns a placeholder that does not expire, and whose outcome nobody awaits. */
+  static PendingMessage createBarrier(long nowNanos) {
+    PendingMessage barrier =
+        new PendingMessage(
+            new Operation(Operation.Kind.MULTICAST, new byte[0]),
+            new SendOptions(SendOptions.MAX_DURATION, SendOptions.MAX_DURATION, false),
+            nowNanos,
+            new ResultListener() {
+              @Override
+              public void onResult(Result result) {}
+
+              @Override
+              public void onFailure(GridcastException failure) {}
+            });
+    barrier.isPlaceholder = true;
+    return barrier;
+  }
+
+  /** Returns another message with the same options and deadlines. */
+  PendingMessage withOperation(Operation value, ResultListener resultListener) {
+    return new PendingMessage(value, options, submittedAtNanos, resultListener);
   }
 
   /** Returns the earliest expiry that the message accepts in order to share a request. */

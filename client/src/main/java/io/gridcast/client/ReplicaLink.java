@@ -2,12 +2,16 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +58,9 @@ final class ReplicaLink {
 
   private int heldBytes;
 
+  /** The forks of the last lease on this link, which later certificates omit. */
+  private List<Fork> forks = List.of();
+
   ReplicaLink(int endpoint, RandomGenerator random, RedialLimiter limiter) {
     this.limiter = limiter;
     this.endpoint = endpoint;
@@ -67,6 +74,10 @@ final class ReplicaLink {
   /** Returns the key at the other end, or null unless the link is open. */
   @Nullable VerificationKey getRemoteKey() {
     return remoteKey;
+  }
+
+  long getHandshakeNanos() {
+    return openedAtNanos - dialedAtNanos;
   }
 
   long getOpenedAtNanos() {
@@ -96,6 +107,18 @@ final class ReplicaLink {
       digestThreshold = minBytes;
       link.send(new ClientFrame.DigestThreshold(minBytes).encode());
     }
+  }
+
+  /** Returns {@code certificate} with the forks that the replica has omitted. */
+  ViewCertificate restoreForks(ViewCertificate certificate) {
+    return certificate.forks().isEmpty() ? certificate.withForks(forks) : certificate;
+  }
+
+  /** Like {@link #restoreForks(ViewCertificate)}, and keeps the forks for later certificates. */
+  ReplicaFrame.LeaseGrant restoreForks(ReplicaFrame.LeaseGrant grant) {
+    ViewCertificate certificate = restoreForks(grant.certificate());
+    forks = certificate.forks();
+    return new ReplicaFrame.LeaseGrant(certificate, grant.nonce(), grant.proof());
   }
 
   /** Returns whether there is room to keep {@code frame}. Otherwise it is requested again. */
@@ -192,6 +215,7 @@ final class ReplicaLink {
     }
     link = null;
     remoteKey = null;
+    forks = List.of();
     heldFrames.clear();
     heldBytes = 0;
     isTimeoutExtended = false;

@@ -79,6 +79,9 @@ final class ReplicaLinks implements LinkListener {
   /** When the largest recent transmission has left the link that all slots share. */
   private long deliveredAtNanos = Long.MIN_VALUE;
 
+  /** Until when every other frame may be queued behind a copy that takes most of a lease. */
+  private long blockedUntilNanos = Long.MIN_VALUE;
+
   ReplicaLinks(
       Credential credential,
       Network network,
@@ -151,6 +154,16 @@ final class ReplicaLinks implements LinkListener {
     return mask;
   }
 
+  /** Replaces the time until which the downlink counts as blocked. */
+  void setBlockedUntil(long untilNanos) {
+    blockedUntilNanos = untilNanos;
+  }
+
+  /** Returns whether a late answer says nothing about its member, so that asking more is waste. */
+  boolean isBlocked(long nowNanos) {
+    return nowNanos < blockedUntilNanos;
+  }
+
   /** Sends {@code frame} to each open link in {@code slotMask}. */
   void send(int slotMask, byte[] frame, boolean expectsAnswer, long nowNanos) {
     deliveredAtNanos =
@@ -169,6 +182,7 @@ final class ReplicaLinks implements LinkListener {
 
   /** Ends an expired lease, and drops and dials the links that are due. */
   void poll(long nowNanos) {
+    blockedUntilNanos = isBlocked(nowNanos) ? blockedUntilNanos : Long.MIN_VALUE;
     updateActiveMask(nowNanos);
     for (int slot = 0; slot < links.length; slot++) {
       if (nowNanos >= links[slot].getAnswerDueNanos()) {
@@ -184,6 +198,9 @@ final class ReplicaLinks implements LinkListener {
 
   long getDeadlineNanos() {
     long deadlineNanos = activeMask != 0 ? lease.getExpiryNanos() : Long.MAX_VALUE;
+    if (blockedUntilNanos != Long.MIN_VALUE) {
+      deadlineNanos = Math.min(deadlineNanos, blockedUntilNanos);
+    }
     for (int slot = 0; slot < links.length; slot++) {
       deadlineNanos =
           Math.min(deadlineNanos, Math.min(getDropAtNanos(slot), links[slot].getDialAtNanos()));
@@ -214,6 +231,7 @@ final class ReplicaLinks implements LinkListener {
     int slot = findSlot(link);
 
     links[slot].onOpen(link.getRemoteKey(), nowNanos);
+    estimate.recordHandshake(links[slot].getHandshakeNanos());
     updateLinkMasks();
     updateActiveMask(nowNanos);
     listener.onLinkOpen(slot, Slots.contains(knownKeyMask, slot), nowNanos);
@@ -247,9 +265,9 @@ final class ReplicaLinks implements LinkListener {
     try {
       frame = Decoder.decode(frameBytes, ReplicaFrame::readFrom);
       if (frame instanceof ReplicaFrame.LeaseGrant grant) {
-        lease.acceptGrant(grant, nowNanos);
+        lease.acceptGrant(links[slot].restoreForks(grant), nowNanos);
       } else if (frame instanceof ReplicaFrame.ViewUpdate update) {
-        lease.acceptView(update.certificate());
+        lease.acceptView(links[slot].restoreForks(update.certificate()));
       }
     } catch (MalformedDataException e) {
       dropLink(slot, PENALTY_NANOS, nowNanos);
@@ -287,7 +305,8 @@ final class ReplicaLinks implements LinkListener {
   }
 
   private boolean isSearching(long nowNanos) {
-    return !lease.isValid(nowNanos) || Integer.bitCount(memberMask) < Thresholds.QUORUM;
+    return (!lease.isValid(nowNanos) && !isBlocked(nowNanos))
+        || Integer.bitCount(memberMask) < Thresholds.QUORUM;
   }
 
   private void selectEndpoints(long nowNanos) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Turns messages into requests, sends them until they are answered, and counts the replies. */
 final class RequestPipeline {
@@ -80,6 +81,11 @@ final class RequestPipeline {
       queue.addLast(message);
     }
     scanAtNanos = Math.min(scanAtNanos, Math.min(message.expiryNanos, message.timeoutNanos));
+  }
+
+  /** See {@link MessageQueue#replaceMessage}. */
+  void replaceMessage(PendingMessage message, @Nullable PendingMessage successor) {
+    queue.replaceMessage(message, successor);
   }
 
   boolean awaitsReply(long requestId) {
@@ -157,6 +163,10 @@ final class RequestPipeline {
     return deadlineNanos;
   }
 
+  boolean hasUnsentMessages() {
+    return !queue.isEmpty();
+  }
+
   /** Returns whether the last poll left messages waiting for the pace, whose end is a deadline. */
   boolean isPacing() {
     return isPacing;
@@ -179,6 +189,9 @@ final class RequestPipeline {
       return;
     }
     request.acceptedReply = reply;
+    if (request.fetcher != null) {
+      request.fetcher.stopWaiting(nowNanos);
+    }
     if (isRefusal(reply)) {
       scanAtNanos = nowNanos; // Messages may return to the queue, where expiry is a deadline again.
     } else {
@@ -211,7 +224,7 @@ final class RequestPipeline {
     isPacing = false;
     // With fewer than 3 members no reply could be accepted, and an unsent message has a known
     // outcome.
-    while (!queue.isEmpty()
+    while (queue.hasSendableMessage()
         && Integer.bitCount(links.getActiveMask()) >= Thresholds.MATCHING_COPIES
         && session.getRequests().size() < Limits.SESSION_WINDOW
         && (queue.isNextUrgent() || session.hasRoom(estimate.getWindowBytes()))) {

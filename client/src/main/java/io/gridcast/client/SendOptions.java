@@ -29,7 +29,7 @@ public record SendOptions(
     @Nullable HistoryId historyId,
     int historyNumber,
     long basisMicros) {
-  private static final Duration MAX_DURATION = Duration.ofDays(365);
+  static final Duration MAX_DURATION = Duration.ofDays(365);
 
   /** An expiry of 10 s and a timeout of 15 s. */
   public static final SendOptions DEFAULT =

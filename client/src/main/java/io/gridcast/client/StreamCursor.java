@@ -142,7 +142,10 @@ public record StreamCursor(
     if (lastEntry.isWithdrawn(forks)) {
       return "the cursor follows logIndex="
           + lastEntry.logIndex()
-          + ", which a restore from backups or a replay has withdrawn";
+          + ", which a restore from backups or a replay has withdrawn"
+          + (forks.size() == Fork.MAX_COUNT
+              ? ", or which precedes the group's last " + Fork.MAX_COUNT + " cold starts"
+              : "");
     }
     return nextSequence <= end.nextSequence
         ? null

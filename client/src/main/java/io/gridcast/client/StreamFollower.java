@@ -1,13 +1,17 @@
 package io.gridcast.client;
 
+import io.gridcast.api.Transaction;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.View;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription, from a known position: delivers events in order and moves the window. */
@@ -35,6 +39,9 @@ final class StreamFollower {
 
   /** Whether the tally is at the event before the listener's position, to check its timestamp. */
   private boolean isVerifying;
+
+  /** Awaits the log entry of the event that is being verified. */
+  private @Nullable Consumer<BranchPosition> entryListener;
 
   private boolean isRolledBack;
   private boolean isPaused;
@@ -82,6 +89,24 @@ final class StreamFollower {
       isVerifying = true;
       statedSequence = tally.getNextSequence() - 1;
       tally = new EventTally(statedSequence);
+    }
+  }
+
+  /**
+   * Verifies a cursor that has no log entry, as those of releases 0.1.0 and 0.2.0. Unless it is
+   * rolled back, {@code listener} gets the entry of its last event before any event is delivered,
+   * or {@link BranchPosition#START} if the stream has dropped that event.
+   */
+  void locatePosition(Consumer<BranchPosition> listener) {
+    List<Fork> forks = lease.getForks();
+    if (maxPreviousMicros == StreamCursor.NO_TIMESTAMP && !forks.isEmpty()) {
+      maxPreviousMicros = forks.get(0).startMicros(); // The upgrade ends with the first fork.
+    }
+    verifyPosition();
+    if (isVerifying) {
+      entryListener = listener;
+    } else {
+      listener.accept(BranchPosition.START);
     }
   }
 
@@ -145,7 +170,9 @@ final class StreamFollower {
       return Long.MAX_VALUE;
     }
     if (nowNanos >= Math.min(stalledRestartNanos, idleRestartNanos)) {
-      statePosition(links.getActiveMask() & ~links.getReceivingMask(), nowNanos);
+      if (!links.isBlocked(nowNanos)) {
+        statePosition(links.getActiveMask() & ~links.getReceivingMask(), nowNanos);
+      }
       idleRestartNanos = nowNanos + MAX_RESTART_NANOS;
       if (stalledRestartNanos != Long.MAX_VALUE) {
         restartDelayNanos = Math.min(2 * restartDelayNanos, MAX_RESTART_NANOS);
@@ -161,7 +188,7 @@ final class StreamFollower {
     if (sourceSlot >= 0) {
       restart(1 << sourceSlot, nowNanos);
     } else if (ballot == null) {
-      fetcher.stopWaiting();
+      fetcher.stopWaiting(nowNanos);
     }
     return Math.min(
         Math.min(fetcher.getDeadlineNanos(), gapStatementNanos),
@@ -190,6 +217,9 @@ final class StreamFollower {
 
   private void deliverEvents(long nowNanos) {
     while (!isPaused && !isRolledBack) {
+      if (needsClockSample(tally.peekEvent(), nowNanos)) {
+        return; // The next lease brings one.
+      }
       long sequence = tally.getNextSequence();
       Event event = tally.takeEvent();
       if (event == null && !tally.skipGap()) {
@@ -197,7 +227,7 @@ final class StreamFollower {
       }
       restartDelayNanos = MIN_RESTART_NANOS;
       stalledRestartNanos = Long.MAX_VALUE;
-      fetcher.stopWaiting();
+      fetcher.stopWaiting(nowNanos);
       if (event != null) {
         window.consumeEvent(event);
         lagDetector.recordEvent(event);
@@ -208,14 +238,14 @@ final class StreamFollower {
           idleRestartNanos = nowNanos; // The copies after it may have been outside the window.
         }
         long firstMissing = isVerifying ? sequence + 1 : sequence;
-        isVerifying = false;
+        finishVerification(BranchPosition.START);
         if (firstMissing < tally.getNextSequence()) {
           maxPreviousMicros = StreamCursor.NO_TIMESTAMP;
           listener.onGap(firstMissing, tally.getNextSequence());
         }
       } else if (isVerifying) {
-        isVerifying = false;
         isRolledBack = event.timestampMicros() > maxPreviousMicros;
+        finishVerification(new BranchPosition(0, event.logIndex(), event.timestampMicros()));
       } else {
         maxPreviousMicros = event.timestampMicros();
         if (idleRestartNanos > nowNanos) {
@@ -232,6 +262,26 @@ final class StreamFollower {
     } else if (stalledRestartNanos == Long.MAX_VALUE) {
       long skewNanos = estimate.hasSample() ? estimate.getTransferNanos(MAX_SKEW_BYTES) : 0;
       stalledRestartNanos = nowNanos + restartDelayNanos + skewNanos;
+    }
+  }
+
+  private boolean needsClockSample(@Nullable Event event, long nowNanos) {
+    if (event == null) {
+      return false;
+    }
+    lease.detectPause(event.timestampMicros(), nowNanos);
+    return event.expiryMicros() != Transaction.NO_EXPIRY && !lease.getClock().hasBounds();
+  }
+
+  private void finishVerification(BranchPosition entry) {
+    isVerifying = false;
+    Consumer<BranchPosition> waiting = entryListener;
+    entryListener = null;
+    if (waiting != null) {
+      isRolledBack |= entry.isWithdrawn(lease.getForks());
+      if (!isRolledBack) {
+        waiting.accept(entry);
+      }
     }
   }
 

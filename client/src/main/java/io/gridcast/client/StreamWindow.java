@@ -41,8 +41,9 @@ final class StreamWindow {
     long measuredBytes =
         2 * consumedBytes * STATEMENT_INTERVAL_NANOS / Math.max(1, nowNanos - statedAtNanos);
     resizeWindow(Math.min(measuredBytes, 2L * windowBytes));
+    // Without progress an event may be in transfer, and its time counts from an earlier statement.
+    statedAtNanos = consumedBytes > 0 ? nowNanos : statedAtNanos;
     consumedBytes = 0;
-    statedAtNanos = nowNanos;
   }
 
   private void resizeWindow(long measuredBytes) {

@@ -22,6 +22,11 @@ final class Subscriptions {
     @Nullable StreamFollower follower;
     boolean needsLocate = true;
 
+    /**
+     * Holds back the caller's later messages until {@code NOW} is located, which may be repeated.
+     */
+    @Nullable PendingMessage barrier;
+
     /** Whether the listener was started, in this history or an earlier one. */
     boolean hasStarted;
 
@@ -43,6 +48,7 @@ final class Subscriptions {
      * Starts to follow a stream that has reached {@code endSequence}, unless the start is invalid.
      */
     void startFollower(long firstSequence, long endSequence, long endIndex, long endMicros) {
+      releaseBarrier();
       long branchMicros = BranchPosition.getBranchMicros(lease.getForks());
       StreamCursor end =
           StreamCursor.create(access, lease.getHistoryId(), stream, endSequence)
@@ -54,17 +60,32 @@ final class Subscriptions {
         failEntry(this, new InvalidCursorException(mismatch));
         return;
       }
-      cursor = cursor.withLastEntry(cursor.lastEntry().withBranch(branchMicros));
       follower = new StreamFollower(cursor, listener, links, estimate, lease, polledAtNanos);
       isResuming = start.isCursor();
+      if (cursor.lastEntry().equals(BranchPosition.START) && isResuming) {
+        follower.locatePosition(entry -> startListener(cursor.withLastEntry(entry), branchMicros));
+        return;
+      }
       if (isResuming) {
         follower.verifyPosition();
       }
+      startListener(cursor, branchMicros);
+    }
+
+    private void startListener(StreamCursor verified, long branchMicros) {
+      StreamCursor cursor = verified.withLastEntry(verified.lastEntry().withBranch(branchMicros));
       if (hasStarted) {
         listener.onHistoryChange(cursor);
       } else {
         hasStarted = true;
         listener.onStart(cursor);
+      }
+    }
+
+    void releaseBarrier() {
+      if (barrier != null) {
+        remover.accept(barrier);
+        barrier = null;
       }
     }
 
@@ -104,6 +125,7 @@ final class Subscriptions {
   private final Lease lease;
   private final Completions completions;
   private final Consumer<PendingMessage> submitter;
+  private final Consumer<PendingMessage> remover;
   private final @Nullable Entry[] entries = new Entry[STREAMS.length];
   private int endedMask;
   private long polledAtNanos;
@@ -115,6 +137,7 @@ final class Subscriptions {
       Lease lease,
       Completions completions,
       Consumer<PendingMessage> submitter,
+      Consumer<PendingMessage> remover,
       long nowNanos) {
     this.polledAtNanos = nowNanos;
     this.access = access;
@@ -123,6 +146,7 @@ final class Subscriptions {
     this.lease = lease;
     this.completions = completions;
     this.submitter = submitter;
+    this.remover = remover;
   }
 
   void subscribe(
@@ -137,6 +161,10 @@ final class Subscriptions {
     entries[stream.ordinal()] = entry;
     if (!start.isFirstSequence()) {
       submitLocate(entry, false); // At once, so that it precedes the caller's later messages.
+    }
+    if (start == StreamStart.NOW) {
+      entry.barrier = PendingMessage.createBarrier(polledAtNanos);
+      submitter.accept(entry.barrier);
     }
   }
 
@@ -169,11 +197,16 @@ final class Subscriptions {
             entry.listener,
             entry.failureListener);
     successor.hasStarted = entry.hasStarted;
+    successor.barrier = entry.barrier;
     entries[entry.stream.ordinal()] = successor;
   }
 
   void unsubscribe(StreamId stream) {
     setPaused(stream, true); // Stops a delivery loop that is on the stack.
+    Entry entry = entries[stream.ordinal()];
+    if (entry != null) {
+      entry.releaseBarrier();
+    }
     entries[stream.ordinal()] = null;
     endedMask |= 1 << stream.ordinal();
   }

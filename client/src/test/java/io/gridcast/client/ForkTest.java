@@ -11,6 +11,8 @@ import io.gridcast.wormhole.api.Fork;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client of a group whose log forks, at a cold start or a replay, under the same history id. */
 class ForkTest {
@@ -37,7 +39,7 @@ class ForkTest {
     subscribe(StreamStart.OLDEST);
     commitEvents(1);
     StreamCursor firstCursor = cursor;
-    int failureCount = 2 * Fork.MAX_COUNT;
+    int failureCount = 16;
     for (int count = 0; count < failureCount; count++) {
       forkLog(group.logIndex);
       commitEvents(1);
@@ -143,7 +145,6 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedFailure("old-cursor-misses-fork")
   void replayInvalidatesCursorOfEarlierRelease() {
     commitEvents(3);
     StreamCursor saved = createVersion1Cursor(3);
@@ -154,15 +155,46 @@ class ForkTest {
   }
 
   @Test
-  @ExpectedFailure("old-cursor-misses-fork")
-  void replayInvalidatesCursorThatWasIdleThroughEightLaterForks() {
+  void restoreInvalidatesCursorWithoutTimestamp() {
+    commitEvents(3);
+    StreamCursor saved = StreamCursor.create(fixture.access, group.historyId, StreamId.ROLE, 3);
+    forkLog(0);
+    commitEvents(3);
+
+    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void resumesFromCursorOfEarlierReleaseWhoseEventIsDropped() {
+    commitEvents(3);
+    forkLog(group.logIndex);
+    group.firstSequence = 3;
+
+    assertThat(resumeAt(createVersion1Cursor(3))).isEqualTo(EventRecorder.listCalls(3, 3));
+  }
+
+  @Test
+  void runningSubscriberOutlastsTheListOfForks() {
+    subscribe(StreamStart.OLDEST);
+    for (int count = 0; count <= Fork.MAX_COUNT; count++) {
+      forkLog(group.logIndex);
+    }
+    commitEvents(1);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 1));
+    assertThat(resumeAt(cursor)).containsExactly("start 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, Fork.MAX_COUNT})
+  void replayInvalidatesCursorThatWasIdleThroughLaterForks(int forkCount) {
     subscribe(StreamStart.OLDEST);
     commitEvents(3);
     StreamCursor saved = cursor;
     fixture.core.unsubscribe(StreamId.ROLE);
 
     replayEvents();
-    for (int count = 0; count < Fork.MAX_COUNT; count++) {
+    for (int count = 0; count < forkCount; count++) {
       forkLog(group.logIndex);
     }
 
@@ -183,7 +215,22 @@ class ForkTest {
     assertThat(queued.failure).isInstanceOf(ExpiredException.class);
   }
 
-  /** A hypervisor hides the pause from the client's monotonic clock. */
+  /** A hypervisor hides a pause of 20 s from the client's monotonic clock. */
+  @Test
+  void frozenClientWithholdsEventThatWasIssuedAndExpiredDuringThePause() {
+    subscribe(StreamStart.OLDEST);
+    group.cellOffsetMicros += 1_000_000;
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 10_000_000, new byte[1]);
+    group.cellOffsetMicros += 14_000_000;
+    group.emitEvent(Event.Kind.APPLICATION, group.getCellMicros() + 10_000_000, new byte[1]);
+    group.cellOffsetMicros += 5_000_000;
+
+    fixture.runFor(100 * MILLI);
+
+    assertThat(recorder.calls).containsExactly("start 1", "expired 1", "event 2");
+  }
+
+  /** The pause begins after the client's last input, so no input differs from a run without it. */
   @Test
   @ExpectedFailure("frozen-client-delivers-expired")
   void frozenClientWithholdsEventThatExpiredMeanwhile() {

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
@@ -272,10 +271,69 @@ class GroupClientTest extends LoopbackFixture {
         .hasCauseInstanceOf(HistoryChangedException.class);
   }
 
+  /** An earlier process may have read the number before a format. */
+  @Test
+  void newClientAcknowledgesNoEventByUnreadNumber() {
+    runInGroup(() -> group.emitEvents(1));
+    GroupClient client = runtime.connect(bundle, 0);
+
+    assertThatThrownBy(() -> client.acknowledge(1).join())
+        .hasCauseInstanceOf(HistoryChangedException.class);
+    assertThat(client.acknowledge(0)).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations))).isEmpty();
+  }
+
+  @Test
+  void laggingThreadAcknowledgesNoEventOfNewHistory() throws InterruptedException {
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore events = new Semaphore(0);
+    runInGroup(() -> group.emitEvents(1));
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new EventRecorder() {
+          @Override
+          public void onEvent(Event event) {
+            events.release();
+          }
+        });
+    events.acquire();
+    changeHistory(client);
+    events.acquire();
+
+    assertThatThrownBy(() -> client.acknowledge(1).join())
+        .hasCauseInstanceOf(HistoryChangedException.class);
+    client.acknowledge(1).join();
+  }
+
+  @Test
+  void acknowledgementByNumberKeepsTheOrderOfCalls() throws InterruptedException {
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore calls = new Semaphore(0);
+    runInGroup(() -> group.emitEvents(2));
+    client.subscribe(StreamId.OUTBOX, StreamStart.OLDEST, event -> calls.release());
+    calls.acquire(2);
+
+    CompletableFuture.allOf(
+            client.update(new byte[4]),
+            client.acknowledge(1),
+            client.multicast(new byte[4]),
+            client.acknowledge(2),
+            client.query(new byte[4]))
+        .join();
+
+    assertThat(callGroup(() -> group.appliedOperations.stream().map(Operation::kind).toList()))
+        .containsExactly(
+            Operation.Kind.UPDATE,
+            Operation.Kind.ACKNOWLEDGE,
+            Operation.Kind.MULTICAST,
+            Operation.Kind.ACKNOWLEDGE,
+            Operation.Kind.QUERY);
+  }
+
   /** A replay executes the logged acknowledgement again, on the new version's events. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @ExpectedFailure("replayed-acknowledgement-removes-other-event")
   void loggedAcknowledgementCoversNoEventThatReplayHasChanged(boolean usesCursor) {
     GroupClient client = runtime.connect(bundle, 0);
     CompletableFuture<StreamCursor> start = new CompletableFuture<>();

@@ -82,6 +82,44 @@ class RetryLoadTest {
   }
 
   @Test
+  void locatesStartBeforeLaterMessageAlthoughTheFirstReadExpires() {
+    fixture.runFor(SECOND);
+    group.isCommitting = false;
+    EventRecorder recorder = new EventRecorder();
+    fixture.core.subscribe(StreamId.GROUP, StreamStart.NOW, recorder, recorder::recordFailure);
+    CoreFixture.Call call =
+        fixture.submit(new SendOptions(Duration.ofMinutes(1), Duration.ofMinutes(1), false));
+    fixture.runFor(11 * SECOND);
+    group.isCommitting = true;
+    while (group.appliedOperations.isEmpty() && call.failure == null) {
+      fixture.runFor(MILLI / 10);
+    }
+    group.emitEvents(1);
+    fixture.runFor(3 * SECOND);
+
+    assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 1));
+  }
+
+  /** A cut of the downlink holds back the grants of several nonces, and delivers them together. */
+  @Test
+  void messageOutlivesCutThatDelaysSeveralLeases() {
+    long cutEndNanos = fixture.scheduler.nowNanos + 7900 * MILLI;
+    for (ScriptedReplica replica : group.replicas) {
+      replica.outputFilter =
+          frame -> {
+            replica.sendDelayNanos = Math.max(0, cutEndNanos - fixture.scheduler.nowNanos);
+            return frame;
+          };
+    }
+    fixture.runFor(3 * SECOND);
+    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(6)));
+    fixture.runFor(6 * SECOND);
+
+    assertThat(call.failure).isNull();
+    assertThat(call.result).isNotNull();
+  }
+
+  @Test
   void firstMessageOutlivesDelayOfFirstLease() {
     Arrays.stream(group.replicas).forEach(replica -> replica.sendDelayNanos = 3 * SECOND);
     fixture.runFor(2900 * MILLI);

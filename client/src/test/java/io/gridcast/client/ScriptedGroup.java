@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupDescriptor;
@@ -11,6 +12,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Fork;
@@ -233,6 +235,13 @@ final class ScriptedGroup {
     if (operation.kind() == Operation.Kind.LOCATE_STREAM) {
       return new Outcome(
           true, new Encoder(16).putLong(firstSequence).putLong(events.size() + 1).toBytes());
+    }
+    if (operation.kind() == Operation.Kind.READ_CHECKSUMS) {
+      Encoder checksums = new Encoder(0);
+      events.stream()
+          .filter(Decoder.decode(operation.payload(), Acknowledgement::readFrom)::coversEvent)
+          .forEach(event -> checksums.putInt(Acknowledgement.computeChecksum(event)));
+      return new Outcome(true, checksums.toBytes());
     }
     appliedOperations.add(operation);
     return new Outcome(true, operation.payload());

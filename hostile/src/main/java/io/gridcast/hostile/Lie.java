@@ -129,6 +129,7 @@ final class Lie implements Behaviour {
       case UPDATE -> createReceipt(operation.payload(), falseNumber, timestampMicros);
       case QUERY -> GridResults.encodeList(List.of());
       case LOCATE_STREAM -> new Encoder(16).putLong(1).putLong(falseNumber).toBytes();
+      case READ_CHECKSUMS -> new Encoder(4).putInt((int) falseNumber).toBytes();
       case MULTICAST, ACKNOWLEDGE, REVOKE, PROVISION, UPDATE_ROSTER, READ_ROSTER -> new byte[0];
     };
   }

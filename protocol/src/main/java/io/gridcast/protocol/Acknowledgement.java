@@ -71,7 +71,7 @@ public record Acknowledgement(
   }
 
   /** A client can only remove its own events, so collisions need not be hard to find. */
-  private static int computeChecksum(Event event) {
+  public static int computeChecksum(Event event) {
     CRC32C checksum = new CRC32C();
     checksum.update(event.encode());
     return (int) checksum.getValue();

@@ -33,7 +33,12 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
     /** Administrators only: applies a {@link RosterUpdate}, which the hosts then keep. */
     UPDATE_ROSTER,
     /** Administrators only: returns a client id's roster entry as an operation, or no bytes. */
-    READ_ROSTER
+    READ_ROSTER,
+    /**
+     * Returns the checksums (ints) of the sender's outbox events that an {@link Acknowledgement}
+     * names, and is refused like it.
+     */
+    READ_CHECKSUMS
   }
 
   public static Operation readFrom(Decoder decoder) {

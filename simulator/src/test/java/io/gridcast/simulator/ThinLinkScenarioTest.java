@@ -132,10 +132,23 @@ class ThinLinkScenarioTest {
     assertThat(link.getReceivedBytes() - initialBytes).isBetween(300_000L, 400_000L);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {64, 128})
+  @Test
+  void largeEventsCostTheirSizePlusFivePercentAt128Kbit() {
+    assertLargeEventOverhead(128, 0.05);
+  }
+
+  @Test
   @ExpectedFailure("large-event-overhead-on-thin-link")
-  void largeEventsCostTheirSizePlusFivePercent(int kilobitsPerSecond) {
+  void largeEventsCostTheirSizePlusFivePercentAt64Kbit() {
+    assertLargeEventOverhead(64, 0.05);
+  }
+
+  @Test
+  void receivesOneCopyOfLargeEventsAt64Kbit() {
+    assertLargeEventOverhead(64, 0.25);
+  }
+
+  private void assertLargeEventOverhead(int kilobitsPerSecond, double maxOverhead) {
     int eventCount = 4;
     int eventBytes = 64 * 1024;
     connectClient(ClientId.ofConsole(20), kilobitsPerSecond, Adversary.NONE);
@@ -157,7 +170,7 @@ class ThinLinkScenarioTest {
     long baselineBytes =
         250 * (scenario.environment.getNowNanos() - startNanos) / Nanos.SECOND + 1300L * eventCount;
     assertThat(link.getReceivedBytes() - initialBytes - baselineBytes)
-        .isLessThanOrEqualTo((long) (1.05 * eventCount * eventBytes));
+        .isLessThanOrEqualTo((long) ((1 + maxOverhead) * eventCount * eventBytes));
     assertThat(client.isIdle()).isTrue();
   }
 

@@ -88,7 +88,11 @@ public record EventContent(Kind kind, int substation, long number, long logIndex
     GridEvent.CommandIssued issued = completed.issued();
     int substation = issued.command().substation();
     return create(
-        Kind.COMMAND_RESULT, substation, issued.commandNumber(), event, completed.result());
+        Kind.COMMAND_RESULT,
+        substation,
+        issued.commandNumber(),
+        event,
+        completed.result().withExpiry(issued.expiryMicros()));
   }
 
   private static EventContent create(

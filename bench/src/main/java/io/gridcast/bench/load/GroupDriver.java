@@ -22,6 +22,7 @@ import io.gridcast.client.RevokedException;
 import io.gridcast.client.SendOptions;
 import io.gridcast.client.StreamStart;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.ProposerOrder;
@@ -214,7 +215,7 @@ final class GroupDriver {
             : sendOptions.withUrgent(URGENT_KINDS.contains(kind));
     CompletableFuture<Result> result =
         kind.isQuery() ? client.query(payload, options) : client.update(payload, options);
-    return result.handle((answer, error) -> recordCall(invocation, answer, error));
+    return result.handle((answer, error) -> recordCall(message, invocation, answer, error));
   }
 
   private static long getIncompleteView(View view) {
@@ -228,7 +229,10 @@ final class GroupDriver {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The history records each outcome.
   private Call recordCall(
-      Invocation invocation, @Nullable Result result, @Nullable Throwable error) {
+      PlannedMessage message,
+      Invocation invocation,
+      @Nullable Result result,
+      @Nullable Throwable error) {
     long nowMicros = epochClock.getMicros();
     Call call;
     if (result != null) {
@@ -252,8 +256,11 @@ final class GroupDriver {
       }
       if (invocation.kind() == Invocation.Kind.COMMAND_CLAIM) {
         submitNow(
-            PlannedMessage.createOwn(
-                Invocation.Kind.COMMAND_RESULT, invocation.substation(), invocation.key(), 0));
+            PlannedMessage.createForCommand(
+                Invocation.Kind.COMMAND_RESULT,
+                message.substation(),
+                message.key(),
+                message.expiryMicros()));
       }
     } else {
       Throwable cause = error instanceof CompletionException ? error.getCause() : error;
@@ -302,10 +309,12 @@ final class GroupDriver {
       long nowMicros = epochClock.getMicros();
       EventContent content = EventContent.summarize(event);
       if (content.kind() == EventContent.Kind.COMMAND && client.role() == Role.SUBSTATION) {
-
         submitNow(
-            PlannedMessage.createOwn(
-                Invocation.Kind.COMMAND_CLAIM, client.index(), content.number(), 0));
+            PlannedMessage.createForCommand(
+                Invocation.Kind.COMMAND_CLAIM,
+                client.index(),
+                content.number(),
+                ((GridEvent.CommandIssued) GridEvent.decode(event.payload())).expiryMicros()));
       }
       recordEvent(Delivery.Status.ACCEPTED, event, nowMicros, content);
     }

@@ -17,9 +17,26 @@ import java.util.SplittableRandom;
  *
  * @param key the point, record number or command number
  * @param byteCount the encoded size of a point update or command; other kinds have a fixed size
+ * @param expiryMicros that of the command that a claim or a result refers to
  */
 record PlannedMessage(
-    Invocation.Kind kind, ClientId sender, int substation, long key, int byteCount) {
+    Invocation.Kind kind,
+    ClientId sender,
+    int substation,
+    long key,
+    int byteCount,
+    long expiryMicros) {
+  PlannedMessage(Invocation.Kind kind, ClientId sender, int substation, long key, int byteCount) {
+    this(kind, sender, substation, key, byteCount, 0);
+  }
+
+  /** Returns a claim or a result. */
+  static PlannedMessage createForCommand(
+      Invocation.Kind kind, int substation, long commandNumber, long expiryMicros) {
+    return new PlannedMessage(
+        kind, ClientId.ofSubstation(substation), substation, commandNumber, 0, expiryMicros);
+  }
+
   /** Returns a message from a substation about its own state. */
   static PlannedMessage createOwn(Invocation.Kind kind, int substation, long key, int byteCount) {
     return new PlannedMessage(kind, ClientId.ofSubstation(substation), substation, key, byteCount);
@@ -51,8 +68,9 @@ record PlannedMessage(
       }
       case RECORD_LOAD, RECORD_OVERWRITE ->
           new RecordWrite(key, createBytes(RecordLayout.RECORD_BYTES, random));
-      case COMMAND_CLAIM -> new CommandClaim(key);
-      case COMMAND_RESULT -> new CommandResult(key, CommandResult.Status.SUCCEEDED, "");
+      case COMMAND_CLAIM -> new CommandClaim(key, 0, expiryMicros);
+      case COMMAND_RESULT ->
+          new CommandResult(key, CommandResult.Status.SUCCEEDED, "", expiryMicros);
       case LIST_POINTS -> new GridQuery.ListPoints(substation, key < 0 ? null : getPoint());
       case READ_RECORD -> new GridQuery.ReadRecord(substation, key);
     };

@@ -8,11 +8,14 @@ import io.gridcast.client.BranchPosition;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -21,10 +24,21 @@ import java.util.Optional;
  * another.
  */
 final class CursorFile {
+  /** The sequence numbers from {@code firstSequence} to {@code nextSequence - 1}. */
+  record Range(long firstSequence, long nextSequence) {
+    static Range createHandled(StreamCursor cursor) {
+      return new Range(cursor.firstSequence(), cursor.nextSequence());
+    }
+
+    boolean isEmpty() {
+      return firstSequence >= nextSequence;
+    }
+  }
+
   private static final int VERSION = 3;
   private static final int VERSION_WITHOUT_ENTRY = 2;
   private static final int RELEASE_0_1_VERSION = 1;
-  private static final int MAX_FILE_BYTES = 4096;
+  private static final int MAX_FILE_BYTES = 16 * 1024;
   private static final String VERSION_KEY = "version";
   private static final String HISTORY_KEY = "history";
   private static final String SEQUENCE_KEY = "next_sequence";
@@ -33,11 +47,13 @@ final class CursorFile {
   private static final String BRANCH_KEY = "branch_us";
   private static final String ENTRY_INDEX_KEY = "log_index";
   private static final String ENTRY_TIMESTAMP_KEY = "log_time_us";
+  private static final String UNCONFIRMED_KEY = "unconfirmed_ranges";
 
   private final Path file;
   private final GroupAccess access;
   private final StreamId stream;
   private final ObjectNode identity;
+  private final List<Range> unconfirmedRanges = new ArrayList<>();
 
   CursorFile(Path file, GroupAccess access, StreamId stream) {
     this.file = file;
@@ -75,6 +91,10 @@ final class CursorFile {
       }
     }
     long sequence = json.get(SEQUENCE_KEY).longValue();
+    for (JsonNode range : json.path(UNCONFIRMED_KEY)) {
+      unconfirmedRanges.add(
+          new Range(range.path(0).longValue(), Math.min(sequence, range.path(1).longValue())));
+    }
     return Optional.of(
         StreamCursor.create(access, parseHistoryId(json), stream, sequence)
             .withPosition(sequence, json.path(TIMESTAMP_KEY).longValue())
@@ -86,7 +106,16 @@ final class CursorFile {
                     json.path(ENTRY_TIMESTAMP_KEY).longValue())));
   }
 
-  void writeCursor(StreamCursor cursor) throws IOException {
+  /** Returns the {@code unconfirmed} ranges that {@link #readCursor} has found. */
+  List<Range> getUnconfirmedRanges() {
+    return List.copyOf(unconfirmedRanges);
+  }
+
+  /**
+   * @param unconfirmed printed events before the cursor's first sequence number that may still be
+   *     in the outbox
+   */
+  void writeCursor(StreamCursor cursor, List<Range> unconfirmed) throws IOException {
     ObjectNode json = JsonOutput.createObject().put(VERSION_KEY, VERSION).setAll(identity);
     json.put(HISTORY_KEY, cursor.historyId().toString()).put(SEQUENCE_KEY, cursor.nextSequence());
     json.put(TIMESTAMP_KEY, cursor.maxPreviousMicros())
@@ -95,6 +124,12 @@ final class CursorFile {
     json.put(BRANCH_KEY, entry.branchMicros())
         .put(ENTRY_INDEX_KEY, entry.logIndex())
         .put(ENTRY_TIMESTAMP_KEY, entry.timestampMicros());
+    for (Range range : unconfirmed.stream().limit(Acknowledgement.MAX_EVENTS).toList()) {
+      json.withArrayProperty(UNCONFIRMED_KEY)
+          .addArray()
+          .add(range.firstSequence())
+          .add(range.nextSequence());
+    }
     FileTrees.writePrivateFile(file.toAbsolutePath(), json + "\n");
   }
 

@@ -19,8 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a stream as JSON Lines, and tracks the position after the last line that it wrote. */
 final class EventPrinter implements EventListener {
-  /** A position, and the events that were printed since the previous one, if they are kept. */
-  record Progress(StreamCursor position, List<Event> printedEvents) {}
+  /**
+   * A position, and since the previous one, if events are kept: those that were printed, and the
+   * runs of handled events that a skipped event has ended, which the position no longer names.
+   */
+  record Progress(
+      StreamCursor position, List<Event> printedEvents, List<CursorFile.Range> closedRanges) {}
+
+  /** Linux's PIPE_BUF: a pipe takes a write of this size whole or not at all. */
+  private static final int MAX_ATOMIC_WRITE_BYTES = 4096;
 
   private final JsonOutput output;
   private final @Nullable String topic;
@@ -32,8 +39,10 @@ final class EventPrinter implements EventListener {
   private @Nullable StreamCursor position;
   private boolean stopped;
   private boolean isWriting;
+  private boolean isWritingLongLine;
   private @Nullable StreamCursor start;
   private final List<Event> printedEvents = new ArrayList<>();
+  private final List<CursorFile.Range> closedRanges = new ArrayList<>();
 
   /**
    * Prints only the events of {@code topic}, or all if it is null.
@@ -116,9 +125,24 @@ final class EventPrinter implements EventListener {
     while (Objects.equals(position, knownPosition) && (!stopped || isWriting)) {
       wait();
     }
-    List<Event> events = List.copyOf(printedEvents);
+    Progress progress =
+        position == null
+            ? null
+            : new Progress(position, List.copyOf(printedEvents), List.copyOf(closedRanges));
     printedEvents.clear();
-    return position == null ? null : new Progress(position, events);
+    closedRanges.clear();
+    return progress;
+  }
+
+  /** Returns whether a part of the line that is being written may already be in a pipe. */
+  synchronized boolean isWritingLongLine() {
+    return isWritingLongLine;
+  }
+
+  synchronized void awaitLongLine() throws InterruptedException {
+    while (isWritingLongLine) {
+      wait();
+    }
   }
 
   /** Returns the position at which the subscription started. */
@@ -137,6 +161,10 @@ final class EventPrinter implements EventListener {
 
   private synchronized void skipEvent(StreamCursor next) {
     if (!stopped) {
+      CursorFile.Range handled = CursorFile.Range.createHandled(getPosition());
+      if (keepsEvents && !handled.isEmpty() && next.firstSequence() > handled.firstSequence()) {
+        closedRanges.add(handled);
+      }
       position = next;
       notifyAll();
     }
@@ -147,14 +175,16 @@ final class EventPrinter implements EventListener {
    * write can block, so it does not hold the monitor.
    */
   private void printLine(ObjectNode json, StreamCursor positionAfterLine, @Nullable Event event) {
-    synchronized (this) {
-      if (stopped) {
-        return;
-      }
-      isWriting = true;
-    }
     try {
-      output.writeLine(json);
+      String line = output.formatLine(json);
+      synchronized (this) {
+        if (stopped) {
+          return;
+        }
+        isWriting = true;
+        isWritingLongLine = line.length() > MAX_ATOMIC_WRITE_BYTES;
+      }
+      output.writeText(line);
       output.flushLines();
       recordLine(positionAfterLine, event);
     } catch (IOException e) {
@@ -162,6 +192,7 @@ final class EventPrinter implements EventListener {
     } finally {
       synchronized (this) {
         isWriting = false;
+        isWritingLongLine = false;
         notifyAll();
       }
     }

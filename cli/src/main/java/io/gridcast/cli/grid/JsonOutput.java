@@ -22,7 +22,15 @@ final class JsonOutput {
   }
 
   void writeLine(ObjectNode object) throws IOException {
-    writer.write(mapper.writeValueAsString(object) + "\n");
+    writeText(formatLine(object));
+  }
+
+  String formatLine(ObjectNode object) throws IOException {
+    return mapper.writeValueAsString(object) + "\n";
+  }
+
+  void writeText(String line) {
+    writer.write(line);
   }
 
   /** Flushes, and reports the write errors that a {@link PrintWriter} and its stream hide. */

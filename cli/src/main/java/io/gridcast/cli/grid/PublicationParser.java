@@ -59,7 +59,12 @@ final class PublicationParser {
   }
 
   private static long parseExpiry(JsonNode json) {
-    return json.hasNonNull("expiry") ? Values.parseTimeMicros(getText(json, "expiry")) : 0;
+    if (!json.hasNonNull("expiry")) {
+      throw new IllegalArgumentException(
+          "a claim or a result needs the key 'expiry', as watch prints it for the command: numbers"
+              + " repeat after a format, a restore or a replay");
+    }
+    return Values.parseTimeMicros(getText(json, "expiry"));
   }
 
   private JsonNode parseJson(String line) {

@@ -1,7 +1,6 @@
 package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.RejectedException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,12 +82,8 @@ final class PublishStream {
       boolean invalid = cause instanceof IllegalArgumentException;
       String message =
           invalid ? String.valueOf(cause.getMessage()) : connection.describeFailure(cause);
-      boolean isAmbiguous = cause instanceof HistoryChangedException;
-      if (isAmbiguous) {
-        message += "; a claim or a result needs the key 'expiry' of its command";
-      }
       output.writeLine(json.put("error", message));
-      if (invalid || isAmbiguous || cause instanceof RejectedException) {
+      if (invalid || cause instanceof RejectedException) {
         errors.println("line " + line.lineNumber() + ": " + message);
       } else {
         stopReading("line " + line.lineNumber() + ": " + message);

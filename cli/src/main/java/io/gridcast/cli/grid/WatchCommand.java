@@ -12,6 +12,8 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -139,7 +141,10 @@ public final class WatchCommand extends GridSubcommand {
     Thread shutdownHook = new Thread(() -> stopOnShutdown(printer, finished), "watch-shutdown");
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     WatchAcknowledger acknowledger =
-        new WatchAcknowledger(connection.getGroupClient(), printer::stopPrinting);
+        new WatchAcknowledger(
+            connection.getGroupClient(),
+            cursor == null ? List.of() : cursor.getUnconfirmedRanges(),
+            printer::stopPrinting);
     try {
       StreamCursor saved = null;
       for (EventPrinter.Progress next = printer.awaitProgress(null);
@@ -148,8 +153,10 @@ public final class WatchCommand extends GridSubcommand {
         if ((cursor != null || acknowledge) && getOutput() instanceof StandardOutput output) {
           output.syncFile();
         }
+        List<CursorFile.Range> unconfirmed = new ArrayList<>(acknowledger.getUnconfirmedRanges());
+        unconfirmed.addAll(next.closedRanges());
         if (cursor != null) {
-          cursor.writeCursor(next.position());
+          cursor.writeCursor(next.position(), unconfirmed);
         }
         if (saved == null) {
           if (acknowledge) {
@@ -161,7 +168,7 @@ public final class WatchCommand extends GridSubcommand {
                   + " as "
                   + connection.getGroupClient().getClientId());
         }
-        acknowledger.acknowledgeEvents(next.printedEvents());
+        acknowledger.acknowledgeEvents(next.printedEvents(), next.closedRanges());
         saved = next.position();
       }
       CompletableFuture<Void> acknowledgements = acknowledger.finishCalls();
@@ -176,12 +183,17 @@ public final class WatchCommand extends GridSubcommand {
   private void stopOnShutdown(EventPrinter printer, CountDownLatch finished) {
     printer.stopPrinting();
     try {
-      if (!finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-          && getOutput() instanceof StandardOutput output) {
+      if (finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+        return;
+      }
+      if (printer.isWritingLongLine()) {
+        // Exiting would truncate it. This ends when the reader takes the rest, or exits.
+        printer.awaitLongLine();
+      } else if (getOutput() instanceof StandardOutput output) {
         // The line must not enter a full pipe after the last position was saved.
         output.abortWrites();
-        finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
       }
+      finished.await(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {

@@ -15,13 +15,13 @@ import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
 /** One run of the {@code gridcast} command on its own thread, with its output captured. */
-final class CommandRun implements AutoCloseable {
+public final class CommandRun implements AutoCloseable {
   private final StringWriter output = new StringWriter();
   private final StringWriter errors = new StringWriter();
   private final FutureTask<Integer> task;
 
   /** Starts {@code commandLine}, which is split at spaces, followed by {@code extraArguments}. */
-  CommandRun(String commandLine, String... extraArguments) {
+  public CommandRun(String commandLine, String... extraArguments) {
     List<String> words = new ArrayList<>(Arrays.asList(commandLine.split(" ")));
     words.addAll(List.of(extraArguments));
     String[] arguments = words.toArray(String[]::new);
@@ -47,12 +47,16 @@ final class CommandRun implements AutoCloseable {
     }
   }
 
-  CommandRun expectExitCode(int expectedCode) throws Exception {
+  public boolean isDone() {
+    return task.isDone();
+  }
+
+  public CommandRun expectExitCode(int expectedCode) throws Exception {
     assertThat(task.get()).as("exit code; stderr=%s", errors).isEqualTo(expectedCode);
     return this;
   }
 
-  CommandRun waitForNotice(String text) throws InterruptedException {
+  public CommandRun waitForNotice(String text) throws InterruptedException {
     while (!task.isDone() && !getErrors().contains(text)) {
       Thread.sleep(10);
     }
@@ -60,7 +64,7 @@ final class CommandRun implements AutoCloseable {
     return this;
   }
 
-  List<String> getLines() {
+  public List<String> getLines() {
     return output.toString().lines().toList();
   }
 

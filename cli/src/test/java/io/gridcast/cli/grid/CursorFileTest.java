@@ -9,6 +9,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.upgrade.ReleaseFixture;
 import io.gridcast.wormhole.api.HistoryId;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +26,7 @@ class CursorFileTest {
         .contains(StreamCursor.create(access, HistoryId.UPGRADED, StreamId.ROLE, 13));
 
     StreamCursor cursor = StreamCursor.create(access, new HistoryId(-7), StreamId.ROLE, 2);
-    file.writeCursor(cursor);
+    file.writeCursor(cursor, List.of());
     assertThat(file.readCursor()).contains(cursor);
   }
 }

@@ -16,7 +16,6 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -141,12 +140,17 @@ class GridCommandsIT {
   void deliversCommandAndItsResult() throws Exception {
     CommandRun command =
         startCommand("command --console 5 --substation 5 tap -2.5 --wait --expiry 100");
-    assertThat(runCommand("watch --substation 5 --count 1 --acknowledge").getLines())
+    List<String> lines = runCommand("watch --substation 5 --count 1 --acknowledge").getLines();
+    assertThat(lines)
         .singleElement()
         .asString()
         .contains("\"command\":1", "\"console\":5", "\"point\":\"tap\"", "\"value\":-2.5");
     String report =
-        "{\"claim\": 1}\n{\"command\": 1, \"status\": \"failed\", \"detail\": \"interlocked\"}";
+        """
+        {"claim": 1, "expiry": %1$s}
+        {"command": 1, "expiry": %1$s, "status": "failed", "detail": "interlocked"}
+        """
+            .formatted(new ObjectMapper().readTree(lines.get(0)).get("expiry"));
     assertThat(
             CommandRun.runWithInput(report, () -> startCommand("publish --substation 5"))
                 .expectExitCode(0)
@@ -199,7 +203,9 @@ class GridCommandsIT {
       CommandClaim.Receipt receipt;
       do { // Repeats if the claim itself was too late for a grant.
         Command.Receipt issued = console.submitUpdate(command).join().value();
-        var claim = substation.submitUpdate(new CommandClaim(issued.commandNumber()));
+        var claim =
+            substation.submitUpdate(
+                new CommandClaim(issued.commandNumber(), 0, issued.expiryMicros()));
         GridQuery.ReadCommand query = new GridQuery.ReadCommand(7, issued.commandNumber());
         while (console.submitQuery(query).join().position().timestampMicros()
             <= issued.expiryMicros()) {
@@ -215,14 +221,33 @@ class GridCommandsIT {
   }
 
   @Test
+  void publishRefusesCommandNumberWithoutExpiry() throws Exception {
+    runCommand("command --substation 30 1 on --expiry 100");
+    CommandRun publish =
+        CommandRun.runWithInput(
+            "{\"claim\": 1}\n{\"command\": 1, \"status\": \"failed\"}\n",
+            () -> startCommand("publish --substation 30"));
+
+    assertThat(publish.expectExitCode(1).getLines())
+        .hasSize(2)
+        .allMatch(line -> line.contains("needs the key 'expiry'"));
+  }
+
+  @Test
   void watchOmitsSecondResult() throws Exception {
     runCommand("command --substation 8 1 on --expiry 100");
+    String expiry =
+        new ObjectMapper()
+            .readTree(runCommand("watch --substation 8 --count 1").getLines().get(0))
+            .get("expiry")
+            .asText();
     String input =
         """
-        {"command": 1, "status": "failed"}
-        {"command": 1, "status": "succeeded"}
+        {"command": 1, "status": "failed", "expiry": "%s"}
+        {"command": 1, "status": "succeeded", "expiry": "%s"}
         {"message": "last"}
-        """;
+        """
+            .formatted(expiry, expiry);
     try (CommandRun watch = startCommand("watch").waitForNotice("following")) {
       CommandRun publish =
           CommandRun.runWithInput(input, () -> startCommand("publish --substation 8"));
@@ -402,7 +427,6 @@ class GridCommandsIT {
   @Nested
   class LongLines {
     @Test
-    @ExpectedFailure("watch-truncates-long-line")
     void watchTruncatesNoLineLongerThanThePipeAfterSigterm() throws Exception {
       runCommand("publish --substation 29 1 1");
       try (ClientRuntime runtime = ClientRuntime.start(1)) {

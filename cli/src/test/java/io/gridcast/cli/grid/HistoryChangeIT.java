@@ -149,6 +149,12 @@ class HistoryChangeIT {
           assertThatThrownBy(client.submitUpdate(new CommandClaim(breaker))::join)
               .hasCauseInstanceOf(RejectedException.class);
         }
+        GridClient newProcess = connectClient(slowRuntime, ClientId.ofSubstation(substation));
+        CompletableFuture<?> claim = newProcess.submitUpdate(new CommandClaim(1));
+        while (!claim.isDone()) {
+          callbacks.take().run();
+        }
+        assertThatThrownBy(claim::join).hasCauseInstanceOf(RejectedException.class);
         assertThat(startCommand(watch + " --acknowledge", substation).expectExitCode(2).getLines())
             .isEmpty();
         assertThat(startCommand("watch --count 1", substation).expectExitCode(0).getLines().get(0))

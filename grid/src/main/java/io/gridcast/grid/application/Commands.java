@@ -164,7 +164,14 @@ final class Commands {
     }
     CommandState state = GridFormat.decode(stored, CommandState::readFrom);
     long expiryMicros = state.issued().expiryMicros();
-    if (reference.expiryMicros() != 0 && reference.expiryMicros() != expiryMicros) {
+    if (reference.expiryMicros() == 0) {
+      throw new RejectedMessageException(
+          "commandNumber="
+              + commandNumber
+              + " alone may name a command from before a format, a restore or a replay: create"
+              + " the claim or result from its CommandIssued, or pass the command's expiry");
+    }
+    if (reference.expiryMicros() != expiryMicros) {
       throw new RejectedMessageException(
           "commandNumber="
               + commandNumber

@@ -37,7 +37,7 @@ public final class GridClient {
   private final GroupClient group;
   private final SendOptions options;
   private final DeliveredCommands deliveredCommands;
-  private final SubmissionQueue commandSubmissions = new SubmissionQueue();
+  private final SubmissionQueue commandSubmissions;
 
   public GridClient(GroupClient group) {
     this(group, SendOptions.DEFAULT);
@@ -47,6 +47,7 @@ public final class GridClient {
   public GridClient(GroupClient group, SendOptions options) {
     this.group = group;
     this.options = options;
+    commandSubmissions = new SubmissionQueue(group.getCallbackExecutor());
     deliveredCommands = group.getOutboxObserver(DeliveredCommands.class, DeliveredCommands::new);
   }
 
@@ -58,8 +59,8 @@ public final class GridClient {
    * Submits any update in one round trip. A command must commit within its lifetime and is then
    * valid for that long again, unless it has a deadline; {@link #sendCommand} sets one. A claim
    * whose grant arrives after the command's expiry is reported as {@code EXPIRED}. A claim or a
-   * result that has only a command's number fails with {@link HistoryChangedException} if a change
-   * of history has made that ambiguous.
+   * result that has only a command's number is rejected unless an outbox listener of this runtime
+   * was given that command. It fails with {@link HistoryChangedException} if it was given two.
    */
   public <R> CompletableFuture<Committed<R>> submitUpdate(GridUpdate<R> update) {
     SendOptions updateOptions = options;
@@ -200,14 +201,8 @@ public final class GridClient {
     } catch (HistoryChangedException e) {
       return CompletableFuture.failedFuture(e);
     }
-    SendOptions urgent = options.withUrgent(true);
-    // A number from another source is only known to mean one command until the history changes.
-    boolean isUnbound =
-        expiryMicros == 0 && urgent.historyId() == null && urgent.historyNumber() == 0;
-    SendOptions bound = isUnbound ? urgent.withHistoryNumber(1) : group.bindToOutbox(urgent);
-    // In the first history the binding suffices, and the group stream gets the caller's own bytes.
-    GridUpdate<?> sent = bound.historyNumber() == 1 ? update : reference.withExpiry(expiryMicros);
-    return sendUpdate(update, sent.encode(), bound)
+    byte[] payload = reference.withExpiry(expiryMicros).encode();
+    return sendUpdate(update, payload, group.bindToOutbox(options.withUrgent(true)))
         .thenApply(
             committed -> {
               if (!(committed.value() instanceof CommandClaim.Receipt claim)

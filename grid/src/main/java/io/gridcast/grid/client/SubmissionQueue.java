@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -29,8 +30,14 @@ final class SubmissionQueue {
     }
   }
 
+  private final Executor callbackExecutor;
+
   // Guarded by this.
   private final Deque<Entry<?, ?>> entries = new ArrayDeque<>();
+
+  SubmissionQueue(Executor callbackExecutor) {
+    this.callbackExecutor = callbackExecutor;
+  }
 
   /** {@code submission} must not block. It is skipped if {@code prerequisite} fails. */
   @SuppressWarnings("FutureReturnValueIgnored") // The returned future reports a failure.
@@ -40,17 +47,24 @@ final class SubmissionQueue {
     synchronized (this) {
       entries.add(entry);
     }
-    prerequisite.whenComplete((value, failure) -> startReadySubmissions());
-    return entry.started.thenCompose(result -> result);
+    return prerequisite
+        .whenComplete((value, failure) -> startReadySubmissions())
+        .thenCompose(value -> entry.started)
+        .thenCompose(result -> result);
   }
 
   private void startReadySubmissions() {
     List<Runnable> completions = new ArrayList<>();
     synchronized (this) {
       while (!entries.isEmpty() && entries.element().prerequisite.isDone()) {
-        completions.add(entries.remove().startSubmission());
+        Entry<?, ?> entry = entries.remove();
+        if (!entry.prerequisite.isCompletedExceptionally()) {
+          completions.add(entry.startSubmission());
+        }
       }
     }
-    completions.forEach(Runnable::run); // Callers' callbacks must not run under the lock.
+    // A caller's callback may wait for another entry, so each runs as its own task, without the
+    // lock.
+    completions.forEach(callbackExecutor::execute);
   }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaseId refuses the claim while a gateway with another lease is active; 0 for no condition
  * @param expiryMicros the command's, which tells it from another with its number after a restore or
- *     a format; 0 if only the number is known
+ *     a format. The group rejects 0.
  */
 public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
     implements GridUpdate<CommandClaim.Receipt>, CommandReference {
@@ -63,12 +63,12 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
     this(issued.commandNumber(), 0, issued.expiryMicros());
   }
 
-  /** Names the command by its number alone, which another history reuses. */
+  /** Lacks the expiry, which {@code GridClient} adds if its outbox listener had the command. */
   public CommandClaim(long commandNumber) {
     this(commandNumber, 0, 0);
   }
 
-  /** Names the command by its number alone, which another history reuses. */
+  /** Lacks the expiry, which {@code GridClient} adds if its outbox listener had the command. */
   public CommandClaim(long commandNumber, long leaseId) {
     this(commandNumber, leaseId, 0);
   }

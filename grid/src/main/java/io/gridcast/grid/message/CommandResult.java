@@ -57,7 +57,7 @@ public record CommandResult(long commandNumber, Status status, String detail, lo
     this(issued.commandNumber(), status, detail, issued.expiryMicros());
   }
 
-  /** Names the command by its number alone, which another history reuses. */
+  /** Lacks the expiry, which {@code GridClient} adds if its outbox listener had the command. */
   public CommandResult(long commandNumber, Status status, String detail) {
     this(commandNumber, status, detail, 0);
   }

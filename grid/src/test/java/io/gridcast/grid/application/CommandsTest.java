@@ -16,7 +16,6 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -36,7 +35,7 @@ class CommandsTest {
   void deliversCommandToSubstationAndFirstResultToIssuingConsole() {
     Command command = DIRECT.withAttachment(new byte[GridFormat.MAX_ATTACHMENT_BYTES]);
     long expiryMicros = group.advanceTime(0) + LIFETIME_MICROS;
-    CommandResult result = new CommandResult(1, Status.FAILED, "interlocked");
+    CommandResult result = new CommandResult(1, Status.FAILED, "interlocked", expiryMicros);
 
     assertThat(group.applyUpdate(OTHER_CONSOLE, command))
         .isEqualTo(new Command.Receipt(1, expiryMicros));
@@ -47,12 +46,15 @@ class CommandsTest {
     assertThatThrownBy(() -> group.applyUpdate(ClientId.ofSubstation(4), result))
         .hasMessageContaining("not a retained command of substation-4");
     assertThat(group.applyUpdate(SUBSTATION, result)).isEqualTo(CommandResult.Receipt.DELIVERED);
-    assertThat(group.applyUpdate(SUBSTATION, new CommandResult(1, Status.SUCCEEDED, "")))
+    assertThat(
+            group.applyUpdate(
+                SUBSTATION,
+                new CommandResult(group.getCommand(SUBSTATION, 1), Status.SUCCEEDED, "")))
         .isEqualTo(CommandResult.Receipt.DUPLICATE);
     assertThat(group.getOutbox(OTHER_CONSOLE))
         .singleElement()
         .extracting("result")
-        .isEqualTo(result);
+        .isEqualTo(result.withExpiry(0));
     assertThat(group.getOutbox(CONSOLE)).isEmpty();
     assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadHistory(3, 0))).hasSize(2);
   }
@@ -75,26 +77,29 @@ class CommandsTest {
 
   /** A process that starts after a format has nothing but the number. */
   @Test
-  @ExpectedFailure("number-only-claim-in-new-process")
   void refusesNumberThatWasReadInAnotherHistory() {
     long number = new InMemoryGroup().applyUpdate(CONSOLE, DIRECT).commandNumber();
     group.applyUpdate(CONSOLE, createCommand(3, 8, Action.DIRECT_OPERATE, 0));
 
     assertThatThrownBy(
             () -> group.applyUpdate(SUBSTATION, new CommandResult(number, Status.SUCCEEDED, "")))
-        .isInstanceOf(RuntimeException.class);
+        .hasMessageContaining("pass the command's expiry");
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, new CommandClaim(number)))
+        .hasMessageContaining("pass the command's expiry");
   }
 
   @Test
   void groupStreamOmitsClaimsAndResultsWithoutEffect() {
     group.applyUpdate(CONSOLE, DIRECT);
-    CommandResult first = new CommandResult(1, Status.FAILED, "");
+    CommandResult first = new CommandResult(group.getCommand(SUBSTATION, 1), Status.FAILED, "");
     claimCommand(1);
     claimCommand(1);
     group.applyUpdate(SUBSTATION, first);
-    group.applyUpdate(SUBSTATION, new CommandResult(1, Status.SUCCEEDED, ""));
+    group.applyUpdate(
+        SUBSTATION, new CommandResult(group.getCommand(SUBSTATION, 1), Status.SUCCEEDED, ""));
     claimCommand(1);
-    assertThat(group.getGroupStream()).containsExactly(DIRECT, new CommandClaim(1), first);
+    assertThat(group.getGroupStream())
+        .containsExactly(DIRECT, new CommandClaim(group.getCommand(SUBSTATION, 1)), first);
   }
 
   @Test
@@ -134,7 +139,8 @@ class CommandsTest {
     assertRejected(CONSOLE, OPERATE, "expired");
 
     long number = group.applyUpdate(OTHER_CONSOLE, SELECT).commandNumber();
-    group.applyUpdate(SUBSTATION, new CommandResult(number, Status.FAILED, ""));
+    group.applyUpdate(
+        SUBSTATION, new CommandResult(group.getCommand(SUBSTATION, number), Status.FAILED, ""));
     assertRejected(OTHER_CONSOLE, OPERATE, "not selected");
   }
 
@@ -152,10 +158,10 @@ class CommandsTest {
     group.outboxCapacity = 0;
     assertRejected(CONSOLE, DIRECT, "outbox of substation-3 is full");
 
-    CommandResult result = new CommandResult(1, Status.SUCCEEDED, "");
+    CommandResult result = new CommandResult(group.getCommand(SUBSTATION, 1), Status.SUCCEEDED, "");
     assertThat(group.applyUpdate(SUBSTATION, result)).isEqualTo(CommandResult.Receipt.RECORDED);
     assertThat(group.answerQuery(CONSOLE, new GridQuery.ReadCommand(3, 1)).orElseThrow().result())
-        .isEqualTo(result);
+        .isEqualTo(result.withExpiry(0));
   }
 
   @Test
@@ -167,7 +173,8 @@ class CommandsTest {
     group.advanceTime(LIFETIME_MICROS);
     assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.ALREADY_CLAIMED);
     assertThat(claimCommand(2)).isEqualTo(CommandClaim.Status.EXPIRED);
-    group.applyUpdate(SUBSTATION, new CommandResult(1, Status.UNKNOWN, ""));
+    group.applyUpdate(
+        SUBSTATION, new CommandResult(group.getCommand(SUBSTATION, 1), Status.UNKNOWN, ""));
     assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.COMPLETED);
   }
 
@@ -183,7 +190,10 @@ class CommandsTest {
     for (int number = 3000; number < 5000; number++) {
       group.applyUpdate(
           SUBSTATION,
-          new CommandResult(number, Status.FAILED, "x".repeat(CommandResult.MAX_DETAIL_BYTES)));
+          new CommandResult(
+              group.getCommand(SUBSTATION, number),
+              Status.FAILED,
+              "x".repeat(CommandResult.MAX_DETAIL_BYTES)));
     }
     assertThat(group.getKeyCount())
         .isEqualTo(
@@ -208,7 +218,9 @@ class CommandsTest {
   }
 
   private CommandClaim.Status claimCommand(long commandNumber) {
-    return group.applyUpdate(SUBSTATION, new CommandClaim(commandNumber)).status();
+    return group
+        .applyUpdate(SUBSTATION, new CommandClaim(group.getCommand(SUBSTATION, commandNumber)))
+        .status();
   }
 
   private void assertRejected(ClientId console, Command command, String expectedReason) {

@@ -98,10 +98,11 @@ class GatewayLeaseTest {
     group.applyUpdate(
         CONSOLE,
         new Command(3, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
-    CommandClaim standbyClaim = new CommandClaim(1, STANDBY);
+    long expiryMicros = group.getCommand(SUBSTATION, 1).expiryMicros();
+    CommandClaim standbyClaim = new CommandClaim(1, STANDBY, expiryMicros);
     assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, standbyClaim))
         .hasMessageContaining("active");
-    assertThat(group.applyUpdate(SUBSTATION, new CommandClaim(1, HOLDER)).status())
+    assertThat(group.applyUpdate(SUBSTATION, new CommandClaim(1, HOLDER, expiryMicros)).status())
         .isEqualTo(CommandClaim.Status.GRANTED);
     assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, standbyClaim))
         .hasMessageContaining("active");
@@ -191,8 +192,9 @@ class GatewayLeaseTest {
   private CommandClaim.Status claimNewCommand(long leaseId) {
     Command command =
         new Command(3, PointId.ofNumber(1), Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1);
-    long number = group.applyUpdate(CONSOLE, command).commandNumber();
-    return group.applyUpdate(SUBSTATION, new CommandClaim(number, leaseId)).status();
+    Command.Receipt issued = group.applyUpdate(CONSOLE, command);
+    CommandClaim claim = new CommandClaim(issued.commandNumber(), leaseId, issued.expiryMicros());
+    return group.applyUpdate(SUBSTATION, claim).status();
   }
 
   private GatewayLeaseState updateLease(Action action, long leaseId) {

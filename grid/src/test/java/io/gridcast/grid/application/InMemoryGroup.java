@@ -51,6 +51,13 @@ public final class InMemoryGroup implements Transaction {
     }
   }
 
+  /** Returns the command that has {@code commandNumber}, to claim or complete it. */
+  public GridEvent.CommandIssued getCommand(ClientId substation, long commandNumber) {
+    return answerQuery(substation, new GridQuery.ReadCommand(substation.index(), commandNumber))
+        .orElseThrow()
+        .issued();
+  }
+
   /** Returns the updates that were not rejected. */
   public synchronized List<GridUpdate<?>> getGroupStream() {
     return List.copyOf(groupStream);

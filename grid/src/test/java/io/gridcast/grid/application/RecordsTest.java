@@ -34,7 +34,9 @@ class RecordsTest {
     group.applyUpdate(
         ClientId.ofConsole(0),
         new Command(3, point, Command.Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
-    group.applyUpdate(SUBSTATION, new CommandResult(1, CommandResult.Status.SUCCEEDED, ""));
+    group.applyUpdate(
+        SUBSTATION,
+        new CommandResult(group.getCommand(SUBSTATION, 1), CommandResult.Status.SUCCEEDED, ""));
     assertThat(group.essentialCount).isEqualTo(4);
   }
 

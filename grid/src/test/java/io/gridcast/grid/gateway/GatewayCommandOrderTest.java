@@ -88,7 +88,9 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
     for (int count = 0; count < 250; count++) {
       issueCommand(setPoint.withLifetime(1_000));
     }
-    group.applyUpdate(GatewayFixture.SUBSTATION, new CommandClaim(100));
+    group.applyUpdate(
+        GatewayFixture.SUBSTATION,
+        new CommandClaim(group.getCommand(GatewayFixture.SUBSTATION, 100)));
     group.advanceTime(1_000_000);
     long number = issueCommand(1, Action.DIRECT_OPERATE);
     new GatewayProcess(outstation.getPort(), process -> process.uplink.delayMillis = 50);

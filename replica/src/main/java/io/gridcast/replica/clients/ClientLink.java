@@ -6,8 +6,10 @@ import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated link of a client. */
@@ -18,6 +20,9 @@ final class ClientLink {
 
   /** The session that last used the link, or -1. */
   long session = -1;
+
+  /** The forks of its last lease. Later certificates omit them, and the client restores them. */
+  List<Fork> forks = List.of();
 
   int digestThreshold = ClientFrame.DigestThreshold.NONE;
 

@@ -174,11 +174,14 @@ public final class Clients {
   public void onCertificate(ViewCertificate certificate) {
     if (context.isMember() && certificate.view().number() > announcedViewNumber) {
       announcedViewNumber = certificate.view().number();
-      byte[] frame = new ReplicaFrame.ViewUpdate(certificate).encode();
+      byte[] whole = new ReplicaFrame.ViewUpdate(certificate).encode();
+      byte[] compact = new ReplicaFrame.ViewUpdate(certificate.withForks(List.of())).encode();
 
       byte[] notice = new ReplicaFrame.ViewNotice(announcedViewNumber).encode();
-      List.copyOf(links.values())
-          .forEach(link -> send(link, frame.length < link.digestThreshold ? frame : notice));
+      for (ClientLink link : List.copyOf(links.values())) {
+        byte[] frame = link.forks.equals(certificate.forks()) ? compact : whole;
+        send(link, frame.length < link.digestThreshold ? frame : notice);
+      }
     }
     leases.grantLeases(certificate, this::send);
   }

@@ -127,11 +127,14 @@ final class LeaseBroker {
         new ViewLease(certificate.view().number(), ownNonceNanos + Budgets.LEASE_NANOS));
     for (int index = 0; index < requestedLeaves.size(); index++) {
       Map.Entry<ClientLink, Digest> leaf = requestedLeaves.get(index);
-      if (requestedNonces.remove(leaf.getKey()) != null) {
+      ClientLink link = leaf.getKey();
+      if (requestedNonces.remove(link) != null) {
+        ViewCertificate sent =
+            link.forks.equals(certificate.forks()) ? certificate.withForks(List.of()) : certificate;
+        link.forks = certificate.forks();
         sender.accept(
-            leaf.getKey(),
-            new ReplicaFrame.LeaseGrant(certificate, leaf.getValue(), tree.getProof(index))
-                .encode());
+            link,
+            new ReplicaFrame.LeaseGrant(sent, leaf.getValue(), tree.getProof(index)).encode());
       }
     }
     requestedTree = null;

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Carries out single operations and views, and confines the application's failures. */
 final class OperationRunner {
@@ -78,7 +79,11 @@ final class OperationRunner {
         yield new Outcome(true, NO_VALUE);
       }
       case ACKNOWLEDGE ->
-          runBuiltIn(payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named));
+          runBuiltIn(
+              payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named, false));
+      case READ_CHECKSUMS ->
+          runBuiltIn(
+              payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named, true));
       case LOCATE_STREAM ->
           runBuiltIn(
               payload,
@@ -200,7 +205,9 @@ final class OperationRunner {
     return action.apply(argument);
   }
 
-  private Outcome acknowledgeEvents(ClientId sender, Acknowledgement acknowledgement) {
+  /** A dry run removes nothing, and returns the checksums of the events that it would remove. */
+  private Outcome acknowledgeEvents(
+      ClientId sender, Acknowledgement acknowledgement, boolean isDryRun) {
     long sequence = acknowledgement.lastSequence();
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, sender);
     long nextSequence = streams.getExtent(outbox).nextSequence();
@@ -211,8 +218,16 @@ final class OperationRunner {
               + " is past the end of the outbox, whose next sequence is "
               + nextSequence);
     }
-    return streams.acknowledgeEvents(sender, acknowledgement)
-        ? new Outcome(true, NO_VALUE)
+    Encoder checksums = new Encoder(0);
+    Predicate<Event> isRemoved =
+        event -> {
+          if (isDryRun) {
+            checksums.putInt(Acknowledgement.computeChecksum(event));
+          }
+          return !isDryRun;
+        };
+    return streams.acknowledgeEvents(sender, acknowledgement, isRemoved)
+        ? new Outcome(true, checksums.toBytes())
         : createFailure(
             "sequence="
                 + sequence

@@ -52,8 +52,11 @@ final class Outbox extends EventStream {
     return hasRoom(addedCount, addedBytes);
   }
 
-  /** Returns false, and removes nothing, if the last sequence number is that of another event. */
-  boolean acknowledgeEvents(Acknowledgement acknowledgement) {
+  /**
+   * Passes each named event to {@code isRemoved}. Returns false, and passes none, if the last
+   * sequence number is that of another event.
+   */
+  boolean acknowledgeEvents(Acknowledgement acknowledgement, Predicate<Event> isRemoved) {
     long lastSequence = acknowledgement.lastSequence();
     List<Event> page = lastSequence < firstSequence ? List.of() : readPage(lastSequence);
     for (Event event : page) {
@@ -64,7 +67,7 @@ final class Outbox extends EventStream {
         return false;
       }
     }
-    dropEvents(lastSequence, acknowledgement::coversEvent);
+    dropEvents(lastSequence, event -> acknowledgement.coversEvent(event) && isRemoved.test(event));
     return true;
   }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -65,9 +66,10 @@ public final class Streams {
   }
 
   /** See {@link Outbox#acknowledgeEvents}. */
-  boolean acknowledgeEvents(ClientId client, Acknowledgement acknowledgement) {
+  boolean acknowledgeEvents(
+      ClientId client, Acknowledgement acknowledgement, Predicate<Event> isRemoved) {
     return ((Outbox) getStreamForUpdate(StreamKey.resolve(StreamId.OUTBOX, client)))
-        .acknowledgeEvents(acknowledgement);
+        .acknowledgeEvents(acknowledgement, isRemoved);
   }
 
   void append(StreamKey key, Origin origin, Event.Kind kind, byte[] payload, long expiryMicros) {

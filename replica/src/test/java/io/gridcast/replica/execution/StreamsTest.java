@@ -200,6 +200,23 @@ class StreamsTest {
     assertThat(readOutbox()).hasSize(3);
   }
 
+  @Test
+  void checksumReadNamesTheEventsOfItsRangeAndRemovesNone() {
+    List<Event> events = sendEvents(4);
+    Acknowledgement range = new Acknowledgement(2, 3, Acknowledgement.ANY_TIMESTAMP, List.of());
+
+    byte[] value =
+        fixture.commitOperations(QUIET, Kind.READ_CHECKSUMS, 1, range.encode()).get(0).value();
+
+    assertThat(value)
+        .isEqualTo(
+            new Encoder(8)
+                .putInt(Acknowledgement.computeChecksum(events.get(1)))
+                .putInt(Acknowledgement.computeChecksum(events.get(2)))
+                .toBytes());
+    assertThat(readOutbox()).hasSize(4);
+  }
+
   private List<Event> sendEvents(int count) {
     for (int index = 0; index < count; index++) {
       fixture.nowMicros += 1000;

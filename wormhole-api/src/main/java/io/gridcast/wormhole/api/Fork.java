@@ -9,8 +9,8 @@ package io.gridcast.wormhole.api;
  * @param startMicros the agreed time at which the branch began, which also identifies it
  */
 public record Fork(long lastIndex, long startMicros) implements Encodable {
-  /** A group keeps this many of its most recent forks, since each lease carries them. */
-  public static final int MAX_COUNT = 8;
+  /** A group keeps this many of its most recent forks. Each link's first lease carries them. */
+  public static final int MAX_COUNT = 256;
 
   public static Fork readFrom(Decoder decoder) {
     return new Fork(decoder.getCounter(), decoder.getCounter());

@@ -46,6 +46,21 @@ public record ViewCertificate(
         signer.sign(getSignedBytes()));
   }
 
+  /** Omits or restores the forks of a certificate whose recipient already has them. */
+  public ViewCertificate withForks(List<Fork> value) {
+    return new ViewCertificate(
+        historyId,
+        group,
+        view,
+        logIndex,
+        timestampMicros,
+        epochMicros,
+        value,
+        nonceRoot,
+        signerHost,
+        signature);
+  }
+
   public static ViewCertificate readFrom(Decoder decoder) {
     return new ViewCertificate(
         HistoryId.readFrom(decoder),

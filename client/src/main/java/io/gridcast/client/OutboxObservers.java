@@ -1,0 +1,44 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.Event;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** The observers of one outbox, for all of a runtime's clients that read it. It is thread-safe. */
+final class OutboxObservers {
+  private final Map<Class<?>, OutboxObserver> observers = new ConcurrentHashMap<>();
+  private final Map<Thread, Event> currentEvents = new ConcurrentHashMap<>();
+
+  /** An observer that a listener creates also sees that listener's event. */
+  <T extends OutboxObserver> T getObserver(Class<T> type, Supplier<T> factory) {
+    return type.cast(
+        observers.computeIfAbsent(
+            type,
+            unused -> {
+              T observer = factory.get();
+              Event event = currentEvents.get(Thread.currentThread());
+              if (event != null) {
+                observer.onCallStart(event);
+              }
+              return observer;
+            }));
+  }
+
+  /** Returns whether this thread is in a listener's call. */
+  boolean isInCall() {
+    return currentEvents.containsKey(Thread.currentThread());
+  }
+
+  /** Runs the listener's {@code call} for {@code event}. */
+  void runCall(Event event, Runnable call) {
+    observers.values().forEach(observer -> observer.onCallStart(event));
+    currentEvents.put(Thread.currentThread(), event);
+    try {
+      call.run();
+    } finally {
+      currentEvents.remove(Thread.currentThread());
+      observers.values().forEach(OutboxObserver::onCallEnd);
+    }
+  }
+}
