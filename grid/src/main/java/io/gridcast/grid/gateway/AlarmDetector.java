@@ -21,9 +21,13 @@ final class AlarmDetector {
   /** How long after the first notice of a change another notice of it may arrive. */
   static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** How soon a second transmission must follow the first, if other changes lie between them. */
+  private static final long PROMPT_TRANSMISSION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int MAX_UNTAGGED_ALARMS = 16;
 
-  private record RaisedAlarm(Reading reading, long raisedAtNanos) {
+  /** {@code cause} is that of a report, or 0 for an inferred alarm. */
+  private record RaisedAlarm(Reading reading, int cause, long raisedAtNanos) {
     boolean isRepeatedBy(Reading other, long nowNanos) {
       return reading.equals(other) && nowNanos - raisedAtNanos <= REPORT_DELAY_NANOS;
     }
@@ -69,7 +73,7 @@ final class AlarmDetector {
     PointHistory history = getHistory(stored.update().point());
     Reading reading = new Reading(stored.update());
     history.lastReading = reading;
-    history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, nowNanos) : null;
+    history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, 0, nowNanos) : null;
   }
 
   /** Records that change reports may have been missed. */
@@ -118,14 +122,19 @@ final class AlarmDetector {
     }
     Deque<RaisedAlarm> untaggedAlarms = history.untaggedAlarms;
     untaggedAlarms.removeIf(alarm -> nowNanos - alarm.raisedAtNanos() > REPORT_DELAY_NANOS);
+    RaisedAlarm first = untaggedAlarms.peek();
     if (!report.hasTimeTag()) {
       if (untaggedAlarms.size() < MAX_UNTAGGED_ALARMS) {
-        untaggedAlarms.add(new RaisedAlarm(reading, nowNanos));
+        untaggedAlarms.add(new RaisedAlarm(reading, report.cause(), nowNanos));
       } else {
         history.unpairedUntilNanos = nowNanos + REPORT_DELAY_NANOS;
       }
-    } else if (history.takeUntaggedAlarm(reading, nowNanos)) {
-      verdict = Verdict.REPEAT;
+    } else if (first != null && history.takeUntaggedAlarm(reading, nowNanos)) {
+      // An outstation may also tag only some reports, so the point may have returned to this value.
+      boolean isPrompt =
+          first.cause() == report.cause()
+              && nowNanos - first.raisedAtNanos() <= PROMPT_TRANSMISSION_NANOS;
+      verdict = isPrompt || !isChange(report.update()) ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT;
     } else {
       if (verdict == Verdict.NEW
           && untaggedAlarms.stream().anyMatch(alarm -> alarm.isRepeatedBy(reading, nowNanos))) {
@@ -159,7 +168,7 @@ final class AlarmDetector {
     history.isMonitored = true;
     history.isPolled = true;
     if (alarm) {
-      history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
+      history.inferredAlarm = new RaisedAlarm(reading, 0, nowNanos);
       history.discardUntaggedAlarms();
     }
     return alarm;

@@ -65,6 +65,7 @@ public final class ClientGroupPort implements GroupPort {
 
   /** Passes the substation's unacknowledged commands to {@code gateway}. */
   public Subscription forwardCommands(Gateway gateway, Consumer<String> log) {
+    deliveredEvents.clear(); // Those of an earlier gateway belong to another history.
     return group.subscribe(
         StreamId.OUTBOX,
         StreamStart.OLDEST,

@@ -124,7 +124,13 @@ final class GroupCalls {
   }
 
   void acknowledgeOutbox(long sequence) throws InterruptedException {
-    callUntilAnswered(() -> port.acknowledgeOutbox(sequence));
+    try {
+      callUntilAnswered(() -> port.acknowledgeOutbox(sequence));
+    } catch (RejectedException e) {
+      // A new history lacks these events, and the subscription reports that change.
+      log.accept(
+          "the group refused the acknowledgement of sequence=" + sequence + ": " + e.getReason());
+    }
   }
 
   <T> T callUntilAnswered(Supplier<CompletableFuture<T>> call) throws InterruptedException {

@@ -24,7 +24,6 @@ final class StaleValueDetector {
 
   private final Map<PointId, PointUpdate> publishedUpdates = new HashMap<>();
   private final Map<PointId, Long> lastReportMicros = new HashMap<>();
-  private final Set<PointId> outdatedPoints = new HashSet<>();
 
   /** The points whose last report was dropped as a replay, and differs from the published value. */
   private final Set<PointId> contradictedPoints = new HashSet<>();
@@ -50,17 +49,11 @@ final class StaleValueDetector {
         lagMicros > MIN_CLOCK_OBSERVATION_MICROS
             && detectClockStep(timeMicros, TimeUnit.NANOSECONDS.toMicros(nowNanos));
     if (lagMicros > 0 && !followsClockStep) {
-      outdatedPoints.add(update.point());
+
       return true;
     }
     putBounded(lastReportMicros, update.point(), timeMicros);
     return false;
-  }
-
-  /** Forgets the time tags that reports have preceded, since the clock may have been set back. */
-  void recordInterrogation() {
-    outdatedPoints.forEach(lastReportMicros::remove);
-    outdatedPoints.clear();
   }
 
   /** Returns whether this connection has published another reading of the point. */

@@ -155,7 +155,6 @@ final class TelemetryPublisher {
 
   void recordInterrogationRequest() {
     hasSentInterrogation = true;
-    loader.addTask(staleValues::recordInterrogation);
   }
 
   void recordInterrogationEnd() {
@@ -215,7 +214,8 @@ final class TelemetryPublisher {
       } else if (asdu.isChangeReport()) {
         commits.add(
             publishReport(
-                ChangeReport.createReport(update, object.digest(), object.untaggedDigest())));
+                ChangeReport.createReport(
+                    update, asdu.getCause(), object.digest(), object.untaggedDigest())));
       } else if (!asdu.isInterrogated()
           && alarms.isChange(update)
           && (!followsInterrogation || replayFilter.isAwaitingReplay(clock.getNanos()))) {

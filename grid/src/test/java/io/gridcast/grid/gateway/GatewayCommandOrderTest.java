@@ -4,6 +4,7 @@ import static io.gridcast.grid.gateway.GatewayFixture.waitUntil;
 import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.Rejections;
 import io.gridcast.grid.iec104.LinkLayer;
 import io.gridcast.grid.iec104.LinkParameters;
 import io.gridcast.grid.message.Command;
@@ -47,6 +48,19 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
     active.uplink.isCut = false;
     waitUntil(() -> countLogLines("earlier result") > 0 || outstation.commands.size() > 1);
     assertThat(outstation.commands).containsExactly(createAsdu(45, 6, 2, "01"));
+  }
+
+  @Test
+  void refusedAcknowledgementDoesNotEndGateway() throws Exception {
+    GatewayProcess process = startActiveGateway();
+    process.acknowledgementResult =
+        CompletableFuture.failedFuture(
+            Rejections.createRejection("sequence=1 is past the end of the outbox"));
+    issueCommand(1, Action.DIRECT_OPERATE);
+    waitUntil(() -> countLogLines("past the end") > 0 || process.gateway.getTermination().isDone());
+
+    assertThat(process.gateway.getTermination()).isNotDone();
+    assertThat(awaitStatus(issueCommand(2, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
   }
 
   @Test

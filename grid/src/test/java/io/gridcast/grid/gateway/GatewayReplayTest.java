@@ -318,6 +318,22 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void interrogationDoesNotMakeSecondOutdatedReportTopical() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 7, "01"));
+    startActiveGateway();
+    outstation.sendEvents(
+        createAsdu(30, 3, 7, "01" + createTimeTag(900_000)),
+        createAsdu(30, 3, 7, "01" + createTimeTag(0)));
+    waitUntil(() -> outstation.interrogationCount.get() == 2);
+    waitUntilPublished();
+    outstation.sendEvents(createAsdu(30, 3, 7, "00" + createTimeTag(600_000)));
+    waitUntilPublished();
+
+    assertThat(hasGoodValue(7, 0)).isFalse();
+    assertWithinTimeout("the position is interrogated", () -> hasGoodValue(7, 1));
+  }
+
+  @Test
   void interrogatesAfterPossibleLateReplayWithoutTimeTag() throws Exception {
     outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 7, "01"));
     startActiveGateway().killProcess();

@@ -221,6 +221,7 @@ abstract class ScriptedGatewayFixture {
     volatile CompletableFuture<Void> pointQueryGate = CompletableFuture.completedFuture(null);
 
     volatile boolean hasClientLease = true;
+    volatile CompletableFuture<?> acknowledgementResult = CompletableFuture.completedFuture(null);
     final SimulatedUplink uplink = new SimulatedUplink();
     final AtomicInteger readPointCount = new AtomicInteger();
     final AtomicInteger pointUpdateCount = new AtomicInteger();
@@ -308,7 +309,7 @@ abstract class ScriptedGatewayFixture {
 
     @Override
     public CompletableFuture<?> acknowledgeOutbox(long sequence) {
-      return CompletableFuture.completedFuture(sequence);
+      return acknowledgementResult;
     }
 
     private void deliverEvents() {

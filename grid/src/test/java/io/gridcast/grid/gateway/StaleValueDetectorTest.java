@@ -18,7 +18,6 @@ class StaleValueDetectorTest {
       assertThat(isOutdated(address, 7200, 0)).isFalse();
     }
     assertThat(isOutdated(0, 3600, 0)).isTrue();
-    detector.recordInterrogation();
   }
 
   @Test
@@ -32,6 +31,7 @@ class StaleValueDetectorTest {
   void flagsReplayThatContinuesAfterInterrogation() {
     assertThat(isOutdated(1, 3600, 0)).isTrue();
     assertThat(isOutdated(2, 3601, 5)).isTrue();
+    assertThat(isOutdated(0, 3602, 5)).isTrue();
   }
 
   @Test
