@@ -10,8 +10,7 @@ other reports.
 
 **Fix.** After another value, such a report is a possible repeat, whatever its time tag.
 
-**Cost.** A true late replay of that kind is raised with the flag, and the interrogation that corrects the point raises its
-present value again.
+**Cost.** A true late replay of that kind is raised with the flag, and the interrogation that corrects the point raises its present value again, also with the flag.
 
 **Test.** `GatewayReplayTest.raisesReturnToInferredValueAfterClockWasSetBack` and
 `lateReplayOfInferredAlarmIsFlaggedAndNotStoredAsGood`.

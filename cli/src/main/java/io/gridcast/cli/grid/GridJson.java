@@ -8,6 +8,7 @@ import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
@@ -73,6 +74,9 @@ final class GridJson {
           point.quality(),
           point.sourceTimeMicros());
       putPointType(json, point.type(), point.value());
+      if (point.origin() != null && point.origin().kind() == GatewayOrigin.Kind.POSSIBLE_REPEAT) {
+        json.put("possible_repeat", true);
+      }
       return putAttachment(json.put("alarm", point.alarm()), point.attachment());
     }
     if (update instanceof Command command) {

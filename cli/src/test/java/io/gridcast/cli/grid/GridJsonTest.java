@@ -37,6 +37,16 @@ class GridJsonTest {
         .containsOnly(0);
   }
 
+  @Test
+  void groupStreamFlagsPossibleRepeat() {
+    for (GatewayOrigin.Kind kind :
+        List.of(GatewayOrigin.Kind.REPORT, GatewayOrigin.Kind.POSSIBLE_REPEAT)) {
+      PointUpdate update = UPDATE.withAlarm(true).withOrigin(new GatewayOrigin(5, kind, 1, 2));
+      assertThat(GridJson.putUpdate(JsonOutput.createObject(), update).has("possible_repeat"))
+          .isEqualTo(kind == GatewayOrigin.Kind.POSSIBLE_REPEAT);
+    }
+  }
+
   private static int getTimeoutMillis(GridUpdate<?> update) {
     return GridJson.putUpdate(JsonOutput.createObject(), update).path("topical_for_ms").asInt();
   }

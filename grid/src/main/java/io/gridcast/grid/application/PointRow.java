@@ -9,15 +9,17 @@ import io.gridcast.wormhole.api.Encoder;
  * A stored point. Trailing fields that are 0 are omitted.
  *
  * @param leaseId the lease of the gateway that published it, or 0 for any other publisher
- * @param inferredAlarmMicros when this value raised an alarm that no report has followed, or 0
+ * @param inferredAlarmMicros when {@code inferredValue} raised an alarm whose report is missing, or
+ *     0
  */
-record PointRow(PointState state, long leaseId, long inferredAlarmMicros) {
+record PointRow(PointState state, long leaseId, long inferredAlarmMicros, double inferredValue) {
   static PointRow decode(byte[] bytes) {
     Decoder decoder = new Decoder(bytes);
     return new PointRow(
         PointState.readFrom(decoder),
         decoder.getRemaining() > 0 ? decoder.getCounter() : 0,
-        decoder.getRemaining() > 0 ? decoder.getCounter() : 0);
+        decoder.getRemaining() > 0 ? decoder.getCounter() : 0,
+        decoder.getRemaining() > 0 ? Double.longBitsToDouble(decoder.getLong()) : 0);
   }
 
   byte[] encode() {
@@ -25,7 +27,10 @@ record PointRow(PointState state, long leaseId, long inferredAlarmMicros) {
       return state.encode();
     }
     Encoder encoder = new Encoder(47).put(state).putLong(leaseId);
-    return (inferredAlarmMicros == 0 ? encoder : encoder.putLong(inferredAlarmMicros)).toBytes();
+    if (inferredAlarmMicros != 0) {
+      encoder.putLong(inferredAlarmMicros).putLong(Double.doubleToLongBits(inferredValue));
+    }
+    return encoder.toBytes();
   }
 
   /**

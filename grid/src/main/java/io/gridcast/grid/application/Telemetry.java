@@ -60,12 +60,16 @@ final class Telemetry {
             version,
             update.type());
     long inferredAlarmMicros = 0;
+    double inferredValue = update.value();
     if (kind == Kind.INFERRED_ALARM) {
       inferredAlarmMicros = message.timestampMicros();
-    } else if (row != null && !kind.isNumbered() && row.hasReading(update)) {
+    } else if (row != null
+        && (kind.isNumbered() ? update.value() != row.inferredValue() : row.hasReading(update))) {
+      // The reports of earlier changes may precede that of the inferred one.
       inferredAlarmMicros = row.inferredAlarmMicros();
+      inferredValue = row.inferredValue();
     }
-    transaction.put(key, new PointRow(next, leaseId, inferredAlarmMicros).encode());
+    transaction.put(key, new PointRow(next, leaseId, inferredAlarmMicros, inferredValue).encode());
     if (previous == null || update.alarm()) {
       SubstationAccount account = new SubstationAccount(transaction, substation);
       if (previous == null) {
@@ -109,7 +113,9 @@ final class Telemetry {
         boolean awaitsReport =
             row.inferredAlarmMicros() != 0
                 && message.timestampMicros() - row.inferredAlarmMicros() < REPORT_TIMEOUT_MICROS;
-        readings.add(StoredReading.fromState(row.state(), awaitsReport).encode());
+        readings.add(
+            StoredReading.fromState(row.state(), awaitsReport ? row.inferredValue() : null)
+                .encode());
       }
     }
     return readings;
@@ -123,7 +129,7 @@ final class Telemetry {
     for (byte[] stored : scanRows(query.substation(), query.afterPoint(), state)) {
       PointRow row = PointRow.decode(stored);
       if (isStale(row, lease)) {
-        readings.add(StoredReading.fromState(row.state(), false));
+        readings.add(StoredReading.fromState(row.state(), null));
       }
       if (++scannedCount == GridQuery.ListPoints.PAGE_SIZE
           || readings.size() == GridQuery.ListStalePoints.MAX_COUNT) {

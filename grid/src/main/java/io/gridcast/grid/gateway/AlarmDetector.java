@@ -46,6 +46,9 @@ final class AlarmDetector {
     /** Whether no change report can have been missed since {@code lastReading}. */
     boolean isMonitored;
 
+    /** Whether {@code lastReading} is that of a possible repeat. */
+    boolean mayBeReplayed;
+
     /** Whether {@code lastReading} was polled. */
     boolean isPolled;
 
@@ -73,7 +76,11 @@ final class AlarmDetector {
     PointHistory history = getHistory(stored.update().point());
     Reading reading = new Reading(stored.update());
     history.lastReading = reading;
-    history.inferredAlarm = stored.awaitsReport() ? new RaisedAlarm(reading, 0, nowNanos) : null;
+    Double inferredValue = stored.inferredValue();
+    history.inferredAlarm =
+        inferredValue == null
+            ? null
+            : new RaisedAlarm(new Reading(inferredValue, reading.quality()), 0, nowNanos);
   }
 
   /** Records that change reports may have been missed. */
@@ -150,6 +157,15 @@ final class AlarmDetector {
     return verdict;
   }
 
+  void setMayBeReplayed(PointId point, boolean mayBeReplayed) {
+    getHistory(point).mayBeReplayed = mayBeReplayed;
+  }
+
+  /** Returns whether a polled change may only undo a replay, and so repeat an earlier alarm. */
+  boolean mayBeReplayed(PointId point) {
+    return getHistory(point).mayBeReplayed;
+  }
+
   /** Records a report that is dropped as a replay, though its first transmission may not be. */
   void recordReplay(ChangeReport report, long nowNanos) {
     if (report.hasTimeTag()) {
@@ -167,6 +183,7 @@ final class AlarmDetector {
     history.lastReading = reading;
     history.isMonitored = true;
     history.isPolled = true;
+    history.mayBeReplayed = false;
     if (alarm) {
       history.inferredAlarm = new RaisedAlarm(reading, 0, nowNanos);
       history.discardUntaggedAlarms();

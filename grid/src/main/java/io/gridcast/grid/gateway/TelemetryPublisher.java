@@ -222,10 +222,10 @@ final class TelemetryPublisher {
         // A replayed cyclic value may be older than the stored one, so an interrogation decides.
         staleValues.recordReplay(update, BootClock.getNanos());
       } else {
+        Kind alarmKind =
+            alarms.mayBeReplayed(update.point()) ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
         boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
-        commits.add(
-            publishValue(
-                update.withAlarm(alarm), alarm ? Kind.INFERRED_ALARM : Kind.ALARM_BASELINE));
+        commits.add(publishValue(update.withAlarm(alarm), alarm ? alarmKind : Kind.ALARM_BASELINE));
       }
     }
     return combineCommits(commits);
@@ -248,6 +248,7 @@ final class TelemetryPublisher {
     }
     boolean mayRepeat = isOutdated || verdict != Verdict.NEW || replayVerdict != Verdict.NEW;
     boolean alarm = verdict != Verdict.REPEAT;
+    alarms.setMayBeReplayed(update.point(), alarm && mayRepeat);
     CompletableFuture<Long> commit =
         publishChange(
             update.withAlarm(alarm),

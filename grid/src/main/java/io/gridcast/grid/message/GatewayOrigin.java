@@ -22,7 +22,10 @@ public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fin
     VALUE,
     /** A change report at an alarm address. */
     REPORT,
-    /** A change report whose alarm may have been raised before. */
+    /**
+     * A change report, or the polled value that follows one, whose alarm may have been raised
+     * before.
+     */
     POSSIBLE_REPEAT,
     /** A polled value that raises the alarm of an unreported change. */
     INFERRED_ALARM,

@@ -3,28 +3,33 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a gateway needs of a stored point, in half the bytes of a {@link PointState}.
  *
  * @param update the stored value, quality, source time and type
- * @param awaitsReport whether the value recently raised an inferred alarm, and no report followed
+ * @param inferredValue the value of a recent inferred alarm whose report is missing
  */
-public record StoredReading(PointUpdate update, boolean awaitsReport) implements Encodable {
-  public static StoredReading fromState(PointState state, boolean awaitsReport) {
+public record StoredReading(PointUpdate update, @Nullable Double inferredValue)
+    implements Encodable {
+  public static StoredReading fromState(PointState state, @Nullable Double inferredValue) {
     return new StoredReading(
         new PointUpdate(state.point(), state.value())
             .withQuality(state.quality())
             .withSourceTime(state.sourceTimeMicros())
             .withType(state.type()),
-        awaitsReport);
+        inferredValue);
   }
 
   @Override
   public void writeTo(Encoder encoder) {
     GridFormat.putDouble(encoder.put(update.point()), update.value());
     encoder.putByte(update.quality().bits()).putLong(update.sourceTimeMicros());
-    encoder.putEnum(update.type()).putBoolean(awaitsReport);
+    encoder.putEnum(update.type()).putBoolean(inferredValue != null);
+    if (inferredValue != null) {
+      GridFormat.putDouble(encoder, inferredValue);
+    }
   }
 
   static StoredReading readFrom(Decoder decoder) {
@@ -33,6 +38,6 @@ public record StoredReading(PointUpdate update, boolean awaitsReport) implements
             .withQuality(new Quality(decoder.getByte()))
             .withSourceTime(decoder.getCounter())
             .withType(decoder.getEnum(PointType.values())),
-        decoder.getBoolean());
+        decoder.getBoolean() ? GridFormat.getDouble(decoder) : null);
   }
 }

@@ -25,7 +25,7 @@ class AlarmDetectorTest {
   @BeforeEach
   void addStoredPoint() {
     Quality quality = Quality.GOOD.withFlag(Quality.Flag.NOT_TOPICAL);
-    detector.addStoredPoint(new StoredReading(OFF.withQuality(quality), false), 0);
+    detector.addStoredPoint(new StoredReading(OFF.withQuality(quality), null), 0);
   }
 
   @Test

@@ -166,6 +166,21 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void flagsReportOfInferredAlarmAfterEarlierReportAndRestart() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "01"));
+    startActiveGateway().gateway.close();
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
+    GatewayProcess second = startActiveGateway();
+    outstation.sendEvents(createAsdu(31, 3, 500, "00" + createTimeTag(0)));
+    waitUntil(outstation::isAcknowledged);
+    second.gateway.close();
+    outstation.sendEvents(createAsdu(31, 3, 500, "02" + createTimeTag(100)));
+    startActiveGateway();
+
+    assertThat(listAlarms()).containsExactly("500=2.0", "500=0.0", "500=2.0?");
+  }
+
+  @Test
   void interrogationDoesNotOvertakeBufferedEvents() throws Exception {
     outstation.sendWindow = 12;
     outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
@@ -235,7 +250,7 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
 
     assertThat(hasGoodValue(500, 0)).isFalse();
     assertWithinTimeout("the position is good", () -> hasGoodValue(500, 1));
-    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0?", "500=1.0");
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0?", "500=1.0?");
   }
 
   @Test
