@@ -33,6 +33,7 @@ final class SegmentFiles {
   /** The newer segment as it was found, until this boot's first write. */
   private @Nullable Segment recovered;
 
+  private boolean isOlderUnusable;
   private long generation;
   private long highestGeneration;
   private long savedGeneration;
@@ -62,7 +63,8 @@ final class SegmentFiles {
                 .map(Decoder::getCounter)
                 .orElse(0L)
             > newer.generation;
-    newer.damaged |= older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
+    isOlderUnusable = older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
+    newer.damaged |= isOlderUnusable;
     recovered = newer;
     return List.of(older, newer);
   }
@@ -144,7 +146,17 @@ final class SegmentFiles {
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
-      storage.replaceSegment(NAMES.get(fileIndex), bytes, stored, onDurable);
+      storage.replaceSegment(NAMES.get(fileIndex), bytes, stored, () -> discardUnusableSegment(onDurable));
+    }
+  }
+
+  /** The newer segment has recorded the loss, which would otherwise count again at every boot. */
+  private void discardUnusableSegment(Runnable onDurable) {
+    if (isOlderUnusable) {
+      fileSizes[1 - fileIndex] = 0;
+      storage.replace(NAMES.get(1 - fileIndex), new byte[0], onDurable);
+    } else {
+      onDurable.run();
     }
   }
 

@@ -173,6 +173,25 @@ class LogDamageTest {
   }
 
   @Test
+  void unreadableOlderSegmentCountsAsLostDiskOnlyOnce() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    byte[] unreadable = new byte[BLOCK_BYTES];
+    Arrays.fill(unreadable, Storage.UNREADABLE_BYTE);
+    for (SimulatedHost host : cell.hosts.subList(0, 3)) {
+      host.crash();
+      host.storage.setContent("segment-1", unreadable);
+      host.start();
+      assertThat(host.getLogStatus().diskEmpty()).isTrue();
+      cell.waitUntil(5000, () -> host.getLogStatus().voter());
+    }
+
+    cell.restartOnly(0, 7);
+
+    assertThat(cell.hosts).noneMatch(host -> host.getLogStatus().diskEmpty());
+    cell.startAllHosts();
+  }
+
+  @Test
   void everyHostListsAllDamagedDisks() {
     SimulatedCell cell = startCellWithLargeSegments();
     cell.runTraffic(0, 200);
