@@ -8,12 +8,14 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -95,17 +97,7 @@ class RevocationIT {
     Path stolen = Files.copy(getBundleFile(directory, 14), scratch.resolve("stolen14"));
     Path copy = copyAdministratorFiles("copy-14");
     Path administrator = copy.resolve("clients/administrator-0.bundle");
-    ClientBundle original = ClientBundle.read(administrator);
-    // No replica of group 1 accepts a credential that another key has signed.
-    Credential valid = original.getGroup(1).credential();
-    Credential invalid = Credential.issue(Identity.generate(), 1, valid.client(), 0, valid.key());
-    new ClientBundle(
-            original.privateKey(),
-            original.groupCount(),
-            original.hedgeDelayNanos(),
-            List.of(
-                original.getGroup(0), new GroupAccess(invalid, original.getGroup(1).descriptor())))
-        .write(administrator);
+    ClientBundle original = makeGroup1Unreachable(administrator);
 
     for (int attempt = 0; attempt < 3; attempt++) {
       assertThat(runClientCommand(copy, "add", 14).exitCode()).isEqualTo(2);
@@ -137,6 +129,66 @@ class RevocationIT {
     runClientCommand(copy, "revoke", 15);
     runClientCommand(copy, "add", 15);
     assertThat(listUsableGroups(getBundleFile(copy, 15), 15)).containsExactly(0);
+  }
+
+  @Test
+  void outdatedCopyRevokesAGroupThatWasAddedOffline() throws Exception {
+    runClientCommand(directory, "add", 17, "--groups", 0);
+    Path backup = copyAdministratorFiles("backup-17");
+    Path offline = copyAdministratorFiles("offline-17");
+    makeGroup1Unreachable(offline.resolve("clients/administrator-0.bundle"));
+    assertThat(runClientCommand(offline, "add", 17, "--groups", 1).exitCode()).isZero();
+
+    assertThat(runClientCommand(backup, "revoke", 17).exitCode()).isZero();
+
+    assertThat(listUsableGroups(getBundleFile(offline, 17), 17)).isEmpty();
+  }
+
+  @Test
+  void bundleThatAnOutdatedCopyIssuesOfflineSupersedesTheEarlierOne() throws Exception {
+    Path backup = copyAdministratorFiles("backup-18");
+    runClientCommand(directory, "add", 18, "--groups", 1);
+    makeGroup1Unreachable(backup.resolve("clients/administrator-0.bundle"));
+
+    assertThat(runClientCommand(backup, "add", 18, "--groups", 1).exitCode()).isZero();
+
+    assertThat(listUsableGroups(getBundleFile(backup, 18), 18)).containsExactly(1);
+    assertThat(listUsableGroups(getBundleFile(directory, 18), 18)).isEmpty();
+  }
+
+  @Test
+  void rosterThatIsCopiedToOneRunningHostTakesEffect() throws Exception {
+    runClientCommand(directory, "add", 19, "--groups", "0,1");
+    Deployment offline = Deployment.open(copyAdministratorFiles("offline-19"));
+    offline.getClientRegistry().recordRevocation(ClientId.ofConsole(19), 1);
+    offline.writeRosters();
+
+    for (int group = 0; group < 2; group++) {
+      Path roster = Path.of("roster/group-" + group);
+      for (Path file : FileTrees.listDirectory(offline.getDirectory().resolve(roster))) {
+        Path target = directory.resolve("hosts/host-3").resolve(roster).resolve(file.getFileName());
+        Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+
+    Installation.waitUntil(
+        "the revocation", () -> listUsableGroups(getBundleFile(directory, 19), 19).isEmpty());
+  }
+
+  /** Returns the bundle as it was. */
+  private static ClientBundle makeGroup1Unreachable(Path administrator) throws IOException {
+    ClientBundle original = ClientBundle.read(administrator);
+    // No replica of group 1 accepts a credential that another key has signed.
+    Credential valid = original.getGroup(1).credential();
+    Credential invalid = Credential.issue(Identity.generate(), 1, valid.client(), 0, valid.key());
+    new ClientBundle(
+            original.privateKey(),
+            original.groupCount(),
+            original.hedgeDelayNanos(),
+            List.of(
+                original.getGroup(0), new GroupAccess(invalid, original.getGroup(1).descriptor())))
+        .write(administrator);
+    return original;
   }
 
   private static Outcome runClientCommand(Path path, String verb, int console, Object... options)

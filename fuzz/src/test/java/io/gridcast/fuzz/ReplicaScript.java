@@ -129,7 +129,7 @@ final class ReplicaScript implements Network {
                 () -> nowNanos,
                 () -> 0,
                 new Random(1)::nextLong,
-                List.of(),
+                List::of,
                 update -> {}),
             version -> new GridStateMachine());
   }

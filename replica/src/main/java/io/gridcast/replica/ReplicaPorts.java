@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Everything outside a replica's core. The process and the simulator each supply their own.
@@ -19,7 +20,7 @@ import java.util.function.LongSupplier;
  * @param clock monotonic nanoseconds, for measuring the core's own blocking calls
  * @param coreWait the total time that the core's thread has waited for a CPU core, in nanoseconds
  * @param random a source that peers cannot predict
- * @param hostRoster the roster updates that the host has kept
+ * @param hostRoster the host's roster updates if they have changed since the last call, or none
  * @param rosterSink offers an applied roster update to the host
  */
 public record ReplicaPorts(
@@ -33,7 +34,7 @@ public record ReplicaPorts(
     LongSupplier clock,
     LongSupplier coreWait,
     LongSupplier random,
-    List<RosterUpdate> hostRoster,
+    Supplier<List<RosterUpdate>> hostRoster,
     Consumer<RosterUpdate> rosterSink) {
 
   public ReplicaPorts withWormhole(WormholePort port) {

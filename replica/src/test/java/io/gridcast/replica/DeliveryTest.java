@@ -103,7 +103,7 @@ class DeliveryTest {
                 () -> nowNanos,
                 () -> 0,
                 () -> 0,
-                List.of(),
+                List::of,
                 update -> {}),
             version -> new Application());
     View view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));

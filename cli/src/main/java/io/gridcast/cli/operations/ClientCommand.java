@@ -73,9 +73,11 @@ public final class ClientCommand {
       }
       Provisioner provisioner = Provisioner.open(deployment);
       Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
+      boolean hasAllEntries = true;
       try {
         provisioner.fetchEntries(client);
       } catch (IOException e) {
+        hasAllEntries = false;
         printNote("the rosters of this directory are taken as current, since " + e.getMessage());
       }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
@@ -91,9 +93,12 @@ public final class ClientCommand {
       }
       boolean replacesKey =
           !provisionedGroups.isEmpty() && provisionedGroups.containsAll(requestedGroups);
+      Set<Integer> announcedGroups = new TreeSet<>();
       if (replacesKey || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
         printNote("the earlier bundle of " + client + " is revoked");
+      } else if (provisionedGroups.isEmpty() && !hasAllEntries) {
+        announcedGroups.addAll(provisioner.supersedeUnknownBundles(client));
       } else if (provisionedGroups.isEmpty()) {
         provisioner.discardKey(client);
       } else if (!deployment.hasCurrentBundle(client)) {
@@ -103,10 +108,17 @@ public final class ClientCommand {
                 .formatted(registry.getBundleFile(client), client));
       }
       deployment.issueClientBundle(client, List.copyOf(groups));
+      announcedGroups.addAll(groups);
       try {
-        provisioner.announceRosters(groups);
+        provisioner.announceRosters(announcedGroups);
       } catch (IOException e) {
         printNote(client + " is provisioned from its first message on, since " + e.getMessage());
+        if (provisionedGroups.isEmpty() && !hasAllEntries) {
+          printNote(
+              "a bundle that another copy of this directory has issued to "
+                  + client
+                  + " stays valid until the command is repeated with the network");
+        }
       }
       printLine(registry.getBundleFile(client).toString());
       return 0;

@@ -99,7 +99,8 @@ final class InventoryClients {
       RosterEntry entry = rosters.get(group).get(client);
       boolean isLost = previousGroups.contains(group) && !nextGroups.contains(group);
       if (isLost && entry != null && entry.isProvisioned()) {
-        revocations.put(group, new RosterEntry(client, entry.generation() + 1, false));
+        revocations.put(
+            group, new RosterEntry(client, Provisioner.getNextGeneration(List.of(entry)), false));
       }
     }
     Provisioner provisioner = new Provisioner(deployment);

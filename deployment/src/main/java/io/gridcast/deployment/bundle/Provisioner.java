@@ -129,11 +129,24 @@ public final class Provisioner {
   }
 
   /**
-   * Returns a generation above all of {@code entries}. That covers a revoked one too, since another
-   * copy of the directory may have issued its generation without the network.
+   * Returns a generation above all of {@code entries}, and at least the time in milliseconds. That
+   * covers a bundle that another copy of the directory has issued without the network.
    */
   static long getNextGeneration(Collection<RosterEntry> entries) {
-    return entries.stream().mapToLong(RosterEntry::generation).max().orElseThrow() + 1;
+    return Math.max(
+        System.currentTimeMillis(),
+        entries.stream().mapToLong(RosterEntry::generation).max().orElse(0) + 1);
+  }
+
+  /**
+   * Revokes, in this directory, whatever another copy may have issued to {@code client}, and
+   * returns the groups that have to be told.
+   */
+  public List<Integer> supersedeUnknownBundles(ClientId client) throws IOException {
+    List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
+    long generation = getNextGeneration(findEntries(client).values());
+    recordRevocation(new RosterEntry(client, generation, false), groups);
+    return groups;
   }
 
   /**
@@ -163,12 +176,17 @@ public final class Provisioner {
       throw new ConfigurationException(client + " has no bundle to revoke");
     }
     new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
-    long generation = getNextGeneration(entries.values());
-    List<RosterEntry> revocation = List.of(new RosterEntry(client, generation, false));
-    sendRosters(entries.keySet(), revocation, options);
-    deployment.getClientRegistry().recordRevocation(client, generation);
-    for (int group : entries.keySet()) {
-      deployment.addRosterEntries(group, revocation);
+    RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
+    // A group without an entry would still accept a credential that was issued offline.
+    List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
+    sendRosters(groups, List.of(revocation), options);
+    recordRevocation(revocation, groups);
+  }
+
+  private void recordRevocation(RosterEntry revocation, List<Integer> groups) throws IOException {
+    deployment.getClientRegistry().recordRevocation(revocation.client(), revocation.generation());
+    for (int group : groups) {
+      deployment.addRosterEntries(group, List.of(revocation));
     }
   }
 
@@ -184,7 +202,8 @@ public final class Provisioner {
   }
 
   /** Sends whole rosters, so that a group also learns what it missed earlier. */
-  private void sendRosters(Set<Integer> groups, List<RosterEntry> newEntries, SendOptions options)
+  private void sendRosters(
+      Collection<Integer> groups, List<RosterEntry> newEntries, SendOptions options)
       throws IOException {
     callGroups(
         groups,

@@ -47,6 +47,12 @@ public final class RosterStore {
     return readFiles().stream().filter(this::isAuthentic).toList();
   }
 
+  public List<Path> listFiles() throws IOException {
+    return FileTrees.listDirectory(directory).stream()
+        .filter(file -> file.toString().endsWith(FILE_SUFFIX))
+        .toList();
+  }
+
   /** Keeps those of {@code updates} that add an entry, up to the first forged one. */
   public void addUpdates(List<RosterUpdate> updates) throws IOException {
     Map<ClientId, RosterEntry> entries = readEntries();
@@ -74,10 +80,8 @@ public final class RosterStore {
 
   private List<RosterUpdate> readFiles() throws IOException {
     List<RosterUpdate> updates = new ArrayList<>();
-    for (Path file : FileTrees.listDirectory(directory)) {
-      if (file.toString().endsWith(FILE_SUFFIX)) {
-        updates.addAll(readFile(file));
-      }
+    for (Path file : listFiles()) {
+      updates.addAll(readFile(file));
     }
     return updates;
   }

@@ -72,6 +72,8 @@ public final class Host implements AutoCloseable {
     ImageCaches.prepareImages(bundle, options.log());
     this.containment = isolation.createContainment(bundle, options.log());
     this.config = HostConfigurator.writeConfiguration(bundle, options, isolation, containment);
+    RosterPublisher rosterPublisher = new RosterPublisher(bundle);
+    rosterPublisher.publishRosters();
     this.generatedFiles = new GeneratedFiles(bundle);
     this.adminClient = bundle.createAdminClient(ADMIN_TIMEOUT);
     this.capacityMonitor = new CapacityMonitor(bundle, options.log());
@@ -88,6 +90,7 @@ public final class Host implements AutoCloseable {
     if (containment != null) {
       containment.startPolling(tasks, alarms, adminClient, this::findWormholeProcess);
     }
+    tasks.repeatTask(RosterPublisher.POLL_INTERVAL, rosterPublisher::publishRosters);
     rosterCollector.startPolling();
   }
 

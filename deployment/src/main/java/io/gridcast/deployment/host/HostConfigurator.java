@@ -1,7 +1,6 @@
 package io.gridcast.deployment.host;
 
 import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.RecoverySpec;
@@ -10,7 +9,6 @@ import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
-import io.gridcast.replica.process.RosterFile;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.ConfigWriter;
@@ -75,9 +73,6 @@ final class HostConfigurator {
               ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
               bundle.inventory().recovery().getGroupLimits())
           .write(directory.resolve(ReplicaConfig.getFileName(group)));
-      Files.write(
-          directory.resolve(RosterFile.getFileName(group)),
-          RosterFile.encodeUpdates(RosterStore.open(bundle, group).readUpdates()));
     }
     FileTrees.makeReadable(directory);
     return directory;

@@ -148,8 +148,8 @@ class DeploymentTest {
     assertThat(listProvisionedGroups(higher, console)).containsExactly(0, 1, 2);
     assertThat(last.privateKey()).isEqualTo(first.privateKey());
     assertThat(last.groups())
-        .extracting(access -> access.credential().generation())
-        .containsExactly(0L, 1L, 0L);
+        .extracting(access -> access.credential().generation() > 0)
+        .containsExactly(false, true, false);
   }
 
   @ParameterizedTest

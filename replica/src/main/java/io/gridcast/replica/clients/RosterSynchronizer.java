@@ -19,22 +19,27 @@ import java.util.concurrent.TimeUnit;
  */
 final class RosterSynchronizer {
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long READ_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ReplicaContext context;
   private final Sessions sessions;
   private final Ordering ordering;
-  private final ArrayDeque<RosterUpdate> pendingUpdates;
+  private final ArrayDeque<RosterUpdate> pendingUpdates = new ArrayDeque<>();
   private long submitAtNanos = Long.MIN_VALUE;
+  private long readAtNanos = Long.MIN_VALUE;
 
   RosterSynchronizer(ReplicaContext context, Sessions sessions, Ordering ordering) {
     this.context = context;
     this.sessions = sessions;
     this.ordering = ordering;
-    this.pendingUpdates = new ArrayDeque<>(context.getPorts().hostRoster());
   }
 
   /** Returns whether the state covers the host's roster. If not, it has the next update ordered. */
   boolean synchronizeState(long nowNanos) {
+    if (pendingUpdates.isEmpty() && nowNanos >= readAtNanos) {
+      readAtNanos = nowNanos + READ_INTERVAL_NANOS;
+      pendingUpdates.addAll(context.getPorts().hostRoster().get());
+    }
     while (!pendingUpdates.isEmpty()) {
       SignedRequest signed = pendingUpdates.getFirst().getSignedRequest();
       if (sessions.getSequenceStatus(signed.request()).canApply()) {

@@ -1,13 +1,11 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.replica.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -64,12 +62,6 @@ public record ReplicaLaunch(
             previousDirectory == null ? null : Path.of(previousDirectory));
     options.rejectUnknown();
     return launch;
-  }
-
-  /** Reads the host's roster updates, which a configuration directory may have. */
-  public List<RosterUpdate> readRoster() throws IOException {
-    Path file = config.resolve(RosterFile.getFileName(group));
-    return Files.exists(file) ? RosterFile.decodeUpdates(Files.readAllBytes(file)) : List.of();
   }
 
   /** Reads the configuration of this launch's group. */

@@ -116,7 +116,7 @@ public final class ReplicaProcess {
             BootClock::getNanos,
             CoreWaitMeter.openForThisThread(),
             random::nextLong,
-            launch.readRoster(),
+            new RosterImporter(launch.config().resolve(RosterFile.getFileName(launch.group()))),
             new RosterExporter(launch.directory()));
     ReplicaHandler core =
         TracingHandler.createHandler(

@@ -268,7 +268,7 @@ public final class SimulatedReplica {
             orderingThread::getMonotonicNanos,
             orderingThread::getCoreWaitNanos,
             random::nextLong,
-            List.of(),
+            List::of,
             update -> {});
     handler =
         wrapper.createCore(

@@ -146,7 +146,8 @@ final class SegmentFiles {
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
-      storage.replaceSegment(NAMES.get(fileIndex), bytes, stored, () -> discardUnusableSegment(onDurable));
+      storage.replaceSegment(
+          NAMES.get(fileIndex), bytes, stored, () -> discardUnusableSegment(onDurable));
     }
   }
 
