@@ -85,8 +85,8 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     }
     // An image holds the jar only with its probes, and a second set would count every step twice.
     progress.accept(
-        "application=%s keeps the call budget's probes of release %s until you roll its jar out again"
+        "application=%s keeps the step prices of release %s until you roll its jar out again"
             .formatted(version, release));
-    return version;
+    return store.listApplications(store.buildImageOfReleasedJar(jar)).get(0);
   }
 }

@@ -44,6 +44,10 @@ public record ImageStore(Path directory) {
   private static final String GRID_CLASS = "io.gridcast.grid.application.GridStateMachine";
   private static final String SERVICE_ENTRY = "META-INF/services/io.gridcast.api.StateMachine";
 
+  private interface JarWriter {
+    void writeJar(Path target) throws IOException;
+  }
+
   /** Returns the jar or directory of this JVM's class path that holds {@code className}. */
   public static Path locateClass(String className) {
     try {
@@ -85,8 +89,13 @@ public record ImageStore(Path directory) {
     if (applicationJar != null) {
       checkApplicationJar(applicationJar);
     }
-    return assembleImage(
-        applicationJar == null ? locateClass(GRID_CLASS) : applicationJar, earlierVersions);
+    Path source = applicationJar == null ? locateClass(GRID_CLASS) : applicationJar;
+    return assembleImage(target -> JarInstrumenter.instrumentJar(source, target), earlierVersions);
+  }
+
+  /** Adds an image of the running version with a jar that an earlier release has instrumented. */
+  public Digest buildImageOfReleasedJar(Path instrumentedJar) throws IOException {
+    return assembleImage(target -> JarInstrumenter.updateJar(instrumentedJar, target), List.of());
   }
 
   /** Adds an image of the running version with {@code versions} from the store's other images. */
@@ -158,7 +167,7 @@ public record ImageStore(Path directory) {
   /**
    * {@code source} is the application to activate, unless that is one of {@code storedVersions}.
    */
-  private Digest assembleImage(@Nullable Path source, List<Digest> storedVersions)
+  private Digest assembleImage(@Nullable JarWriter source, List<Digest> storedVersions)
       throws IOException {
     Path staging = Files.createTempDirectory(Files.createDirectories(directory), "staging");
     try {
@@ -172,13 +181,13 @@ public record ImageStore(Path directory) {
     }
   }
 
-  private void addApplications(Path staging, @Nullable Path source, List<Digest> earlierVersions)
+  private void addApplications(Path staging, @Nullable JarWriter source, List<Digest> earlierVersions)
       throws IOException {
     Path unnamedJar = ImageManifest.getApplicationJar(staging, Digest.ZERO);
     Files.createDirectories(unnamedJar.resolveSibling(""));
     Digest target = null;
     if (source != null) {
-      JarInstrumenter.instrumentJar(source, unnamedJar);
+      source.writeJar(unnamedJar);
       target = Digest.compute(Files.readAllBytes(unnamedJar));
       Files.move(unnamedJar, ImageManifest.getApplicationJar(staging, target));
     }

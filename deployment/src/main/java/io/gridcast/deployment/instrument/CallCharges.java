@@ -139,6 +139,8 @@ final class CallCharges {
           "java/(lang/String|util/Formatter|io/Print\\w+)#(format|formatted|printf)\\(",
           "java/util/[^#]+#(containsAll|removeAll|retainAll|disjoint)\\(",
           "java/lang/reflect/Array#newInstance",
+          "(javax/xml/(parsers|transform|validation|stream)|org/xml/sax)/\\w+"
+              + "#(parse|transform|validate|createXML(Stream|Event)Reader)\\(",
           "java/util/BitSet#(set|flip)\\(");
 
   private static final Pattern ARITHMETIC =
@@ -176,6 +178,11 @@ final class CallCharges {
       probes.add(callProbe("chargeSteps", PUBLIC_KEY_STEPS));
     }
     chargeCount(probes);
+    if (target.getQualifiedName().equals("java.lang.reflect.Method.invoke")) {
+      probes.add(operands.callProbe("chargeInvocation", 0, 1, 2));
+    } else if (target.getQualifiedName().equals("java.lang.reflect.Constructor.newInstance")) {
+      probes.add(operands.callProbe("chargeConstruction", 0, 1));
+    }
     if (target.matchesPattern(NONLINEAR)) {
       probes.add(operands.createArray());
       probes.add(callProbe("chargeNonlinear", target.name()));

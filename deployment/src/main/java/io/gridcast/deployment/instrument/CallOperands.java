@@ -61,9 +61,8 @@ final class CallOperands {
     return code;
   }
 
-  /** Replaces an operand with what a probe returns for it. */
-  InsnList replaceOperand(int index, String probeName) {
-    InsnList code = callProbe(probeName, index);
+  /** Replaces an operand with the value that {@code code} pushes. */
+  InsnList replaceOperand(int index, InsnList code) {
     code.add(new VarInsnNode(Opcodes.ASTORE, variableIndexes.get(index)));
     return code;
   }

@@ -6,6 +6,26 @@ import static io.gridcast.deployment.instrument.Instructions.callProbe;
 import io.gridcast.replica.budget.FieldThreadLocal;
 import io.gridcast.replica.budget.OrderedCollections;
 import io.gridcast.replica.budget.UnseededRandom;
+import io.gridcast.replica.budget.MeteredStreams;
+import io.gridcast.replica.budget.OrderedIdentityMap;
+import io.gridcast.replica.budget.OrderedKeySet;
+import io.gridcast.replica.budget.StrongReferences;
+import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.InflaterOutputStream;
+import java.util.zip.ZipInputStream;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
@@ -26,10 +46,26 @@ final class CallSubstitutions {
   private static final String FIELD_THREAD_LOCAL = Type.getInternalName(FieldThreadLocal.class);
 
   private static final Map<String, String> REPLACED_CLASSES =
-      Map.of(
-          "java/util/HashMap", "java/util/LinkedHashMap",
-          "java/util/HashSet", "java/util/LinkedHashSet",
-          "java/lang/ThreadLocal", FIELD_THREAD_LOCAL);
+      Map.ofEntries(
+          mapClass(HashMap.class, LinkedHashMap.class),
+          mapClass(HashSet.class, LinkedHashSet.class),
+          mapClass(IdentityHashMap.class, OrderedIdentityMap.class),
+          Map.entry(Type.getInternalName(ConcurrentHashMap.class), ConcurrentMapClass.NAME),
+          mapClass(ThreadLocal.class, FieldThreadLocal.class),
+          mapClass(InheritableThreadLocal.class, FieldThreadLocal.class),
+          mapClass(ClassValue.class, StrongReferences.ClassMap.class),
+          mapClass(SoftReference.class, StrongReferences.Soft.class),
+          mapClass(WeakReference.class, StrongReferences.Weak.class),
+          mapClass(InflaterInputStream.class, MeteredStreams.InflaterInput.class),
+          mapClass(InflaterOutputStream.class, MeteredStreams.InflaterOutput.class),
+          mapClass(GZIPInputStream.class, MeteredStreams.GzipInput.class),
+          mapClass(ZipInputStream.class, MeteredStreams.ZipInput.class));
+
+  /** These replacements are no subclasses, so each mention of the type changes. */
+  private static final SimpleRemapper RENAMED_CLASSES =
+      new SimpleRemapper(Opcodes.ASM9, Map.ofEntries(
+          mapClass(ConcurrentHashMap.KeySetView.class, OrderedKeySet.class),
+          mapClass(WeakHashMap.class, StrongReferences.KeyMap.class)));
 
   /** Values are methods of {@link OrderedCollections}. */
   private static final Map<String, String> ORDERED_FACTORIES =
@@ -68,6 +104,14 @@ final class CallSubstitutions {
           "java/(util|security)/[^#]+#(range|rangeClosed|ints|longs|doubles)\\([^)]*\\)Ljava/util/stream/");
 
   private CallSubstitutions() {}
+
+  static ClassVisitor renameClasses(ClassVisitor output) {
+    return new ClassRemapper(output, RENAMED_CLASSES);
+  }
+
+  static String renameDescriptor(String descriptor) {
+    return RENAMED_CLASSES.mapDesc(descriptor);
+  }
 
   static void replaceClasses(ClassNode type) {
     boolean extendsRandom = "java/util/Random".equals(type.superName);
@@ -115,7 +159,7 @@ final class CallSubstitutions {
   /** Returns what precedes the call while its operands are spilled. */
   static InsnList replaceOperands(ExternalMethod target, CallOperands operands) {
     return target.matchesPattern(REGEX_INPUTS)
-        ? operands.replaceOperand(1, "meterText")
+        ? operands.replaceOperand(1, operands.callProbe("meterText", 0, 1))
         : new InsnList();
   }
 
@@ -123,8 +167,10 @@ final class CallSubstitutions {
   static InsnList replaceCall(MethodInsnNode call, ExternalMethod target, CallOperands operands) {
     String factory = ORDERED_FACTORIES.get(target.getQualifiedName());
     String regexProbe = REGEX_METHODS.get(target.getQualifiedName());
-    InsnList code = new InsnList();
-    if (factory != null && call.desc.startsWith("(Ljava/lang/Object;Ljava/lang/Object;")) {
+    InsnList code = EnvironmentSubstitutions.replaceCall(call, target);
+    if (code.size() > 0) {
+      return code;
+    } else if (factory != null && call.desc.startsWith("(Ljava/lang/Object;Ljava/lang/Object;")) {
       for (int index = 0; index < operands.getCount(); index++) {
         code.add(new InsnNode(Opcodes.POP));
       }
@@ -139,6 +185,13 @@ final class CallSubstitutions {
       code.add(
           new MethodInsnNode(
               Opcodes.INVOKESTATIC, FIELD_THREAD_LOCAL, "createWithInitial", call.desc));
+    } else if (call.desc.endsWith(")Ljava/util/concurrent/ConcurrentHashMap$KeySetView;")) {
+      boolean isStatic = call.getOpcode() == Opcodes.INVOKESTATIC;
+      String viewDescriptor = call.desc.replace("(", "(L" + target.owner() + ";");
+      code.add(
+          isStatic
+              ? Instructions.callStatic(ConcurrentMapClass.NAME, call.name, call.desc)
+              : Instructions.callStatic(OrderedKeySet.class, "createView", viewDescriptor));
     } else if (regexProbe != null) {
       if (call.name.equals("split") && !operands.isInt(2)) {
         code.add(new InsnNode(Opcodes.ICONST_0));
@@ -171,7 +224,10 @@ final class CallSubstitutions {
   }
 
   private static MethodInsnNode callOrderedFactory(String name, String descriptor) {
-    return new MethodInsnNode(
-        Opcodes.INVOKESTATIC, Type.getInternalName(OrderedCollections.class), name, descriptor);
+    return Instructions.callStatic(OrderedCollections.class, name, descriptor);
+  }
+
+  private static Map.Entry<String, String> mapClass(Class<?> original, Class<?> replacement) {
+    return Map.entry(Type.getInternalName(original), Type.getInternalName(replacement));
   }
 }

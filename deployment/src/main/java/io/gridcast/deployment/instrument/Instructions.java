@@ -39,6 +39,14 @@ final class Instructions {
     return code;
   }
 
+  static MethodInsnNode callStatic(Class<?> owner, String name, String descriptor) {
+    return callStatic(Type.getInternalName(owner), name, descriptor);
+  }
+
+  static MethodInsnNode callStatic(String owner, String name, String descriptor) {
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, name, descriptor);
+  }
+
   /** Calls a probe with a copy of the stack's top value, followed by {@code constants}. */
   static InsnList callProbeWithOperand(String name, Object... constants) {
     InsnList code = callProbe(name, constants);

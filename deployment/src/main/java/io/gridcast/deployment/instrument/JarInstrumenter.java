@@ -2,6 +2,7 @@ package io.gridcast.deployment.instrument;
 
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.replica.budget.StaticFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -24,12 +25,24 @@ public final class JarInstrumenter {
 
   /** Reads a jar or a directory of classes. Equal content gives an equal {@code target}. */
   public static void instrumentJar(Path source, Path target) throws IOException {
+    rewriteJar(source, target, true);
+  }
+
+  /** Adds the guards and substitutions to a jar that already counts its steps, as one of 0.2.0. */
+  public static void updateJar(Path source, Path target) throws IOException {
+    rewriteJar(source, target, false);
+  }
+
+  private static void rewriteJar(Path source, Path target, boolean addsCounters)
+      throws IOException {
     Map<String, byte[]> entries = Jars.readEntries(source);
     entries.keySet().removeIf(SIGNATURE_ENTRY.asMatchPredicate()); // They no longer match.
     JarClasses classes = new JarClasses();
     forEachClass(source, entries, entry -> classes.addClass(entry.getValue()));
     forEachClass(
-        source, entries, entry -> entry.setValue(instrumentClass(entry.getValue(), classes)));
+        source, entries, entry -> entry.setValue(instrumentClass(entry.getValue(), classes, addsCounters)));
+    entries.put(ConcurrentMapClass.NAME + ".class", ConcurrentMapClass.createClassFile());
+    entries.put(StaticFields.JAR_ENTRY, classes.encodeStaticFields());
     Jars.writeEntries(entries, target);
   }
 
@@ -47,23 +60,25 @@ public final class JarInstrumenter {
     }
   }
 
-  private static byte[] instrumentClass(byte[] classFile, JarClasses classes) {
+  private static byte[] instrumentClass(byte[] classFile, JarClasses classes, boolean addsCounters) {
     // Generated methods can be too close to the JVM's limit of 64 KiB to take every probe.
     Set<String> largeMethods = new HashSet<>();
     while (true) {
       ClassNode type = new ClassNode();
       new ClassReader(classFile).accept(type, ClassReader.EXPAND_FRAMES);
       MethodReferences.addBridges(type, classes);
-      CallSubstitutions.replaceClasses(type);
       for (MethodNode method : type.methods) {
         if (method.instructions.size() > 0 && !CallSubstitutions.disableFinalizer(method)) {
           boolean isLarge = largeMethods.contains(method.name + method.desc);
-          new CallInstrumenter(type.name, method, classes).addProbes(!isLarge);
-          new FlowInstrumenter(method).addProbes();
+          new CallInstrumenter(type.name, method, classes).addProbes(addsCounters && !isLarge);
+          if (addsCounters) {
+            new FlowInstrumenter(method).addProbes();
+          }
         }
       }
+      CallSubstitutions.replaceClasses(type);
       ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-      type.accept(writer);
+      type.accept(CallSubstitutions.renameClasses(writer));
       try {
         return writer.toByteArray();
       } catch (MethodTooLargeException e) {

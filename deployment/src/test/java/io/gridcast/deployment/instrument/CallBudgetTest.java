@@ -104,6 +104,12 @@ class CallBudgetTest {
         "shared sublists",
         "small set difference",
         "long code point offsets",
+        "inflated stream",
+        "reflective backtracking",
+        "reflective power",
+        "reflective repeat",
+        "reflective list",
+        "XML loop",
         "serialized allocation"
       })
   void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
@@ -121,16 +127,40 @@ class CallBudgetTest {
   }
 
   @Test
-  @ExpectedFailure("step-count-loses-confirmed-writes")
   void iteratesAConcurrentSetOfIdentityHashesInOneOrder() throws Exception {
     assertThat(runCase("identity order")).isEqualTo("true");
   }
 
   @Test
+  void rejectsACallThatOverflowsTheStackInsideTheJdk() throws Exception {
+    assertThat(runCase("JDK recursion")).matches("rejected: .* (frameCount|steps)=\\d+");
+    assertThat(runCase("cyclic entry")).endsWith("recursed without end inside the JDK");
+  }
+
+  @Test
   @ExpectedFailure("jdk-work-stops-group")
-  void rejectsACallThatOverflowsTheStackInsideTheJdk() {
-    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "JDK recursion"))
+  void rejectsAFiniteRecursionThatOverflowsTheStackInsideTheJdk() {
+    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "nested optionals"))
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  void takesEqualStepsAfterACheckpointAndAtAMemberThatStartsFromIt() throws Exception {
+    StateMachine joiner = ApplicationLoader.load(instrumentedJar);
+    Metered meter = Metered.getMeter(application);
+    runCase("shared mapper");
+    String loaderName = runCase("loader");
+
+    meter.resetFields();
+
+    for (int call = 0; call < 40; call++) {
+      meter.setLocal(true);
+      runCase("shared mapper");
+      meter.setLocal(false);
+      assertThat(runCase("shared mapper")).isEqualTo(runCase(joiner, "shared mapper"));
+      assertThat(meter.getUsedSteps()).isEqualTo(Metered.getMeter(joiner).getUsedSteps());
+    }
+    assertThat(runCase("loader")).as("Jackson is reset without loading").isEqualTo(loaderName);
   }
 
   @Test
@@ -153,7 +183,7 @@ class CallBudgetTest {
 
   @Test
   void propagatesARealStackOverflowThatTheApplicationCatches() {
-    assertThatThrownBy(() -> runCase(ApplicationLoader.load(instrumentedJar), "JDK recursion"))
+    assertThatThrownBy(() -> runCase(ApplicationLoader.load(instrumentedJar), "nested optionals"))
         .hasCauseInstanceOf(StackOverflowError.class);
   }
 
@@ -170,6 +200,18 @@ class CallBudgetTest {
     "nested initializer, 120000000",
     "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
+    "concurrent maps, true",
+    "identity maps, true",
+    "weak maps, true",
+    "key set view, '3 [c, b, a][c, b, a]'",
+    "collected references, true",
+    "method order, '[apply, bay, get, size, zone]'",
+    "inflated text, inflated text",
+    "reflective split, 2",
+    "XML, x & y",
+    "XML entities, 7",
+    "XML nesting, refused",
+    "largest payload match, true",
     "parallel stream, false",
     "finalizer, 0",
     "parsed fields, '11000 11000 5 '",

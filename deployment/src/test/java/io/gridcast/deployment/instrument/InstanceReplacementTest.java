@@ -10,8 +10,8 @@ import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.process.ApplicationLoader;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -26,23 +26,26 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that the JVM keeps no reference to the instance of a call that the budget rejected. */
 public class InstanceReplacementTest {
-  /** The application adds its class loader in each call. */
-  public static final List<WeakReference<ClassLoader>> CALLED_LOADERS = new ArrayList<>();
+  private static final List<WeakReference<ClassLoader>> CALLED_LOADERS = new ArrayList<>();
 
   private static final String SOURCE =
       """
       import io.gridcast.api.*;
       import java.security.*;
+      import java.util.*;
+      import java.util.concurrent.*;
+      import java.util.concurrent.atomic.*;
+      import java.util.function.*;
       public class Sample implements StateMachine {
         MEMBERS
         public byte[] applyUpdate(Message message, Transaction transaction) { return null; }
         public byte[] answerQuery(Message message, StateReader state) {
-          io.gridcast.deployment.instrument.InstanceReplacementTest.CALLED_LOADERS.add(
-              new java.lang.ref.WeakReference<>(getClass().getClassLoader()));
+          io.gridcast.deployment.instrument.InstanceReplacementTest.recordLoader(getClass());
           byte[] result = String.valueOf(getValue() == this).getBytes();
           return message.payload().length == 0 ? result : new byte[Integer.MAX_VALUE];
         }
@@ -51,10 +54,14 @@ public class InstanceReplacementTest {
 
   @TempDir Path directory;
 
+  /** The application calls this in each call. Its own weak references would be strong. */
+  public static void recordLoader(Class<?> type) {
+    CALLED_LOADERS.add(new WeakReference<>(type.getClassLoader()));
+  }
+
   @AfterEach
   void resetGlobalState() {
     CALLED_LOADERS.clear();
-    Security.removeProvider("Sample");
   }
 
   @ParameterizedTest
@@ -68,7 +75,9 @@ public class InstanceReplacementTest {
             + " protected Object initialValue() { return Sample.this; }"
             + " public Object get() { return super.get(); } };"
             + " Object getValue() { return local.get(); }",
-        // The instrumenter leaves this class unchanged, as release 0.2.0 left ThreadLocal.
+        "ClassValue<Object> values = new ClassValue<>() {"
+            + " protected Object computeValue(Class<?> type) { return Sample.this; } };"
+            + " Object getValue() { return values.get(String.class); }",
         "static ThreadLocal<Object> local = new InheritableThreadLocal<>();"
             + " Object getValue() { local.set(this); return local.get(); }"
       })
@@ -87,7 +96,6 @@ public class InstanceReplacementTest {
   }
 
   @Test
-  @ExpectedFailure("rejections-leak-class-loaders")
   void unloadsAnInheritableThreadLocalOfAnObject() throws IOException {
     unloadsARejectedInstanceThatHasAThreadLocal(
         "ThreadLocal<Object> local = new InheritableThreadLocal<>();"
@@ -117,6 +125,72 @@ public class InstanceReplacementTest {
     assertThat(runQuery(application, 0)).isEqualTo("true");
   }
 
+  @Test
+  void keepsASecurityProviderWithinItsInstance() throws IOException {
+    String members =
+        """
+        public static class Hash extends MessageDigestSpi {
+          protected void engineUpdate(byte input) {}
+          protected void engineUpdate(byte[] input, int offset, int length) {}
+          protected byte[] engineDigest() { return new byte[3]; }
+          protected void engineReset() {}
+        }
+        static Provider provider =
+            new Provider("Sample", "1", "") {{ put("MessageDigest.Own", Hash.class.getName()); }};
+        static { Security.addProvider(provider); }
+        Object getValue() {
+          try {
+            return MessageDigest.getInstance("Own", "Sample").getProvider() == provider
+                && MessageDigest.getInstance("Own").getProvider() == provider
+                && MessageDigest.getInstance("SHA-256", "SUN").digest().length == 32 ? this : null;
+          } catch (GeneralSecurityException e) { return e; }
+        }
+        """;
+    StateMachine firstVersion = loadApplication(members);
+    StateMachine secondVersion = ApplicationLoader.load(directory.resolve("sample.jar"));
+
+    assertThat(List.of(runQuery(firstVersion, 0), runQuery(secondVersion, 0))).containsOnly("true");
+    assertThat(Security.getProvider("Sample")).isNull();
+  }
+
+  /** Each {@code getValue} returns the instance only while its cache is empty. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          static int count; | count++ == 0 | 1
+          static class Absent {} static Absent unused; static int count; | count++ == 0 | 1
+          long[] counts = {0}; | counts[0]++ == 0 | 1
+          static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 1
+          Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 1
+          Map<Object, Object> map = new IdentityHashMap<>(Map.of(1, 1)); | map.remove(1) != null | 1
+          AtomicLong count = new AtomicLong(1000); | count.getAndIncrement() == 1000 | 1
+          ThreadLocal<int[]> local = ThreadLocal.withInitial(() -> new int[1]); | local.get()[0]++ == 0 | 1
+          Predicate<Object> isKnown = Predicate.not(new HashSet<>()::add); | !isKnown.test(1) | 1
+          int first = System.identityHashCode(this); | System.identityHashCode(new Object()) == 0x1e3779b9 | 1
+          StringBuilder text = new StringBuilder(); | text.append(1).length() == 1 | 2
+          java.nio.ByteBuffer bytes = java.nio.ByteBuffer.allocate(9); | bytes.put((byte) 1).position() == 1 | 2
+          """)
+  void resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt(
+      String field, String isEmptyTest, int expectedLoaderCount) throws IOException {
+    StateMachine application =
+        loadApplication(field + " Object getValue() { return " + isEmptyTest + " ? this : null; }");
+    Metered meter = Metered.getMeter(application);
+    assertThat(List.of(runQuery(application, 0), runQuery(application, 0)))
+        .containsExactly("true", "false");
+
+    meter.resetFields();
+    meter.setLocal(true);
+    runQuery(application, 0);
+    meter.setLocal(false);
+    CALLED_LOADERS.remove(2);
+
+    assertThat(runQuery(application, 0)).isEqualTo("true");
+    assertThat(CALLED_LOADERS.get(0).refersTo(CALLED_LOADERS.get(2).get()))
+        .isEqualTo(expectedLoaderCount == 1);
+  }
+
   private static String runQuery(StateMachine application, int payloadLength) {
     Message message = new Message(ClientId.ofSubstation(1), 1, 1, new byte[payloadLength]);
     return new String(application.answerQuery(message, null), UTF_8);
@@ -130,6 +204,7 @@ public class InstanceReplacementTest {
     assertThat(ToolProvider.findFirst("javac").orElseThrow().run(System.out, System.err, arguments))
         .isZero();
     Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(classes));
+    entries.remove("Sample$Absent.class");
     entries.put("META-INF/services/" + StateMachine.class.getName(), "Sample".getBytes(UTF_8));
     Jars.writeEntries(entries, directory.resolve("source.jar"));
     JarInstrumenter.instrumentJar(directory.resolve("source.jar"), directory.resolve("sample.jar"));

@@ -18,6 +18,9 @@ public final class CallBudget {
    */
   public static final int STACK_BYTES = 64 << 20;
 
+  /** Too few to build a structure whose depth could overflow the stack. */
+  private static final int MAX_SHALLOW_STEPS = 200_000;
+
   private static final int LOG2_BYTES_PER_STEP = 2;
   private static final int MAX_CAUSE_COUNT = 16;
   private static final int MAX_INITIALIZER_STEPS = 4 * MAX_CALL_STEPS;
@@ -28,6 +31,7 @@ public final class CallBudget {
   private final ArrayDeque<SuspendedBudget> enclosingInitializers = new ArrayDeque<>();
   private int remainingSteps;
   private int depth;
+  private int nominalLimit;
   private int stepLimit;
   private int stepsBeforeFailure;
   private boolean isInitializing;
@@ -36,7 +40,7 @@ public final class CallBudget {
 
   /** Starts the budget of one class initializer, or of the state machine's constructor. */
   public void startInitializer() {
-    startCall(MAX_INITIALIZER_STEPS);
+    startCall(MAX_INITIALIZER_STEPS, 0);
     isInitializing = true;
   }
 
@@ -63,9 +67,10 @@ public final class CallBudget {
     }
   }
 
-  void startCall(int newStepLimit) {
-    stepLimit = newStepLimit;
-    remainingSteps = newStepLimit;
+  void startCall(int newNominalLimit, int toleratedSteps) {
+    nominalLimit = newNominalLimit;
+    stepLimit = newNominalLimit + toleratedSteps;
+    remainingSteps = stepLimit;
     depth = 0;
     isInitializing = false;
     rejection = null;
@@ -138,7 +143,9 @@ public final class CallBudget {
   public void checkException(Throwable exception) {
     Throwable cause = exception;
     for (int index = 0; cause != null && index < MAX_CAUSE_COUNT; index++) {
-      if (cause instanceof VirtualMachineError error) {
+      if (cause instanceof StackOverflowError && isOverflowCyclic()) {
+        throw rejectCall("the call recursed without end inside the JDK");
+      } else if (cause instanceof VirtualMachineError error) {
         fatalError = error;
         remainingSteps = -1;
         throw error;
@@ -147,9 +154,17 @@ public final class CallBudget {
     }
   }
 
+  /**
+   * A finite recursion can fit in another member's stack, whose frames are compiled. An endless one
+   * overflows at every member.
+   */
+  private boolean isOverflowCyclic() {
+    return !isInitializing && getUsedSteps() <= MAX_SHALLOW_STEPS;
+  }
+
   private RejectedMessageException rejectForSteps() {
     return rejectCall(
-        "the call's computation and allocation exceed its budget of steps=" + stepLimit);
+        "the call's computation and allocation exceed its budget of steps=" + nominalLimit);
   }
 
   private RejectedMessageException rejectForDepth() {

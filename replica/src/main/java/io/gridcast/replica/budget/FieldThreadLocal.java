@@ -5,10 +5,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@link ThreadLocal} in an application, whose calls all run on one thread. A value in
+ * Replaces {@link ThreadLocal} and its inheritable subclass in an application, whose calls all run on one thread. A value in
  * that thread's map would keep the class loader of a replaced instance reachable.
  */
-public class FieldThreadLocal extends ThreadLocal<@Nullable Object> {
+public class FieldThreadLocal extends InheritableThreadLocal<@Nullable Object> {
   private @Nullable Object value;
   private boolean hasValue;
 

@@ -8,7 +8,7 @@ public interface Metered {
   Metered UNLIMITED =
       new Metered() {
         @Override
-        public void setStepLimit(int stepLimit) {}
+        public void setStepLimit(int stepLimit, int toleratedSteps) {}
 
         @Override
         public int getUsedSteps() {
@@ -19,20 +19,35 @@ public interface Metered {
         public long getReloadNanos() {
           return 0;
         }
+
+        @Override
+        public void setLocal(boolean isLocal) {}
+
+        @Override
+        public void resetFields() {}
       };
 
   static Metered getMeter(StateMachine application) {
     return application instanceof Metered metered ? metered : UNLIMITED;
   }
 
-  /** Sets the limit of each later call. */
-  void setStepLimit(int stepLimit);
+  /** Sets the limit of each later call, which is aborted {@code toleratedSteps} beyond it. */
+  void setStepLimit(int stepLimit, int toleratedSteps);
 
-  /** Returns the steps of the last call, at most its limit. */
+  /** Returns the steps of the last call, at most its limit and tolerance. */
   int getUsedSteps();
 
   /**
    * Returns the fixed price of loading the application again if the last call was aborted, or 0.
    */
   long getReloadNanos();
+
+  /**
+   * Sets whether later calls are made by this member alone. Such calls go to a separate instance,
+   * since the caches that they fill would change the steps of replicated calls.
+   */
+  void setLocal(boolean isLocal);
+
+  /** Gives the application's fields the content that they have at a member that starts now. */
+  void resetFields();
 }

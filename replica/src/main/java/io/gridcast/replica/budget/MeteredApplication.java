@@ -7,13 +7,18 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs each call of an instrumented application under a new budget. A call that the budget aborts
- * runs no {@code finally} block and can leave a library's cache damaged, so its instance is
- * replaced.
+ * Runs each call of an instrumented application under a new budget. The steps of a call depend on
+ * the application's caches, so these are kept a function of the log: every member resets them at
+ * each checkpoint, and calls outside the log go to another instance.
+ *
+ * <p>A call that the budget aborts runs no {@code finally} block and can leave a library's cache
+ * damaged, so its instance is replaced.
  */
 public final class MeteredApplication implements StateMachine, Metered {
   /** The price of loading and initializing one class. It decides results. */
@@ -22,17 +27,15 @@ public final class MeteredApplication implements StateMachine, Metered {
   /**
    * One copy of an application, with its own classes and static fields.
    *
-   * @param hasSecurityProvider whether loading it has registered a provider with the JVM
-   * @param releaseAction removes the references to it that the JVM and the calling thread hold
+   * @param resetAction restores the fields that it was loaded with, or else returns false
    */
   public record Instance(
       StateMachine application,
       CallBudget budget,
       int classCount,
-      boolean hasSecurityProvider,
-      Runnable releaseAction) {
+      BooleanSupplier resetAction) {
     Instance(StateMachine application, CallBudget budget) {
-      this(application, budget, 1, false, () -> {});
+      this(application, budget, 1, () -> true);
     }
   }
 
@@ -42,10 +45,20 @@ public final class MeteredApplication implements StateMachine, Metered {
     Supplier<Instance> startLoading();
   }
 
+  /** Holds the instance for one kind of call. */
+  private static final class Holder {
+    @Nullable Instance instance;
+    boolean isModified;
+  }
+
   private final Loader loader;
-  private Instance instance;
+  private final Holder replicated = new Holder();
+  private final Holder local = new Holder();
+  private Holder current = replicated;
   private @Nullable Supplier<Instance> spare;
-  private boolean isReleased;
+  private int toleratedSteps;
+  private int usedSteps;
+  private long reloadNanos;
   private int stepLimit = CallBudget.MAX_CALL_STEPS;
 
   /** Takes its arguments explicitly, so that no call allocates a capturing lambda. */
@@ -54,7 +67,7 @@ public final class MeteredApplication implements StateMachine, Metered {
   }
 
   public MeteredApplication(Instance instance, Loader loader) {
-    this.instance = instance;
+    replicated.instance = instance;
     this.loader = loader;
   }
 
@@ -64,18 +77,39 @@ public final class MeteredApplication implements StateMachine, Metered {
   }
 
   @Override
-  public void setStepLimit(int newStepLimit) {
+  public void setStepLimit(int newStepLimit, int newToleratedSteps) {
+    toleratedSteps = newToleratedSteps;
     stepLimit = newStepLimit;
   }
 
   @Override
   public int getUsedSteps() {
-    return instance.budget.getUsedSteps();
+    return usedSteps;
   }
 
   @Override
   public long getReloadNanos() {
-    return instance.budget.isRejected() ? CLASS_LOAD_NANOS * instance.classCount : 0;
+    return reloadNanos;
+  }
+
+  @Override
+  public void setLocal(boolean isLocal) {
+    current = isLocal ? local : replicated;
+  }
+
+  @Override
+  public void resetFields() {
+    for (Holder holder : List.of(replicated, local)) {
+      Instance instance = holder.instance;
+      if (instance != null && holder.isModified) {
+        holder.isModified = false;
+        instance.budget.startInitializer();
+        if (!instance.resetAction.getAsBoolean() || instance.budget.isRejected()) {
+          holder.instance = null;
+        }
+        instance.budget.throwFatalError();
+      }
+    }
   }
 
   @Override
@@ -105,17 +139,18 @@ public final class MeteredApplication implements StateMachine, Metered {
   }
 
   private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
-    if (instance.budget.isRejected()) {
-      instance = releaseInstance().get();
-      isReleased = false;
+    Instance instance = current.instance;
+    if (instance == null) {
+      instance = (spare != null ? spare : loader.startLoading()).get();
+      current.instance = instance;
       spare = null;
     }
-    // The JVM has one provider for each name, so a spare could not register its own.
-    if (spare == null && !instance.hasSecurityProvider) {
+    if (spare == null) {
       spare = loader.startLoading();
     }
+    current.isModified = true;
     CallBudget budget = instance.budget;
-    budget.startCall(stepLimit);
+    budget.startCall(stepLimit, toleratedSteps);
     try {
       return call.callMethod(instance.application, first, second);
     } catch (Throwable e) {
@@ -127,22 +162,12 @@ public final class MeteredApplication implements StateMachine, Metered {
       }
       throw e;
     } finally {
+      usedSteps = budget.getUsedSteps();
+      reloadNanos = budget.isRejected() ? CLASS_LOAD_NANOS * instance.classCount : 0;
       if (budget.isRejected()) {
-        releaseInstance(); // Its provider would fail each TLS handshake until the next call.
+        current.instance = null;
       }
       budget.throwFailure();
     }
-  }
-
-  /** Returns the replacement of the rejected instance. */
-  private Supplier<Instance> releaseInstance() {
-    if (!isReleased) {
-      isReleased = true;
-      instance.releaseAction.run();
-    }
-    if (spare == null) {
-      spare = loader.startLoading();
-    }
-    return spare;
   }
 }

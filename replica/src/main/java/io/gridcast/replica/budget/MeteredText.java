@@ -1,13 +1,39 @@
 package io.gridcast.replica.budget;
 
-/** The input of a regular expression. Each read is a step, which bounds its backtracking. */
+import java.util.regex.Pattern;
+
+/**
+ * The input of a regular expression. Each read is a step, which bounds its backtracking. Its
+ * recursion is bounded by a count of frames, which unlike their size does not depend on the JIT.
+ */
 public final class MeteredText implements CharSequence {
+  /** Enough to match {@code (a|b)*} against the largest payload. */
+  private static final int MAX_FRAME_COUNT = 420_000;
+
+  /** This many interpreted frames fit in the stack, beside the jar's. */
+  private static final int SAFE_FRAME_COUNT = 480_000;
+
+  private static final int FRAME_STEPS = 10;
+  private static final int FRAMES_PER_GROUP = 4;
+  private static final StackWalker WALKER =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
   private final CharSequence text;
   private final CallBudget budget;
+  private final int maxFramesPerRead;
+  private int uncheckedReadCount;
 
-  public MeteredText(CharSequence text, CallBudget budget) {
+  public MeteredText(String regex, CharSequence text, CallBudget budget) {
     this.text = text;
     this.budget = budget;
+    int groupCount = 0;
+    for (int index = 0; (index = regex.indexOf('(', index) + 1) > 0; ) {
+      groupCount++;
+    }
+    this.maxFramesPerRead = FRAMES_PER_GROUP * (groupCount + 1);
+    // Only a group recurses for each repetition.
+    this.uncheckedReadCount =
+        groupCount == 0 ? Integer.MAX_VALUE : SAFE_FRAME_COUNT / maxFramesPerRead;
   }
 
   @Override
@@ -18,6 +44,9 @@ public final class MeteredText implements CharSequence {
   @Override
   public char charAt(int index) {
     budget.chargeSteps(1);
+    if (--uncheckedReadCount < 0) {
+      checkDepth();
+    }
     return text.charAt(index);
   }
 
@@ -31,5 +60,26 @@ public final class MeteredText implements CharSequence {
   @Override
   public String toString() {
     return text.toString();
+  }
+
+  private void checkDepth() {
+    long frameCount =
+        WALKER.walk(
+            frames ->
+                frames
+                    .dropWhile(frame -> !isInMatcher(frame))
+                    .takeWhile(MeteredText::isInMatcher)
+                    .count());
+    if (frameCount > MAX_FRAME_COUNT) {
+      throw budget.rejectCall(
+          "a regular expression's recursion exceeds frameCount=" + MAX_FRAME_COUNT);
+    }
+    budget.chargeSteps(FRAME_STEPS * (int) frameCount);
+    uncheckedReadCount = (SAFE_FRAME_COUNT - (int) frameCount) / maxFramesPerRead;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Package names are interned.
+  private static boolean isInMatcher(StackWalker.StackFrame frame) {
+    return frame.getDeclaringClass().getPackageName() == Pattern.class.getPackageName();
   }
 }

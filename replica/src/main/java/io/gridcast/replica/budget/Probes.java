@@ -2,6 +2,7 @@ package io.gridcast.replica.budget;
 
 import io.gridcast.api.RejectedMessageException;
 import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Executable;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.BaseStream;
 import java.util.stream.DoubleStream;
@@ -188,6 +190,16 @@ public final class Probes {
     BUDGET.chargeBytes((long) NonlinearCosts.estimateArithmeticBytes(methodName, operands));
   }
 
+  public static void chargeInvocation(
+      Executable method, @Nullable Object receiver, @Nullable Object @Nullable [] arguments) {
+    ReflectiveCosts.chargeCall(method, receiver, arguments, BUDGET);
+  }
+
+  public static void chargeConstruction(
+      Executable constructor, @Nullable Object @Nullable [] arguments) {
+    ReflectiveCosts.chargeCall(constructor, null, arguments, BUDGET);
+  }
+
   /** Makes each element a step. The filter also keeps the JDK from allocating for all at once. */
   public static BaseStream<?, ?> meterStream(BaseStream<?, ?> numbers) {
     if (numbers instanceof IntStream ints) {
@@ -198,20 +210,22 @@ public final class Probes {
         : ((DoubleStream) numbers).filter(unused -> chargeStreamElement());
   }
 
-  public static CharSequence meterText(CharSequence text) {
-    return new MeteredText(text, BUDGET);
+  /** {@code regex} is a string, a {@link Pattern} or a {@link Matcher}. */
+  public static CharSequence meterText(Object regex, CharSequence text) {
+    Object pattern = regex instanceof Matcher matcher ? matcher.pattern() : regex;
+    return new MeteredText(pattern.toString(), text, BUDGET);
   }
 
   public static boolean matchText(String text, String regex) {
-    return Pattern.matches(regex, meterText(text));
+    return Pattern.matches(regex, meterText(regex, text));
   }
 
   public static String replaceAllMatches(String text, String regex, String replacement) {
-    return Pattern.compile(regex).matcher(meterText(text)).replaceAll(replacement);
+    return Pattern.compile(regex).matcher(meterText(regex, text)).replaceAll(replacement);
   }
 
   public static String replaceFirstMatch(String text, String regex, String replacement) {
-    return Pattern.compile(regex).matcher(meterText(text)).replaceFirst(replacement);
+    return Pattern.compile(regex).matcher(meterText(regex, text)).replaceFirst(replacement);
   }
 
   public static String[] splitText(String text, String regex, int limit) {
@@ -219,17 +233,17 @@ public final class Probes {
     String[] parts =
         regex.length() <= (regex.startsWith("\\") ? 2 : 1)
             ? text.split(regex, limit)
-            : Pattern.compile(regex).split(meterText(text), limit);
+            : Pattern.compile(regex).split(meterText(regex, text), limit);
     chargeElements(parts.length, 2 * ARRAY_HEADER_BYTES);
     return parts;
   }
 
   public static Predicate<String> createFindPredicate(Pattern pattern) {
-    return text -> pattern.matcher(meterText(text)).find();
+    return text -> pattern.matcher(meterText(pattern, text)).find();
   }
 
   public static Predicate<String> createMatchPredicate(Pattern pattern) {
-    return text -> pattern.matcher(meterText(text)).matches();
+    return text -> pattern.matcher(meterText(pattern, text)).matches();
   }
 
   /** Precedes the use of a clock or random source. Libraries seed hash tables when they load. */

@@ -9,12 +9,14 @@ public class UnseededRandom extends Random {
   private boolean isSeeded;
 
   public UnseededRandom(CallBudget budget) {
+    super(0); // An initializer may draw a hash seed, which decides the steps of later calls.
     this.budget = budget;
     this.isSeeded = false; // The superclass's constructor has called setSeed.
   }
 
   /** For a class of the jar that extends {@code Random}. Its class loader supplies the budget. */
   protected UnseededRandom() {
+    super(0);
     this.budget = (CallBudget) ((Supplier<?>) getClass().getClassLoader()).get();
     this.isSeeded = false;
   }

@@ -96,8 +96,8 @@ public final class ValueSizes {
   public static boolean isIdentityTable(@Nullable Object table) {
     return table instanceof IdentityHashMap
         || (table instanceof Set<?> set
-            && set.getClass().getClassLoader() == null
-            && set.spliterator().getClass().getNestHost() == IdentityHashMap.class);
+            && (set.getClass().getClassLoader() == null || set instanceof InsertionOrder.View)
+            && IdentityHashMap.class.isAssignableFrom(set.spliterator().getClass().getNestHost()));
   }
 
   /** Returns whether the jar implements the {@code hashCode} of {@code key}. */
@@ -139,6 +139,9 @@ public final class ValueSizes {
         || value instanceof ArrayList
         || value instanceof LinkedList
         || value instanceof HashMap
-        || value instanceof HashSet;
+        || value instanceof HashSet
+        || value instanceof OrderedConcurrentMap
+        || value instanceof OrderedIdentityMap
+        || value instanceof InsertionOrder.View;
   }
 }

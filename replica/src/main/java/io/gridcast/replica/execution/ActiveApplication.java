@@ -22,13 +22,14 @@ public final class ActiveApplication implements StateMachine, Metered {
   }
 
   public void activateVersion(Digest version) {
+    meter.resetFields(); // Later checkpoints reset only the active version.
     active = applications.getApplication(version);
     meter = Metered.getMeter(active);
   }
 
   @Override
-  public void setStepLimit(int stepLimit) {
-    meter.setStepLimit(stepLimit);
+  public void setStepLimit(int stepLimit, int toleratedSteps) {
+    meter.setStepLimit(stepLimit, toleratedSteps);
   }
 
   @Override
@@ -39,6 +40,16 @@ public final class ActiveApplication implements StateMachine, Metered {
   @Override
   public long getReloadNanos() {
     return meter.getReloadNanos();
+  }
+
+  @Override
+  public void setLocal(boolean isLocal) {
+    meter.setLocal(isLocal);
+  }
+
+  @Override
+  public void resetFields() {
+    meter.resetFields();
   }
 
   @Override

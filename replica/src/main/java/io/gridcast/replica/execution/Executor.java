@@ -169,6 +169,7 @@ public final class Executor {
    */
   public void sealCheckpoint() {
     heldRequests.clear();
+    runner.resetApplication();
     sessions.flushChanges();
     streams.flushChanges();
     quota.flushChanges();
@@ -200,7 +201,7 @@ public final class Executor {
 
   public boolean maySubscribe(Credential credential, StreamId stream) {
     return !sessions.isRevoked(credential)
-        && (stream != StreamId.GROUP || runner.mayFollowGroup(credential.client()));
+        && (stream != StreamId.GROUP || runner.mayFollowGroupLocally(credential.client()));
   }
 
   public long getAppliedIndex() {

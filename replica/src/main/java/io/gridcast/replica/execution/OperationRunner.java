@@ -115,7 +115,19 @@ final class OperationRunner {
         membership);
   }
 
-  boolean mayFollowGroup(ClientId client) {
+  /** For a subscription, which reaches each member at another point of the log. */
+  boolean mayFollowGroupLocally(ClientId client) {
+    stepMeter.setLocal(true);
+    boolean isAllowed = mayFollowGroup(client);
+    stepMeter.setLocal(false);
+    return isAllowed;
+  }
+
+  void resetApplication() {
+    stepMeter.resetFields();
+  }
+
+  private boolean mayFollowGroup(ClientId client) {
     return callApplication(
             new Origin(0, 0, 0, client),
             false,
@@ -143,16 +155,23 @@ final class OperationRunner {
       BiFunction<T, BufferedTransaction, byte[]> call,
       T argument) {
     BufferedTransaction transaction = createTransaction(origin, meter);
-    stepMeter.setStepLimit(meter.getStepLimit());
+    stepMeter.setStepLimit(meter.getStepLimit(), meter.getToleratedSteps());
     Outcome outcome = runCall(isUpdate, call, argument, transaction);
     int stepCount = stepMeter.getUsedSteps();
+    int repeatedStepCount = 0;
+    if (stepMeter.getReloadNanos() == 0
+        && (stepCount > meter.getStepLimit()
+            || (origin.sender() != null && meter.needsRepetition(stepCount)))) {
+      stepMeter.setStepLimit(meter.getStepLimit(), 0);
+      Outcome repeated =
+          runCall(isUpdate, call, argument, createTransaction(origin, meter.createScratchMeter()));
+      repeatedStepCount = stepMeter.getUsedSteps();
+      outcome = stepMeter.getReloadNanos() > 0 ? repeated : outcome;
+    }
     if (stepMeter.getReloadNanos() > 0) {
       meter.chargeAbortedCall(stepMeter.getReloadNanos());
-    } else if (origin.sender() != null && meter.needsRepetition(stepCount)) {
-      runCall(isUpdate, call, argument, createTransaction(origin, meter.createScratchMeter()));
-      meter.chargeSteps(stepCount, stepMeter.getUsedSteps());
     } else {
-      meter.chargeSteps(stepCount, 0);
+      meter.chargeSteps(stepCount, repeatedStepCount);
     }
     if (isUpdate && outcome.succeeded()) {
       try {

@@ -68,7 +68,9 @@ public final class ReadPredictor {
                 entry.timestampMicros(),
                 operation.payload().clone());
         EmptyState state = new EmptyState();
+        stepMeter.setLocal(true);
         callApplication(operation.kind(), message, state);
+        stepMeter.setLocal(false);
         keys.addAll(state.readKeys);
       }
     }
@@ -79,8 +81,8 @@ public final class ReadPredictor {
     if (message.timestampMicros() < suspendedUntilMicros.getOrDefault(message.sender(), 0L)) {
       return;
     }
-    // A lower limit could abort a library while it fills a cache, at this member only.
-    stepMeter.setStepLimit(CallBudget.MAX_CALL_STEPS);
+    // A lower limit would abort calls that fill a cache, and each abort loads the application again.
+    stepMeter.setStepLimit(CallBudget.MAX_CALL_STEPS, 0);
     try {
       if (kind == Operation.Kind.UPDATE) {
         application.applyUpdate(message, state);

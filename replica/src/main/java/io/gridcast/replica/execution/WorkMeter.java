@@ -88,6 +88,11 @@ final class WorkMeter {
     return Math.max(MIN_STEP_LIMIT, (int) (limitNanos / STEP_NANOS));
   }
 
+  /** Returns what a first run may take beyond the limit, to fill caches. Its repetition may not. */
+  int getToleratedSteps() {
+    return getStepLimit() / 10;
+  }
+
   /** Returns whether a call of {@code stepCount} steps must be repeated to find its price. */
   boolean needsRepetition(int stepCount) {
     return stepCount > unreplicatedSteps;

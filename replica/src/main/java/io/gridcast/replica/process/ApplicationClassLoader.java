@@ -2,20 +2,18 @@ package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.replica.budget.CallBudget;
-import io.gridcast.replica.budget.FieldThreadLocal;
+import io.gridcast.replica.budget.MeteredStreams;
 import io.gridcast.replica.budget.Probes;
+import io.gridcast.replica.budget.SecurityProviders;
+import io.gridcast.replica.budget.StableValues;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.security.Provider;
-import java.security.Security;
+import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -29,6 +27,13 @@ import java.util.stream.Stream;
  */
 final class ApplicationClassLoader extends URLClassLoader implements Supplier<CallBudget> {
   private static final String CLASS_SUFFIX = ".class";
+
+  /** Each instance has its own copy of these classes, whose fields are reset with the jar's. */
+  private static final List<String> STATEFUL_PROBES =
+      List.of(StableValues.class.getName(), SecurityProviders.class.getName());
+
+  private static final List<String> OTHER_PROBES =
+      List.of(Probes.class.getName(), MeteredStreams.class.getName());
 
   private final CallBudget budget = new CallBudget();
   private final Set<String> classNames = new TreeSet<>();
@@ -45,10 +50,6 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
           .forEach(classNames::add);
       classCount =
           (int) file.stream().filter(entry -> entry.getName().endsWith(CLASS_SUFFIX)).count();
-    }
-    try (InputStream input = Probes.class.getResourceAsStream("Probes" + CLASS_SUFFIX)) {
-      byte[] classFile = Objects.requireNonNull(input).readAllBytes();
-      defineClass(Probes.class.getName(), classFile, 0, classFile.length);
     }
   }
 
@@ -70,12 +71,16 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
         : super.getResources(name);
   }
 
-  /** Runs every initializer in a fixed order, so that none runs in a call at some members only. */
-  void initializeClasses() {
-    for (String className : classNames) {
+  /**
+   * Runs every initializer in a fixed order, so that none runs in a call at some members only.
+   * Returns the classes whose initializers succeeded.
+   */
+  List<Class<?>> initializeClasses() {
+    List<Class<?>> classes = new ArrayList<>();
+    for (String className : Stream.concat(STATEFUL_PROBES.stream(), classNames.stream()).toList()) {
       budget.startInitializer();
       try {
-        Class.forName(className, true, this);
+        classes.add(Class.forName(className, true, this));
       } catch (ClassNotFoundException | SecurityException | Error e) {
         // Libraries have classes for absent dependencies. Each use throws the same LinkageError.
         budget.checkException(e);
@@ -85,44 +90,15 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
       }
       budget.throwFatalError();
     }
-  }
-
-  /** Returns the providers of the jar's classes that are registered with the JVM. */
-  List<Provider> listSecurityProviders() {
-    return Stream.of(Security.getProviders())
-        .filter(provider -> equals(provider.getClass().getClassLoader()))
-        .toList();
-  }
-
-  /** Removes the references to the jar's classes that the JVM and the calling thread hold. */
-  void releaseClasses() {
-    listSecurityProviders().forEach(provider -> Security.removeProvider(provider.getName()));
-    removeThreadLocalValues();
-  }
-
-  /** Clears the static thread-locals that the instrumenter has not replaced, for this thread. */
-  void removeThreadLocalValues() {
-    for (String className : classNames) {
-      Class<?> type = findLoadedClass(className);
-      try {
-        for (Field field : type == null ? new Field[0] : type.getDeclaredFields()) {
-          if (Modifier.isStatic(field.getModifiers())
-              && ThreadLocal.class.isAssignableFrom(field.getType())
-              && field.trySetAccessible()
-              && field.get(null) instanceof ThreadLocal<?> local
-              && !(local instanceof FieldThreadLocal)) {
-            local.remove();
-          }
-        }
-      } catch (IllegalAccessException | LinkageError | RuntimeException ignored) {
-        // The class lacks a dependency, its initializer failed, or the jar overrides remove.
-      }
-    }
+    return classes;
   }
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    if (!classNames.contains(name)) {
+    String outerName = name.substring(0, (name + "$").indexOf('$'));
+    if (STATEFUL_PROBES.contains(outerName) || OTHER_PROBES.contains(outerName)) {
+      return loadProbeClass(name);
+    } else if (!classNames.contains(name)) {
       return super.loadClass(name, resolve);
     }
     synchronized (getClassLoadingLock(name)) {
@@ -131,6 +107,26 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
         return loaded != null ? loaded : getPlatformClassLoader().loadClass(name);
       } catch (ClassNotFoundException e) {
         return findClass(name);
+      }
+    }
+  }
+
+  private Class<?> loadProbeClass(String name) throws ClassNotFoundException {
+    synchronized (getClassLoadingLock(name)) {
+      Class<?> loaded = findLoadedClass(name);
+      if (loaded != null) {
+        return loaded;
+      }
+      String resource = "/" + name.replace('.', '/') + CLASS_SUFFIX;
+      try (InputStream input = Probes.class.getResourceAsStream(resource)) {
+        if (input == null) {
+          throw new ClassNotFoundException(name);
+        }
+        byte[] classFile = input.readAllBytes();
+        return defineClass(name, classFile, 0, classFile.length);
+      } catch (IOException e) {
+        // A VirtualMachineError ends the replica. Any other would become the result of a call.
+        throw new InternalError("cannot read class=" + name, e);
       }
     }
   }

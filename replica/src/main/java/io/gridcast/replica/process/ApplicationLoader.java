@@ -2,7 +2,9 @@ package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.replica.budget.InstanceSnapshot;
 import io.gridcast.replica.budget.MeteredApplication;
+import io.gridcast.replica.budget.XmlCosts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ public final class ApplicationLoader {
    * call. The calling thread needs a stack of {@link CallBudget#STACK_BYTES}.
    */
   public static StateMachine load(Path jar) throws IOException {
+    XmlCosts.applyParserLimits();
     return new MeteredApplication(
         loadInstance(jar, false), () -> startTask(() -> loadInstance(jar, true)));
   }
@@ -70,7 +73,7 @@ public final class ApplicationLoader {
       throw new IllegalArgumentException("application=" + jar + " is not a file");
     }
     ApplicationClassLoader loader = new ApplicationClassLoader(jar);
-    loader.initializeClasses();
+    List<Class<?>> classes = loader.initializeClasses();
     try {
       List<ServiceLoader.Provider<StateMachine>> candidates =
           ServiceLoader.load(StateMachine.class, loader).stream().toList();
@@ -84,15 +87,16 @@ public final class ApplicationLoader {
       CallBudget budget = loader.get();
       budget.startInitializer();
       StateMachine application = candidates.get(0).get();
-      if (isSpare) {
-        loader.removeThreadLocalValues(); // The background thread can outlive many instances.
+      budget.startInitializer();
+      InstanceSnapshot snapshot = new InstanceSnapshot(classes, application);
+      snapshot.restoreContent(); // Reading the jar's collections may have changed fields.
+      budget.throwFatalError();
+      if (!isSpare && snapshot.getObstacle() != null) {
+        System.err.println(
+            "the application is loaded again after each checkpoint: " + snapshot.getObstacle());
       }
       return new MeteredApplication.Instance(
-          application,
-          budget,
-          Math.max(1, loader.getClassCount()),
-          !loader.listSecurityProviders().isEmpty(),
-          loader::releaseClasses);
+          application, budget, Math.max(1, loader.getClassCount()), snapshot::restoreContent);
     } catch (ServiceConfigurationError | LinkageError e) {
       throw new IllegalArgumentException(
           "cannot load a StateMachine from application=" + jar + ": " + e, e);

@@ -141,8 +141,8 @@ final class CallMonitor {
     }
 
     @Override
-    public void setStepLimit(int stepLimit) {
-      meter.setStepLimit(stepLimit);
+    public void setStepLimit(int stepLimit, int toleratedSteps) {
+      meter.setStepLimit(stepLimit, toleratedSteps);
     }
 
     @Override
@@ -155,8 +155,18 @@ final class CallMonitor {
       return meter.getReloadNanos();
     }
 
-    @Override
-    public byte[] applyUpdate(Message message, Transaction transaction) {
+  @Override
+  public void setLocal(boolean isLocal) {
+    meter.setLocal(isLocal);
+  }
+
+  @Override
+  public void resetFields() {
+    meter.resetFields();
+  }
+
+  @Override
+  public byte[] applyUpdate(Message message, Transaction transaction) {
       beginCall(message, versionHash);
       try {
         return application.applyUpdate(message, transaction);

@@ -7,7 +7,9 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation.Kind;
 import io.gridcast.protocol.Outcome;
@@ -130,6 +132,43 @@ class WorkLimitsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {24_900_000, 25_000_000, 25_000_001, 27_400_000, 27_600_000})
+  void decidesACallAtItsLimitWithoutTheStepsThatFillACache(int cachedStepCount) {
+    ExecutorFixture otherJdk = new ExecutorFixture();
+    Set<Long> cachedKeys = new HashSet<>();
+    useMeteredApplication(fixture, cachedStepCount);
+    useMeteredApplication(
+        otherJdk, message -> cachedStepCount + (cachedKeys.add(message.logIndex()) ? 200_000 : 0));
+
+    List<Outcome> outcomes = fixture.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD);
+
+    assertThat(outcomes.get(0).succeeded()).isEqualTo(cachedStepCount <= 25_000_000);
+    assertThat(otherJdk.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD))
+        .usingRecursiveComparison()
+        .isEqualTo(outcomes);
+    assertEqualCheckpoints(fixture, otherJdk);
+  }
+
+  @Test
+  void callsOneInstanceForTheLogAloneAndResetsItAtEachCheckpoint() {
+    List<String> events = new ArrayList<>();
+    StateMachine application =
+        new MeteredApplication(
+            createInstance("first", events), () -> () -> createInstance("second", events));
+    fixture.executor = new Executor(fixture.store, application, 0, 10_000_000);
+    SignedRequest request = fixture.createRequest(CLIENT, 1, Kind.QUERY, 1, PAYLOAD);
+
+    new ReadPredictor(application)
+        .predictKeys(new LogEntry.BatchCommitted(1, 1000, Digest.ZERO), List.of(request));
+    fixture.executor.maySubscribe(request.request().credential(), StreamId.GROUP);
+    fixture.commitRequests(List.of(request));
+    fixture.executor.sealCheckpoint();
+
+    assertThat(events)
+        .containsExactly("second query", "second follow", "first query", "first reset", "second reset");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {200_000, 1_000_000, 4_999_999, 9_999_999})
   void boundsTheStepsOfABurstOfCallsWithinTheirBudget(int stepCount) {
     AtomicLong totalSteps = new AtomicLong();
@@ -243,6 +282,29 @@ class WorkLimitsTest {
           budget.chargeSteps(stepCounts.applyAsInt(message));
         };
     return application;
+  }
+
+  private static MeteredApplication.Instance createInstance(String name, List<String> events) {
+    StateMachine application =
+        new StateMachine() {
+          @Override
+          public byte[] applyUpdate(Message message, Transaction transaction) {
+            throw new UnsupportedOperationException();
+          }
+
+          @Override
+          public byte[] answerQuery(Message message, StateReader state) {
+            events.add(name + " query");
+            return PAYLOAD;
+          }
+
+          @Override
+          public boolean mayFollowGroup(ClientId client) {
+            return events.add(name + " follow");
+          }
+        };
+    return new MeteredApplication.Instance(
+        application, new CallBudget(), 1, () -> events.add(name + " reset"));
   }
 
   private static void assertEqualCheckpoints(ExecutorFixture first, ExecutorFixture second) {

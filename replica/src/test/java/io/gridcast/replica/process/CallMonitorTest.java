@@ -89,7 +89,7 @@ class CallMonitorTest {
     ActiveApplication active =
         new ActiveApplication(version -> startIncarnation().wrapApplication(version, metered));
     active.activateVersion(Digest.ZERO);
-    active.setStepLimit(999);
+    active.setStepLimit(999, 0);
     Message message = new Message(ClientId.ofSubstation(7), 42, 0, new byte[0]);
 
     assertThatThrownBy(() -> active.applyUpdate(message, null)).hasMessageEndingWith("steps=999");
