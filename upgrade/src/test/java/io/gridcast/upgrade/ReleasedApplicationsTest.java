@@ -8,6 +8,8 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.deployment.instrument.JarInstrumenter;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.replica.budget.Probes;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
@@ -91,9 +93,17 @@ class ReleasedApplicationsTest {
 
     ReleasedApplications applications = new ReleasedApplications(log, bundleImage, notes::add);
 
+    ReleasedImage pinned =
+        ReleasedImage.openImage(Release.V0_2_0, bundleImage.store(), log.pinnedImage());
+    List<Digest> expectedVersions = new ArrayList<>();
+    for (Digest version : pinned.listApplications()) {
+      Path jar = directory.resolve("updated.jar");
+      JarInstrumenter.updateJar(ImageManifest.getApplicationJar(pinned.getDirectory(), version), jar);
+      expectedVersions.add(Digest.compute(Files.readAllBytes(jar)));
+    }
     assertThat(List.of(applications.getConvertedVersion(0), applications.getConvertedVersion(1)))
-        .hasSize(2)
-        .isEqualTo(bundleImage.store().listApplications(log.pinnedImage()))
+        .doesNotHaveDuplicates()
+        .isEqualTo(expectedVersions)
         .isEqualTo(applications.getConvertedImage().manifest().applications());
     assertThat(applications.describeUnfinishedRollout()).isNotEmpty();
   }

@@ -55,6 +55,8 @@ final class EnvironmentSubstitutions {
       code.add(new LdcInsnNode(constant));
     } else if (target.getQualifiedName().equals("java.lang.System.identityHashCode")) {
       code.add(callStatic(StableValues.class, "getIdentityHash", call.desc));
+    } else if (target.getQualifiedName().equals("java.lang.String.intern")) {
+      code.add(callStatic(StableValues.class, "internCopy", "(" + result + ")" + result));
     } else if (target.matchesPattern(PROVIDER_LISTS)) {
       code.add(callStatic(SecurityProviders.class, call.name, call.desc));
     } else if (target.matchesPattern(UNORDERED_MEMBERS)) {

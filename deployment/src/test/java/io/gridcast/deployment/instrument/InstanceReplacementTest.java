@@ -12,6 +12,9 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.process.ApplicationLoader;
+import io.gridcast.deployment.bundle.ImageStore;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
@@ -160,7 +163,7 @@ public class InstanceReplacementTest {
       textBlock =
           """
           static int count; | count++ == 0 | 1
-          static class Absent {} static Absent unused; static int count; | count++ == 0 | 1
+          static class Absent {} static class Client { static Absent unused; static int count; } | Client.count++ == 0 | 1
           long[] counts = {0}; | counts[0]++ == 0 | 1
           static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 1
           Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 1
@@ -189,6 +192,25 @@ public class InstanceReplacementTest {
     assertThat(runQuery(application, 0)).isEqualTo("true");
     assertThat(CALLED_LOADERS.get(0).refersTo(CALLED_LOADERS.get(2).get()))
         .isEqualTo(expectedLoaderCount == 1);
+  }
+
+  @Test
+  void resetsTheGridApplicationWithoutLoadingItAgain() throws IOException {
+    Path jar = directory.resolve("grid.jar");
+    JarInstrumenter.instrumentJar(
+        ImageStore.locateClass("io.gridcast.grid.application.GridStateMachine"), jar);
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(output, true, UTF_8));
+    try {
+      ApplicationLoader.load(jar);
+      assertThat(output.toString(UTF_8)).doesNotContain("loaded again");
+
+      loadApplication("Scanner scanner = new Scanner(\"\"); Object getValue() { return this; }");
+      assertThat(output.toString(UTF_8)).contains("loaded again", "class=java.util.Scanner");
+    } finally {
+      System.setErr(standardError);
+    }
   }
 
   private static String runQuery(StateMachine application, int payloadLength) {

@@ -107,7 +107,7 @@ public class JdkChargesTest {
     List<Executable> members = listMembers();
     StateMachine application = loadCaller(members, directory);
     Metered meter = Metered.getMeter(application);
-    meter.setStepLimit(STEP_LIMIT);
+    meter.setStepLimit(STEP_LIMIT, 0);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     Set<String> undercharged = new TreeSet<>();
     int[][] intVariants = {{0, ELEMENT_COUNT}, {LARGE_COUNT, LARGE_COUNT}};

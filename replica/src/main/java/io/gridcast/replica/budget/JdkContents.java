@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -136,6 +137,8 @@ final class JdkContents {
       return () -> optional.stream().toList();
     } else if (value instanceof Reference<?> reference) {
       return () -> Arrays.asList(new Object[] {reference.get()});
+    } else if (value instanceof CompletableFuture<?> future && future.isDone()) {
+      return () -> Arrays.asList(new Object[] {future.exceptionally(failure -> null).join()});
     } else if (value instanceof ByteBuffer buffer) {
       return () ->
           List.of(buffer.toString(), ISO_8859_1.decode(buffer.duplicate().clear()).toString());

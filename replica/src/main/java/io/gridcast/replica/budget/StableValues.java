@@ -72,6 +72,11 @@ public final class StableValues {
         new IdentityKey(value, COLLECTED_KEYS), unused -> createHash());
   }
 
+  /** Otherwise the result is {@code text} itself only if this JVM has never interned its like. */
+  public static String internCopy(String text) {
+    return new String(text).intern();
+  }
+
   /** Sorts the result of a reflective query, which the JVM orders by addresses in its memory. */
   public static Object[] sortMembers(Object[] members) {
     BUDGET.chargeSteps(SORTED_MEMBER_STEPS * members.length);
