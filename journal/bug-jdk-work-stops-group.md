@@ -6,21 +6,31 @@
 
 **Cause.** Only the jar is instrumented.
 
-**Fix.** Bounded now: a regular expression reads its input through a counter; `BigInteger`, `BigDecimal`, `repeat`, `replace`, `join` and format widths are
-estimated before the call; ranges of numbers count each element; hashing or printing a collection first walks it, to a depth of 2,000.
+**Fix.** Bounded now:
 
-**Cost.** A regular expression is slower by a probe for each character. Numbers of more than about 90,000 digits are rejected.
+- A regular expression reads its input through a counter. On a long input the counter also counts the matcher's frames, whose number, unlike their
+  size, is equal in interpreted and compiled code.
+- `BigInteger`, `BigDecimal`, `repeat`, `replace`, `join` and format widths are estimated before the call, also before a reflective one.
+- Ranges of numbers count each element, and inflating streams each byte. Hashing or printing a collection first walks it, to a depth of 2,000.
+- XML has a price by its size, and the same limits on entities and depth on every JDK.
+- A real stack overflow within a call's first 200,000 steps rejects it. So few steps cannot build a structure of that depth, so the recursion is endless
+  at every member.
 
-**Test.** The cases from `backtracking` to `shared sublists`, and `cyclic list`, of `CallBudgetTest`.
+**Cost.** A regular expression is slower by a probe for each character, and counting 420,000 frames takes about 0.3 s. The applying thread's stack grew from 64 to
+96 MiB of address space. Numbers of more than about 90,000 digits are rejected, as are more than 25 MB of inflated data, and XML beyond the limits.
+
+**Test.** In `CallBudgetTest`: `rejectsACallThatOverflowsTheStackInsideTheJdk`, the cases from `backtracking` to `XML loop`, `cyclic list`, `XML entities` and `XML nesting`.
 
 ## What is still open
 
-A real stack overflow in the JDK, such as `(a|b)*` on megabytes, and work that no estimate covers, such as inflating or a call by reflection.
-`CallBudgetTest.rejectsACallThatOverflowsTheStackInsideTheJdk` is expected to fail. The group stops with `application_failed`, and no client has an
-answer to that entry or a later one.
+A real stack overflow later in a call, and work that no estimate covers, such as XPath, XSLT, deserialization or a call through a method handle.
+`CallBudgetTest.rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk` is expected to fail. The group stops with `application_failed`, and no client has an
+answer to that entry or a later one. `gridcast replay` keeps every message, and tells each client that has seen an entry after the checkpoint.
 
-| option | why not |
+| attempt | result |
 | --- | --- |
-| Reject the overflow, as release 0.1.0 did | Interpreted and compiled frames differ in size. Near the limit 3 members could confirm a write that 4 reject, which is worse than a stop. |
-| Accept within a stack of S, reject beyond 16 S, and stop in between | Safe, but needs a stack of 1 GiB in each replica, and still stops. Not built. |
-| Instrument the JDK | Its counts differ between versions, and the replica shares those classes. |
+| Reject every overflow, as release 0.1.0 did | In 64 MiB, `hashCode` of nested `Optional`s reached a depth of 340,000 when interpreted, and 1,040,000 when compiled. A call can build either, so 3 members could confirm a write that 4 reject. |
+| A stack of 1 GiB, which no structure within the budget can fill | One endless recursion took 6.1 s, against 0.3 s in 64 MiB, and touched the whole stack. That is beyond the 5 s after which a call counts as hung. |
+| Count a matcher's frames in a stack of 64 MiB | A pattern with 3 groups overflowed before the count when interpreted. The small margin also needed so many counts that an ordinary match of 66 KiB took 0.35 s. |
+
+Instrumenting the JDK was not tried: its counts differ between versions, and the replica shares those classes.

@@ -5,11 +5,21 @@
 **How it shows.** Hostile replicas exhaust every host, and 3 clients send the most expensive requests that their limits allow. 1 to 4 rebuilds of correct
 members miss their deadline of 5 s, and the longest took 8.4 s.
 
-**Cause.** Not established. The likely one is that a client's limit is a share of a whole core, whatever its replica gets, and that a joiner must fetch what
-those clients store and apply all that they send. [An earlier entry](expensive-clients.md) has the causes that were removed.
+**Cause.** In the simulator: no rule slows clients for a joiner. A client's limit is a share of a whole core, whatever its replica gets, so 3 clients that send
+updates of 60 KB saturate replicas that have 3% or 10% of a core. A joiner must fetch what they have stored and apply all that they send, at the
+members' own speed. That the real cell has the same cause is not established. [An earlier entry](expensive-clients.md) has the causes that were removed.
 
-**Tried.** No fix yet. The simulator shows the same symptom: with 3% of a core for each host, a rebuild is in time beside ordinary clients, and overdue beside
-3 clients that send updates of 60 KB. With those clients it is overdue at 10% of a core too. The next thing to try is a higher price for heavy requests
-while the group has a joiner.
+**Tried.** A surcharge on each heavy request while the view has a joiner. These are the durations of one rebuild in the simulator, whose deadline is 5 s.
+Beside ordinary clients it takes 1.1 s.
+
+| surcharge | 3% of a core | 10% of a core |
+| --- | --- | --- |
+| none | over 17 s | 16.6 s |
+| 64 times the price | over 14 s | 5.0 s, overdue |
+| 2,000 times | 5.4 s | 5.6 s |
+
+Even clients that are all but stopped leave the rebuild overdue, since their data from before its start takes that long. The surcharge was not kept: it
+would also delay a correct client's large messages by seconds in every rebuild. What remains to try is a limit on clients that follows the CPU that their
+replicas really get.
 
 **Test.** `ExpensiveClientScenarioTest.rebuildsInTimeBesideExpensiveClients` is expected to fail.

@@ -8,14 +8,12 @@ and a rebuild did not finish.
 **Cause.** The JVM kept the first instance's provider, since a later one with the same name is ignored. That instance's budget stayed exhausted, so each of the
 provider's methods threw the old rejection.
 
-**Fix.** The rejected call removes its instance's providers before it returns. An instance that has registered one has no spare, and its replacement starts
-to load after the removal, so it registers its own.
+**Fix.** The instrumenter gives each instance its own list of providers (`SecurityProviders`), and the jar's calls of `getInstance` search it. A first fix
+only removed a rejected instance's providers from the JVM. The replica's handshakes then still ran the provider's lookup, and two versions in one image
+shared the provider that was registered first.
 
-**Cost.** With such a jar, the next call after each rejection waits for a whole load.
+**Cost.** The JDK's own lookups, as in the validation of a certificate path, no longer find the application's provider.
 
-**Remains, as in 0.2.0.** The list of providers belongs to the JVM. The replica's handshakes run the provider's lookup, and two versions in one image share the
-provider that was registered first. Neither was seen to fail.
-
-**Test.** `InstanceReplacementTest.replacesTheSecurityProviderOfARejectedInstance`.
+**Test.** `InstanceReplacementTest.replacesTheSecurityProviderOfARejectedInstance` and `keepsASecurityProviderWithinItsInstance`.
 
 Refusing `Security.addProvider` would break programs that ran on 0.2.0. Resetting the old budget would leave the provider's work outside the call's budget.

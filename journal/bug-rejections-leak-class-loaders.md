@@ -6,13 +6,11 @@
 
 **Cause.** The applying thread's map held the value, whose class held the loader, whose static field held the key.
 
-**Fix.** The instrumenter replaces `ThreadLocal` with `FieldThreadLocal`, which keeps its value in a field. For jars that 0.2.0 instrumented, and for
-`InheritableThreadLocal`, the replica removes the values of the jar's static thread-locals after a rejection, and after it has loaded a spare instance.
+**Fix.** The instrumenter replaces `ThreadLocal` and `InheritableThreadLocal` with `FieldThreadLocal`, which keeps its value in a field. It replaces
+`ClassValue` too, whose values in the JDK's classes leaked in the same way. `upgrade` does the same to a jar that 0.2.0 has instrumented.
 
-**Cost.** One reflective pass over the jar's classes at each of those times.
+**Cost.** None measured.
 
-**Open.** One of those unreplaced thread-locals still leaks if it is not directly in a static field. For `ThreadLocal`, building the image again removes that.
-
-**Test.** `InstanceReplacementTest.unloadsARejectedInstanceThatHasAThreadLocal`. The open case is expected to fail in `unloadsAnInheritableThreadLocalOfAnObject`.
+**Test.** `InstanceReplacementTest.unloadsARejectedInstanceThatHasAThreadLocal` and `unloadsAnInheritableThreadLocalOfAnObject`.
 
 Clearing the thread's whole map was rejected on paper. It needs `java.lang` opened to the application too, and drops the JDK's own buffers.

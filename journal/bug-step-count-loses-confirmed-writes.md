@@ -1,4 +1,4 @@
-# Step counts that differed between replicas withdrew confirmed writes
+# Step counts that differed between replicas withdrew confirmed writes (partly open)
 
 **Found by.** An independent tester (a model).
 
@@ -9,29 +9,47 @@ checkpoint. Single calls that searched a larger set made checkpoints differ with
 **Cause.** The ledger held step counts in units of 5,000,000, was part of the checkpoint, and decided refusals. A count is no function of the log:
 it depends on iteration order and on caches.
 
-**Fix.** Four parts.
+**Fix.** The count is made a function of the log, and what may still differ is kept from deciding anything.
 
 - No step count is stored. Debts for steps are kept in memory and end at each checkpoint, so a count matters only if it takes a sender past
   120 ms, an entry past 200 ms or a call past its budget.
-- The order is equal. In the jar, `HashMap`, `HashSet`, `Set.of`, `Map.of` and the collectors keep the insertion order, and parallel streams are sequential.
-- Caches do not count. A call above its share of 2,000,000 steps is run again, and only the second count is replicated. A member that stays
-  within the share on an empty cache does so on a full one. A call that the budget aborts has a fixed price.
+- Caches are equal. At each checkpoint, from which a joiner starts, every member restores the application's fields from a snapshot that it took
+  after loading (`InstanceSnapshot`), or else loads it again. Predictions and subscription checks go to a second instance.
+- The order is equal. The JDK's hash tables, apart from `Hashtable`, keep the insertion order, reflection sorts its results, and parallel streams are sequential.
+- The JVM shows less. Weak and soft references are strong, and seeds, `System.identityHashCode` and `String.intern` give equal results.
+- The first run does not count. A call above its share of 2,000,000 steps is run again, and only the second count is replicated or compared with the
+  call's limit. That covers what the JDK itself caches, and reflection on its classes: a first call of Jackson 2.18 took 107,336 steps on JDK 17 and
+  109,465 on JDK 25, and each later one the same on both. A call that the budget aborts has a fixed price.
+- `upgrade` adds the substitutions to a jar that 0.2.0 has instrumented.
 - If 3 members contradict a committed checkpoint nevertheless, the whole cell raises `diverged` and writes an audit line. The alarm stays until
   the group gets another version of the application. Before, each of the 3 hosts had a warning for 5 minutes, and the others said `healthy`.
 
-**Cost.** An expensive call takes twice the time, so a burst of them gets half as far before `not applied`. A sender's debt for steps is forgiven at
-each checkpoint. A `HashMap` iterates in another order than before, and takes 8 more bytes for each entry.
+**Cost.** An expensive call takes twice the time, so a burst of them gets half as far before `not applied`. A call that ends within a tenth above its limit
+takes twice its price. A sender's debt for steps is forgiven at each checkpoint. Hash tables iterate in another order than before, and take more memory.
+Caches fill again after each checkpoint. On a machine with a load of 180, a reset took about 10 ms with Jackson, and 0.2 ms with the example. A replica
+that predicts reads or serves the group stream holds one more copy of the application.
 
-**Test.** `WorkLimitsTest.storesNoStepCountInACheckpoint` and `refusesTheSameCallsWithAnEmptyAndAFullCache`, the case `orders` of `CallBudgetTest`, and
+**Test.** In `WorkLimitsTest`: `storesNoStepCountInACheckpoint`, `refusesTheSameCallsWithAnEmptyAndAFullCache`, `decidesACallAtItsLimitWithoutTheStepsThatFillACache`
+and `callsOneInstanceForTheLogAloneAndResetsItAtEachCheckpoint`. In `CallBudgetTest`: `takesEqualStepsAfterACheckpointAndAtAMemberThatStartsFromIt`, and the cases from
+`orders` to `method order`. `InstanceReplacementTest.resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt`, and
 `DivergenceScenarioTest.reportsThreeMembersThatContradictACheckpointUntilTheVersionChanges`.
 
 ## What is still open
 
-A count can still differ if the application breaks the manual's rule on identity hashes in a table that the instrumenter does not replace, or
-if a cache does not settle after one run. With Jackson, the second and third run of one call of about
-1,000,000 steps differed by up to 1.4%, so a member that was just rebuilt can refuse another call of a burst than the rest. A jar that an earlier release instrumented has no
-ordered tables until its image is built again. The difference then decides a result only at one of the three limits, and raises the alarm.
-`CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder` is expected to fail.
+A count still differs if the application breaks the manual's rule on identity hashes. The likely way is a library's own table with enum keys: a call that
+built one Guava `ImmutableSet` of 5 enum constants took 1,631 to 1,659 steps. Keys that collide and are not `Comparable` are another, since the JDK orders
+them by identity. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
+at one of the three limits, and raises the alarm. `CallBudgetTest.takesEqualStepsInALibraryTableWithEnumKeys` is expected to fail.
+
+## Attempts that failed
+
+| what was built | result |
+| --- | --- |
+| Each `hashCode` call in Guava was replaced with one that hashes an enum by its name. | `Enum.hashCode` is final, so the JDK's sets keep the real hash, and equal sets got different hashes. A `HashSet` with `Set.of(X, Y)` no longer contained `ImmutableSet.of(X, Y)`. That is a wrong answer in every call. |
+| A new class loader after each checkpoint | Counts were equal. With checkpoints in quick succession the next call waited 0.6 to 6.7 s for Jackson, at a load of 180. It remains for applications that cannot be restored. |
+
+No agreement on a rejection can replace equal counts. A member that ends a call within the limit answers at once, and with 2 hostile members that
+is a result. The others cannot tell that member from one that has crashed, so they must finish the call whatever it takes, or may contradict the result.
 
 ## Options that failed, on paper
 

@@ -14,5 +14,4 @@ Independent testers (models) found these by reading. Each still needs a run.
 | `RedialLimiter` | Dials to unreachable hosts may starve other links of a runtime with many groups. |
 | `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
 | the inventory | A lower `rebuild_interval_s` may remove 3 members of every group at once. A host name may resolve to 127.0.1.1. |
-| `Security.addProvider` | An application's provider is shared with the replica's TLS, and with the image's other versions. |
 | `upgrade` | A fork of the grid application that keeps the name `GridStateMachine` is replaced by the bundled one. |

@@ -9,11 +9,11 @@ import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.deployment.instrument.JarInstrumenter;
-import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.replica.budget.Probes;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
+import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.lang.reflect.Method;
@@ -98,7 +98,8 @@ class ReleasedApplicationsTest {
     List<Digest> expectedVersions = new ArrayList<>();
     for (Digest version : pinned.listApplications()) {
       Path jar = directory.resolve("updated.jar");
-      JarInstrumenter.updateJar(ImageManifest.getApplicationJar(pinned.getDirectory(), version), jar);
+      JarInstrumenter.updateJar(
+          ImageManifest.getApplicationJar(pinned.getDirectory(), version), jar);
       expectedVersions.add(Digest.compute(Files.readAllBytes(jar)));
     }
     assertThat(List.of(applications.getConvertedVersion(0), applications.getConvertedVersion(1)))

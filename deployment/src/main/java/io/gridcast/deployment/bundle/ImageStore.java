@@ -181,8 +181,8 @@ public record ImageStore(Path directory) {
     }
   }
 
-  private void addApplications(Path staging, @Nullable JarWriter source, List<Digest> earlierVersions)
-      throws IOException {
+  private void addApplications(
+      Path staging, @Nullable JarWriter source, List<Digest> earlierVersions) throws IOException {
     Path unnamedJar = ImageManifest.getApplicationJar(staging, Digest.ZERO);
     Files.createDirectories(unnamedJar.resolveSibling(""));
     Digest target = null;

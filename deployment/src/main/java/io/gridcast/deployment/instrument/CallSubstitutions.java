@@ -4,12 +4,12 @@ import static io.gridcast.deployment.instrument.ExternalMethod.compilePatterns;
 import static io.gridcast.deployment.instrument.Instructions.callProbe;
 
 import io.gridcast.replica.budget.FieldThreadLocal;
-import io.gridcast.replica.budget.OrderedCollections;
-import io.gridcast.replica.budget.UnseededRandom;
 import io.gridcast.replica.budget.MeteredStreams;
+import io.gridcast.replica.budget.OrderedCollections;
 import io.gridcast.replica.budget.OrderedIdentityMap;
 import io.gridcast.replica.budget.OrderedKeySet;
 import io.gridcast.replica.budget.StrongReferences;
+import io.gridcast.replica.budget.UnseededRandom;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -17,19 +17,19 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.InflaterOutputStream;
 import java.util.zip.ZipInputStream;
 import org.objectweb.asm.ClassVisitor;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.SimpleRemapper;
-import java.util.Map;
-import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.ClassRemapper;
+import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
@@ -63,9 +63,11 @@ final class CallSubstitutions {
 
   /** These replacements are no subclasses, so each mention of the type changes. */
   private static final SimpleRemapper RENAMED_CLASSES =
-      new SimpleRemapper(Opcodes.ASM9, Map.ofEntries(
-          mapClass(ConcurrentHashMap.KeySetView.class, OrderedKeySet.class),
-          mapClass(WeakHashMap.class, StrongReferences.KeyMap.class)));
+      new SimpleRemapper(
+          Opcodes.ASM9,
+          Map.ofEntries(
+              mapClass(ConcurrentHashMap.KeySetView.class, OrderedKeySet.class),
+              mapClass(WeakHashMap.class, StrongReferences.KeyMap.class)));
 
   /** Values are methods of {@link OrderedCollections}. */
   private static final Map<String, String> ORDERED_FACTORIES =

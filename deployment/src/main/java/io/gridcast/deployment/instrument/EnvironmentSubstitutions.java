@@ -32,7 +32,8 @@ final class EnvironmentSubstitutions {
       compilePatterns("java/lang/Class#get(Declared)?(Methods|Constructors)\\(");
 
   private static final Pattern PROVIDER_LISTS =
-      compilePatterns("java/security/Security#((add|remove|get)Provider\\(|insertProviderAt|getProviders\\(\\))");
+      compilePatterns(
+          "java/security/Security#((add|remove|get)Provider\\(|insertProviderAt|getProviders\\(\\))");
 
   private static final Pattern SERVICE_FACTORIES =
       compilePatterns(
@@ -62,7 +63,8 @@ final class EnvironmentSubstitutions {
     } else if (target.matchesPattern(UNORDERED_MEMBERS)) {
       code.add(call);
       code.add(
-          callStatic(StableValues.class, "sortMembers", "([Ljava/lang/Object;)[Ljava/lang/Object;"));
+          callStatic(
+              StableValues.class, "sortMembers", "([Ljava/lang/Object;)[Ljava/lang/Object;"));
       code.add(new TypeInsnNode(Opcodes.CHECKCAST, result.getInternalName()));
     } else if (target.matchesPattern(SERVICE_FACTORIES)) {
       code.add(new LdcInsnNode(target.owner().replace('/', '.')));

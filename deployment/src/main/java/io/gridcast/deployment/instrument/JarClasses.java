@@ -2,16 +2,16 @@ package io.gridcast.deployment.instrument;
 
 import io.gridcast.replica.budget.StaticFields;
 import java.nio.charset.StandardCharsets;
-import java.util.TreeSet;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.FieldNode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
 
 /** Distinguishes the methods that a jar declares from those of the JDK and the replica. */
 final class JarClasses {
@@ -25,7 +25,12 @@ final class JarClasses {
     superclasses.put(type.name, type.superName);
     for (FieldNode field : type.fields) {
       if ((field.access & Opcodes.ACC_STATIC) != 0) {
-        staticFields.add(String.join(" ", type.name.replace('/', '.'), field.name, CallSubstitutions.renameDescriptor(field.desc)));
+        staticFields.add(
+            String.join(
+                " ",
+                type.name.replace('/', '.'),
+                field.name,
+                CallSubstitutions.renameDescriptor(field.desc)));
       }
     }
     type.methods.forEach(

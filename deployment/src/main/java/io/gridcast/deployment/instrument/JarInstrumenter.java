@@ -40,7 +40,9 @@ public final class JarInstrumenter {
     JarClasses classes = new JarClasses();
     forEachClass(source, entries, entry -> classes.addClass(entry.getValue()));
     forEachClass(
-        source, entries, entry -> entry.setValue(instrumentClass(entry.getValue(), classes, addsCounters)));
+        source,
+        entries,
+        entry -> entry.setValue(instrumentClass(entry.getValue(), classes, addsCounters)));
     entries.put(ConcurrentMapClass.NAME + ".class", ConcurrentMapClass.createClassFile());
     entries.put(StaticFields.JAR_ENTRY, classes.encodeStaticFields());
     Jars.writeEntries(entries, target);
@@ -60,7 +62,8 @@ public final class JarInstrumenter {
     }
   }
 
-  private static byte[] instrumentClass(byte[] classFile, JarClasses classes, boolean addsCounters) {
+  private static byte[] instrumentClass(
+      byte[] classFile, JarClasses classes, boolean addsCounters) {
     // Generated methods can be too close to the JVM's limit of 64 KiB to take every probe.
     Set<String> largeMethods = new HashSet<>();
     while (true) {

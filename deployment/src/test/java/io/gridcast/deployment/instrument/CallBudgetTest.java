@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -139,8 +140,8 @@ class CallBudgetTest {
 
   @Test
   @ExpectedFailure("jdk-work-stops-group")
-  void rejectsAFiniteRecursionThatOverflowsTheStackInsideTheJdk() {
-    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "nested optionals"))
+  void rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk() {
+    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic entry"))
         .doesNotThrowAnyException();
   }
 
@@ -164,6 +165,18 @@ class CallBudgetTest {
   }
 
   @Test
+  @ExpectedFailure("step-count-loses-confirmed-writes")
+  void takesEqualStepsInALibraryTableWithEnumKeys() throws Exception {
+    List<Integer> stepCounts = new ArrayList<>();
+    for (StateMachine member : List.of(application, ApplicationLoader.load(instrumentedJar))) {
+      runCase(member, "enum table");
+      stepCounts.add(Metered.getMeter(member).getUsedSteps());
+    }
+
+    assertThat(stepCounts.get(1)).isEqualTo(stepCounts.get(0));
+  }
+
+  @Test
   void limitsQueriesViewsAndSubscriptionChecks() {
     assertThatThrownBy(() -> application.answerQuery(createMessage("loop"), null))
         .hasMessage(STEP_REJECTION);
@@ -183,7 +196,8 @@ class CallBudgetTest {
 
   @Test
   void propagatesARealStackOverflowThatTheApplicationCatches() {
-    assertThatThrownBy(() -> runCase(ApplicationLoader.load(instrumentedJar), "nested optionals"))
+    assertThatThrownBy(
+            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic entry"))
         .hasCauseInstanceOf(StackOverflowError.class);
   }
 

@@ -14,9 +14,9 @@ public final class CallBudget {
 
   /**
    * The stack of a thread that calls an application. A unit of depth takes under 1 KiB when
-   * interpreted. The rest is for the JDK's frames, which are not counted.
+   * interpreted. The rest is for the JDK's frames, of which only {@link MeteredText} counts some.
    */
-  public static final int STACK_BYTES = 64 << 20;
+  public static final int STACK_BYTES = 96 << 20;
 
   /** Too few to build a structure whose depth could overflow the stack. */
   private static final int MAX_SHALLOW_STEPS = 200_000;

@@ -5,8 +5,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@link ThreadLocal} and its inheritable subclass in an application, whose calls all run on one thread. A value in
- * that thread's map would keep the class loader of a replaced instance reachable.
+ * Replaces {@link ThreadLocal} and its inheritable subclass in an application, whose calls all run
+ * on one thread. A value in that thread's map would keep the class loader of a replaced instance
+ * reachable.
  */
 public class FieldThreadLocal extends InheritableThreadLocal<@Nullable Object> {
   private @Nullable Object value;

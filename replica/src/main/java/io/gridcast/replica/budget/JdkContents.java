@@ -2,12 +2,8 @@ package io.gridcast.replica.budget;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.nio.ByteBuffer;
-import java.util.function.BiConsumer;
-import java.util.function.IntFunction;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,16 +11,20 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -36,8 +36,8 @@ final class JdkContents {
   record Content(Supplier<List<?>> reader, Consumer<List<?>> writer) {}
 
   /**
-   * The classes, with their subclasses in the JDK, that cannot hold a cache of the application: they
-   * are immutable, or are tools whose methods take the same steps whatever they did before.
+   * The classes, with their subclasses in the JDK, that cannot hold a cache of the application:
+   * they are immutable, or are tools whose methods take the same steps whatever they did before.
    */
   private static final Pattern STATELESS_CLASSES =
       Pattern.compile(
@@ -160,7 +160,8 @@ final class JdkContents {
     return new Content(
         () -> IntStream.range(0, length).mapToObj(getter).toList(),
         saved ->
-            IntStream.range(0, length).forEach(index -> setter.accept(index, (T) saved.get(index))));
+            IntStream.range(0, length)
+                .forEach(index -> setter.accept(index, (T) saved.get(index))));
   }
 
   private static List<?> readMap(Map<?, ?> map) {

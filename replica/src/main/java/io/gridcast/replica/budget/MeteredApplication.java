@@ -30,10 +30,7 @@ public final class MeteredApplication implements StateMachine, Metered {
    * @param resetAction restores the fields that it was loaded with, or else returns false
    */
   public record Instance(
-      StateMachine application,
-      CallBudget budget,
-      int classCount,
-      BooleanSupplier resetAction) {
+      StateMachine application, CallBudget budget, int classCount, BooleanSupplier resetAction) {
     Instance(StateMachine application, CallBudget budget) {
       this(application, budget, 1, () -> true);
     }

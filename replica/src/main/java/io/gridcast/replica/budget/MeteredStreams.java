@@ -1,7 +1,9 @@
 package io.gridcast.replica.budget;
 
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.Inflater;
@@ -9,8 +11,6 @@ import java.util.zip.InflaterInputStream;
 import java.util.zip.InflaterOutputStream;
 import java.util.zip.ZipException;
 import java.util.zip.ZipInputStream;
-import java.io.FilterOutputStream;
-import java.io.OutputStream;
 
 /**
  * Replaces the JDK's inflating streams with ones that count a step for each byte that they produce.

@@ -7,13 +7,12 @@ import java.util.regex.Pattern;
  * recursion is bounded by a count of frames, which unlike their size does not depend on the JIT.
  */
 public final class MeteredText implements CharSequence {
-  /** Enough to match {@code (a|b)*} against the largest payload. */
   private static final int MAX_FRAME_COUNT = 420_000;
 
   /** This many interpreted frames fit in the stack, beside the jar's. */
-  private static final int SAFE_FRAME_COUNT = 480_000;
+  private static final int SAFE_FRAME_COUNT = 640_000;
 
-  private static final int FRAME_STEPS = 10;
+  private static final int FRAME_STEPS = 50;
   private static final int FRAMES_PER_GROUP = 4;
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -21,6 +20,7 @@ public final class MeteredText implements CharSequence {
   private final CharSequence text;
   private final CallBudget budget;
   private final int maxFramesPerRead;
+  private final int uncheckedLength;
   private int uncheckedReadCount;
 
   public MeteredText(String regex, CharSequence text, CallBudget budget) {
@@ -32,8 +32,9 @@ public final class MeteredText implements CharSequence {
     }
     this.maxFramesPerRead = FRAMES_PER_GROUP * (groupCount + 1);
     // Only a group recurses for each repetition.
-    this.uncheckedReadCount =
+    this.uncheckedLength =
         groupCount == 0 ? Integer.MAX_VALUE : SAFE_FRAME_COUNT / maxFramesPerRead;
+    this.uncheckedReadCount = uncheckedLength;
   }
 
   @Override
@@ -44,7 +45,8 @@ public final class MeteredText implements CharSequence {
   @Override
   public char charAt(int index) {
     budget.chargeSteps(1);
-    if (--uncheckedReadCount < 0) {
+    // Each frame belongs to a character before the current one, so a short text needs no check.
+    if (--uncheckedReadCount < 0 && index >= uncheckedLength) {
       checkDepth();
     }
     return text.charAt(index);
@@ -69,6 +71,7 @@ public final class MeteredText implements CharSequence {
                 frames
                     .dropWhile(frame -> !isInMatcher(frame))
                     .takeWhile(MeteredText::isInMatcher)
+                    .limit(MAX_FRAME_COUNT + 1)
                     .count());
     if (frameCount > MAX_FRAME_COUNT) {
       throw budget.rejectCall(

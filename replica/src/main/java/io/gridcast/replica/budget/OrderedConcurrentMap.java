@@ -15,8 +15,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces {@link ConcurrentHashMap} in an application, and iterates in insertion order. Java cannot
- * override {@code keySet} with another result type, so the instrumenter adds a subclass that does.
+ * Replaces {@link ConcurrentHashMap} in an application, and iterates in insertion order. Java
+ * cannot override {@code keySet} with another result type, so the instrumenter adds a subclass that
+ * does.
  */
 public class OrderedConcurrentMap<K, V> extends ConcurrentHashMap<K, V> {
   private static final long serialVersionUID = 1;
@@ -88,7 +89,7 @@ public class OrderedConcurrentMap<K, V> extends ConcurrentHashMap<K, V> {
   }
 
   @Override
-  public V remove(Object key) {
+  public @Nullable V remove(Object key) {
     getInsertionOrder().removeKey(key);
     return super.remove(key);
   }

@@ -37,7 +37,7 @@ public class OrderedIdentityMap<K, V> extends IdentityHashMap<K, V> {
   }
 
   @Override
-  public V remove(Object key) {
+  public @Nullable V remove(Object key) {
     getInsertionOrder().removeKey(key);
     return super.remove(key);
   }

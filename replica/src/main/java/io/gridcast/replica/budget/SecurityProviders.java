@@ -1,9 +1,9 @@
 package io.gridcast.replica.budget;
 
 import java.lang.reflect.InvocationTargetException;
+import java.security.GeneralSecurityException;
 import java.security.Provider;
 import java.security.Security;
-import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -98,7 +98,8 @@ public final class SecurityProviders {
   private static Object callFactory(String type, List<Class<?>> parameters, Object... arguments)
       throws Throwable {
     try {
-      return Class.forName(type).getMethod("getInstance", parameters.toArray(Class<?>[]::new))
+      return Class.forName(type)
+          .getMethod("getInstance", parameters.toArray(Class<?>[]::new))
           .invoke(null, arguments);
     } catch (InvocationTargetException e) {
       throw e.getTargetException();

@@ -25,7 +25,8 @@ public final class StableValues {
   private static final int HASH_STEPS = 50;
   private static final int SORTED_MEMBER_STEPS = 200;
 
-  private static final Map<Object, Integer> INITIALIZER_HASHES = new IdentityHashMap<>();
+  private static final IdentityHashMap<Object, Integer> INITIALIZER_HASHES =
+      new IdentityHashMap<>();
 
   /** The jar's objects in the JDK's composed functions, where a snapshot cannot reach them. */
   private static final List<Object> COMPOSED_FUNCTIONS = new ArrayList<>();
@@ -80,7 +81,7 @@ public final class StableValues {
   /** Sorts the result of a reflective query, which the JVM orders by addresses in its memory. */
   public static Object[] sortMembers(Object[] members) {
     BUDGET.chargeSteps(SORTED_MEMBER_STEPS * members.length);
-    Map<Object, String> signatures = new IdentityHashMap<>();
+    IdentityHashMap<Object, String> signatures = new IdentityHashMap<>();
     Arrays.sort(
         members,
         Comparator.comparing(member -> signatures.computeIfAbsent(member, Object::toString)));

@@ -24,7 +24,8 @@ public final class StaticFields {
   static List<VarHandle> listFields(Class<?> type) {
     List<VarHandle> fields = new ArrayList<>();
     try (InputStream input = type.getClassLoader().getResourceAsStream(JAR_ENTRY)) {
-      String text = new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
+      String text =
+          new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.UTF_8);
       String prefix = type.getName() + " ";
       for (String line : text.lines().filter(each -> each.startsWith(prefix)).toList()) {
         addField(type, line.split(" ", 3), fields);

@@ -81,7 +81,8 @@ public final class ReadPredictor {
     if (message.timestampMicros() < suspendedUntilMicros.getOrDefault(message.sender(), 0L)) {
       return;
     }
-    // A lower limit would abort calls that fill a cache, and each abort loads the application again.
+    // A lower limit would abort calls that fill a cache, and each abort loads the application
+    // again.
     stepMeter.setStepLimit(CallBudget.MAX_CALL_STEPS, 0);
     try {
       if (kind == Operation.Kind.UPDATE) {

@@ -155,18 +155,18 @@ final class CallMonitor {
       return meter.getReloadNanos();
     }
 
-  @Override
-  public void setLocal(boolean isLocal) {
-    meter.setLocal(isLocal);
-  }
+    @Override
+    public void setLocal(boolean isLocal) {
+      meter.setLocal(isLocal);
+    }
 
-  @Override
-  public void resetFields() {
-    meter.resetFields();
-  }
+    @Override
+    public void resetFields() {
+      meter.resetFields();
+    }
 
-  @Override
-  public byte[] applyUpdate(Message message, Transaction transaction) {
+    @Override
+    public byte[] applyUpdate(Message message, Transaction transaction) {
       beginCall(message, versionHash);
       try {
         return application.applyUpdate(message, transaction);

@@ -9,13 +9,13 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
-import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation.Kind;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.budget.MeteredApplication;
 import io.gridcast.wormhole.api.Decoder;
@@ -165,7 +165,8 @@ class WorkLimitsTest {
     fixture.executor.sealCheckpoint();
 
     assertThat(events)
-        .containsExactly("second query", "second follow", "first query", "first reset", "second reset");
+        .containsExactly(
+            "second query", "second follow", "first query", "first reset", "second reset");
   }
 
   @ParameterizedTest
