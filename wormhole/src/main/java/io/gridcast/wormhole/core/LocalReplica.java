@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
@@ -19,6 +21,11 @@ final class LocalReplica {
   /** A failure report outlasts its incarnation by this long, so that monitoring samples it. */
   private static final long FAILURE_LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /**
+   * A rebuilt replica counts as hostile for one more lease, which this and the tally's timeout fit.
+   */
+  private static final long CONTRADICTION_LIFETIME_NANOS = Budgets.LEASE_NANOS / 2;
+
   final int groupId;
 
   /** Why the last start was refused, or empty. */
@@ -32,6 +39,9 @@ final class LocalReplica {
   private long droppedCallCount;
   private WormholeCall.@Nullable FailureReport failure;
   private long failedAtNanos;
+
+  /** The slot's rebuild count at {@code failure}, or -1 if a rebuild was under way. */
+  private long failedRebuildCount;
 
   /** When to tell the coordinator of a contradicted checkpoint, or {@code Long.MAX_VALUE}. */
   private long contradictionDueNanos = Long.MAX_VALUE;
@@ -50,6 +60,8 @@ final class LocalReplica {
         if (call instanceof WormholeCall.FailureReport report) {
           failure = report;
           failedAtNanos = nowNanos;
+          SlotState slot = context.state().getGroup(groupId).slots[context.host()];
+          failedRebuildCount = slot.rebuildKind == RebuildKind.NONE ? slot.rebuildCount : -1;
           contradictionDueNanos =
               Math.min(contradictionDueNanos, nowNanos + ContradictionTally.REPEAT_NANOS);
         } else if (!session.onCall(context.state().getGroup(groupId), call, nowNanos)) {
@@ -105,11 +117,14 @@ final class LocalReplica {
     return Math.min(endpointNanos, contradictionDueNanos);
   }
 
-  /** The report outlasts its incarnation, which exits at once. */
+  /** The report outlasts its incarnation, which exits at once, but not the slot's rebuild. */
   private void reportContradiction(GroupState group, long nowNanos) {
     contradictionDueNanos = Long.MAX_VALUE;
     WormholeCall.FailureReport report = findRecentFailure().orElse(null);
-    if (report != null && report.diverged() && !ContradictionTally.isMarked(group)) {
+    boolean isCurrent =
+        group.slots[context.host()].rebuildCount == failedRebuildCount
+            || nowNanos - failedAtNanos < CONTRADICTION_LIFETIME_NANOS;
+    if (report != null && report.diverged() && isCurrent && !ContradictionTally.isMarked(group)) {
       context.outbox().trySend(new Command.Contradiction(groupId, report.location()));
       contradictionDueNanos = nowNanos + ContradictionTally.REPEAT_NANOS;
     }

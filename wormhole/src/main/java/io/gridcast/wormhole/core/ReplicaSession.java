@@ -36,6 +36,9 @@ final class ReplicaSession {
   /** A state's size is logged once it has changed by this much and by an eighth. */
   private static final long MIN_SIZE_CHANGE_BYTES = 16 << 20;
 
+  /** Above the largest state file, and far below any overflow of the limits derived from it. */
+  private static final long MAX_STATE_BYTES = 1L << 40;
+
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
@@ -88,7 +91,7 @@ final class ReplicaSession {
       heldVotes.requestFlush(group.id, request.writeNumber());
     } else if (call instanceof WormholeCall.Heartbeat heartbeat) {
       blocked = heartbeat.blocked();
-      stateBytes = heartbeat.stateBytes();
+      stateBytes = Math.min(heartbeat.stateBytes(), MAX_STATE_BYTES);
       heartbeatDueNanos = nowNanos + HEARTBEAT_TIMEOUT_NANOS;
     } else if (call instanceof AppliedReport report) {
       appliedReport = report;

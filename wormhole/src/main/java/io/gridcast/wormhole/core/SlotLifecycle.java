@@ -245,6 +245,7 @@ final class SlotLifecycle {
     occupant.stopCause = cause;
     occupant.progress = Progress.ACTIVE;
     if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
+      slot.stateBytes = group.getStateBytes(); // A false size must not outlast its sender.
       slot.deadlineStartMicros = slot.successor == null ? nowMicros : slot.deadlineStartMicros;
       if ((cause != StopCause.CRASHED && cause != StopCause.MALFORMED_CALL)
           || !group.canRun(slot.provenImage)
