@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import org.jspecify.annotations.Nullable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.Progress;
@@ -30,6 +31,7 @@ final class LaunchAdmission {
   /** By group, the slot's last incarnation when its next launch was admitted. */
   private final Map<Integer, Long> admittedIncarnations = new HashMap<>();
 
+  private @Nullable TransferAdmission previousScan;
   private long scanAtNanos = Long.MIN_VALUE;
 
   LaunchAdmission(CoreSettings settings, CellLog log, CellState state, WormholePorts ports) {
@@ -55,7 +57,8 @@ final class LaunchAdmission {
   private void admitWaitingGroups() {
     int host = settings.host();
     long nowMicros = log.getCellMicros();
-    TransferAdmission transfers = new TransferAdmission(settings, state.transferRates[host]);
+    TransferAdmission transfers = new TransferAdmission(settings, state.transferRates[host], previousScan, nowMicros);
+    previousScan = transfers;
     long reservedBytes = 0;
     for (GroupState group : state.groups.values()) {
       Occupant joiner = getSlot(group).getNewest();

@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import org.jspecify.annotations.Nullable;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.core.Command.StopCause;
@@ -11,6 +13,9 @@ final class TransferAdmission {
 
   private static final int MAX_SLOWDOWN = 8;
 
+  /** Not every scan asks for a waiting rebuild, so its wait ends only after this long. */
+  private static final long MAX_REFUSAL_GAP_MICROS = 5_000_000;
+
   private final int maxJoinerCount;
   private final long bytesPerSecond;
   private final long deadlineMicros;
@@ -18,10 +23,25 @@ final class TransferAdmission {
   /** What the host transfers in a third of T_D. More at once would only delay the first to end. */
   private final long maxBytes;
 
+  private final long scanMicros;
+
+  /** Since when the scans have refused rebuilds, or {@code Long.MAX_VALUE}. */
+  private long firstRefusalMicros = Long.MAX_VALUE;
+
+  private long lastRefusalMicros = Long.MIN_VALUE;
   private int joinerCount;
   private long pendingBytes;
 
-  TransferAdmission(CoreSettings settings, long measuredBytesPerSecond) {
+  TransferAdmission(
+      CoreSettings settings,
+      long measuredBytesPerSecond,
+      @Nullable TransferAdmission previousScan,
+      long scanMicros) {
+    this.scanMicros = scanMicros;
+    if (previousScan != null && previousScan.lastRefusalMicros > scanMicros - MAX_REFUSAL_GAP_MICROS) {
+      firstRefusalMicros = previousScan.firstRefusalMicros;
+      lastRefusalMicros = previousScan.lastRefusalMicros;
+    }
     deadlineMicros = settings.getRebuildDeadline().toMillis() * 1000;
     bytesPerSecond = measuredBytesPerSecond > 0 ? measuredBytesPerSecond : DEFAULT_BYTES_PER_SECOND;
     maxJoinerCount = settings.maxTransfersPerHost();
@@ -31,6 +51,7 @@ final class TransferAdmission {
   /**
    * Returns whether the slot has a joiner that runs or is about to, and has not stalled. Progress
    * is the joiner's own claim, so it counts for a limited time, which its own exit does not renew.
+   * A member that exits while a rebuild waits does not count, or members could block it in turn.
    */
   boolean isTransferring(GroupState group, int slot, long nowMicros) {
     Occupant joiner = group.slots[slot].getNewest();
@@ -42,7 +63,12 @@ final class TransferAdmission {
         Math.max(
             group.slots[slot].deadlineStartMicros,
             isFirstAttempt ? Math.max(joiner.createdAtMicros, joiner.launchedAtMicros) : 0);
+    boolean isOvertaking =
+        !isFirstAttempt
+            && group.slots[slot].rebuildKind == RebuildKind.NONE
+            && startMicros > firstRefusalMicros;
     return group.awaitsJoiner(slot)
+        && !isOvertaking
         && (joiner.bootId != 0 || joiner.incarnation == 0)
         && joiner.progress == Progress.ACTIVE
         && nowMicros - startMicros < getMaxTransferMicros(group.getStateBytes());
@@ -64,9 +90,12 @@ final class TransferAdmission {
   boolean requestRoom(long stateBytes) {
     if (!isSmall(stateBytes) && pendingBytes > 0 && pendingBytes + stateBytes > maxBytes) {
       pendingBytes = maxBytes;
-      return false;
+    } else if (joinerCount < maxJoinerCount) {
+      return true;
     }
-    return joinerCount < maxJoinerCount;
+    firstRefusalMicros = Math.min(firstRefusalMicros, scanMicros);
+    lastRefusalMicros = scanMicros;
+    return false;
   }
 
   /** The start of the process dominates such a rebuild, so it waits for no large transfer. */

@@ -285,6 +285,31 @@ class RebuildTest {
   }
 
   @Test
+  void membersThatKeepExitingDelayAnOrderForAtMostOneDeadline() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 7, 0);
+    SimulatedHost host = cell.hosts.get(3);
+    host.onReplicaStarted = replica -> replica.reportsSyncs = replica.launch.group() == 6;
+    IntStream.range(0, 6).forEach(group -> host.core.onReplicaExited(group, 1));
+    cell.runFor(1000);
+    cell.hosts.get(1).core.orderRebuild(6, 3, false);
+
+    // In turn, so that each is a joiner nearly all the time, and none is in a crash loop.
+    cell.runFor(40_000);
+    for (int group = 0; group < 6; group++) {
+      ScriptedReplica joiner = cell.getReplica(group, 3);
+      joiner.sendCall(new WormholeCall.Synced(joiner.lastIndex));
+      while (!joiner.view.isMember(3)) {
+        cell.runFor(1);
+      }
+      host.core.onReplicaExited(group, 2);
+      cell.runFor(500);
+    }
+    cell.runFor(20_000);
+
+    assertThat(cell.getEvents(REBUILD_FINISHED)).extracting(AuditEvent::group).containsExactly(6);
+  }
+
+  @Test
   void waitingOrderUsesThePlannedTurnOfItsSlot() {
     SimulatedCell cell = SimulatedCell.startCell(1, 7, 180);
     SimulatedHost host = cell.hosts.get(6); // Group 0's first turn is this slot's, at 13 s.
