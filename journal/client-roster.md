@@ -50,7 +50,7 @@ A message pays a comparison of its sequence number. A command, query or event ad
 - `REVOKED` means "not applied", but was tested before eviction, and a revocation erased the floors that prove an
   eviction. Eviction now comes first, and floors stay.
 
-## Left open
+## Before the roster commits
 
-A replica that is hostile at the first start after a format can propose a revoked key's request before the roster
-commits. Refusing all requests until a roster commits would not help, since it could propose an older roster first.
+Refusing all requests until a roster commits would not keep out a revoked key, since a hostile replica could propose an older roster first.
+Each member therefore [consults its host's roster](bug-revoked-key-before-roster.md).

@@ -288,6 +288,7 @@ public final class ReplicaCore implements ReplicaHandler {
 
     @Override
     public void onFetch(int slot, Digest digest, long nowNanos) {
+      ordering.recordFetch(slot, digest, nowNanos);
       fetcher.serveFetch(slot, digest, nowNanos);
     }
 

@@ -47,6 +47,10 @@ final class RosterSynchronizer {
           ordering.addRequest(signed, false, nowNanos);
           submitAtNanos = nowNanos + RETRY_NANOS;
           context.pollBy(submitAtNanos);
+          if (ordering.isRevokedByHost(signed.request().credential())) {
+            // Members whose hosts lack this update refuse it, so it must not block the revocation.
+            pendingUpdates.addLast(pendingUpdates.removeFirst());
+          }
         }
         return false;
       }

@@ -1,5 +1,6 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.protocol.Credential;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
@@ -28,6 +29,7 @@ public final class Ordering {
   private final Sessions sessions;
   private final Authenticator authenticator;
   private final Commits commits;
+  private final HostRevocations hostRevocations;
   private final RequestPool pool = new RequestPool();
   private final ClientBudgets budgets = new ClientBudgets();
   private final ProposalSchedule schedule;
@@ -56,6 +58,7 @@ public final class Ordering {
     this.sessions = sessions;
     this.authenticator = authenticator;
     this.commits = commits;
+    hostRevocations = new HostRevocations(context.getPorts().hostRoster());
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
     directVoter = new DirectVoter(context, voter);
@@ -65,11 +68,15 @@ public final class Ordering {
             peers,
             pool,
             budgets,
-            new ProposalValidator(pool, sessions, authenticator),
+            new ProposalValidator(pool, sessions, authenticator, hostRevocations),
             schedule,
             voter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, sessions);
     proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
+  }
+
+  public boolean isRevokedByHost(Credential credential) {
+    return hostRevocations.isRevoked(credential);
   }
 
   /** Returns whether more requests may be read from the {@code linkCount} links of a client. */
@@ -100,6 +107,11 @@ public final class Ordering {
   public void addProposal(int slot, byte[] batch, long nowNanos) {
     Digest digest = Digest.compute(batch);
     proposalVoter.addProposal(slot, batch, digest, commits.offerBatch(digest, batch), nowNanos);
+  }
+
+  /** Notes that the replica in {@code slot} lacks the committed batch with {@code digest}. */
+  public void recordFetch(int slot, Digest digest, long nowNanos) {
+    proposalVoter.recordFetch(slot, digest, nowNanos);
   }
 
   /** Takes an entry as it commits, and returns its batch if that is at hand. */

@@ -44,6 +44,9 @@ public final class OrderingLimits {
   /** The rate of such bytes that one proposer gets votes for. Two stay below the fetch rate. */
   static final long PADDING_BYTES_PER_SECOND = 4 << 20;
 
+  /** The rate at which each of 3 members may fetch one proposer's large batches from a voter. */
+  static final long WITHHELD_BYTES_PER_SECOND = 4 << 20;
+
   /** How far a client or a proposer may run ahead of its {@link Allowance}. */
   static final long BURST_NANOS = 400 * MILLISECOND;
 

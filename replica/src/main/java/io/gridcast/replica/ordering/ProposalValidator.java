@@ -15,8 +15,10 @@ final class ProposalValidator {
   private final RequestPool pool;
   private final Sessions sessions;
   private final Authenticator authenticator;
+  private final HostRevocations hostRevocations;
 
-  ProposalValidator(RequestPool pool, Sessions sessions, Authenticator authenticator) {
+  ProposalValidator(RequestPool pool, Sessions sessions, Authenticator authenticator, HostRevocations hostRevocations) {
+    this.hostRevocations = hostRevocations;
     this.pool = pool;
     this.sessions = sessions;
     this.authenticator = authenticator;
@@ -42,7 +44,7 @@ final class ProposalValidator {
   /** A correct member may have proposed it just before the revocation, so it proves no fault. */
   boolean hasRevokedKey(Batch batch) {
     return batch.requests().stream()
-        .anyMatch(signed -> sessions.isRevoked(signed.request().credential()));
+        .anyMatch(signed -> sessions.isRevoked(signed.request().credential()) || hostRevocations.rejectsRequest(signed));
   }
 
   /** Returns whether each request that can still apply comes from its client. */

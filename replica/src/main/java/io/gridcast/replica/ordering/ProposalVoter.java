@@ -42,6 +42,8 @@ final class ProposalVoter {
     /** A client can cause padding too, so a debt only delays the padded proposals. */
     final Allowance padding = new Allowance();
 
+    final WithheldBatches withheld = new WithheldBatches();
+
     /** How many proposals may still arrive after their commit or their void without a charge. */
     long lateProposalCredit;
 
@@ -99,6 +101,15 @@ final class ProposalVoter {
 
     peers.chargeUnproductiveFrame(slot, bytes.length, nowNanos);
     context.getCounters().increment(ReplicaCounter.REJECTED_DUPLICATE);
+  }
+
+  void recordFetch(int slot, Digest digest, long nowNanos) {
+    if (slot >= Thresholds.SLOT_COUNT || !context.getView().isMember(slot)) {
+      return; // A successor or joiner gets no proposals, and fetches every batch.
+    }
+    for (Source source : sources) {
+      source.withheld.recordFetch(slot, digest, nowNanos);
+    }
   }
 
   boolean isOpen(Digest digest) {
@@ -188,7 +199,9 @@ final class ProposalVoter {
     }
     Allowance padding = sources[batch.proposer()].padding;
     int paddingBytes = validator.countPaddingBytes(batch);
-    if (paddingBytes > 0 && !context.isDue(padding.getReadyNanos(), nowNanos)) {
+    WithheldBatches withheld = sources[batch.proposer()].withheld;
+    if ((paddingBytes > 0 && !context.isDue(padding.getReadyNanos(), nowNanos))
+        || !context.isDue(withheld.getReadyNanos(proposal.encoded), nowNanos)) {
       return true;
     }
     if (!validator.isAuthentic(batch)
@@ -205,6 +218,7 @@ final class ProposalVoter {
       }
     }
     proposal.isVoted = true;
+    withheld.recordVote(proposal.encoded);
     voter.addVote(proposal.encoded.digest(), proposal.encoded.bytes());
     return true;
   }

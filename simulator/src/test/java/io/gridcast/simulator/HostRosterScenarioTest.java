@@ -1,0 +1,123 @@
+package io.gridcast.simulator;
+
+import io.gridcast.wormhole.api.Thresholds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ReplicaHandler;
+import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Signer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Restarts a group whose hosts hold revocations that its state lacks, as after a format. */
+class HostRosterScenarioTest {
+  private final Scenario scenario = new Scenario();
+  private final RawClient revokedClient = scenario.createRawClient();
+
+  @Test
+  void revokedKeyGetsNoVoteBeforeTheRosterHasCommitted() {
+    List<RosterUpdate> roster = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      roster.add(signRevocation(0, ClientId.ofSubstation(500 + index)));
+    }
+    roster.add(signRevocation(0, revokedClient.getId()));
+    SignedRequest request = scenario.signUpdate(revokedClient, 1, 0);
+    restartGroup(slot -> roster);
+
+    scenario.waitUntil("the hostile proposer", () -> scenario.group.getReplica(6).filter(scenario.group::isMember).isPresent());
+    List<Digest> digests = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      digests.add(scenario.injectProposal(6, Faults.ALL_HOSTS, request));
+      scenario.cell.runFor(20 * Nanos.MILLISECOND);
+    }
+
+    assertClientIsRefused(request);
+    assertThat(digests).allMatch(digest -> scenario.countCommits(digest) == 0);
+  }
+
+  @Test
+  void differentUpdatesOfARevokedAdministratorDoNotBlockItsRevocation() {
+    List<RosterUpdate> common =
+        List.of(
+            signRevocation(0, new ClientId(Role.ADMINISTRATOR, 1)),
+            signRevocation(0, revokedClient.getId()));
+
+    restartGroup(
+        slot ->
+            List.of(
+                signRevocation(1, ClientId.ofSubstation(500 + slot)), common.get(0), common.get(1)));
+
+    assertClientIsRefused(scenario.signUpdate(revokedClient, 1, 0));
+  }
+
+  private void assertClientIsRefused(SignedRequest request) {
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    revokedClient.sendRequest(List.of(0, 1, 2), request);
+    scenario.cell.runFor(Scenario.DEADLINE_NANOS);
+    assertThat(revokedClient.getReplies())
+        .extracting(ReplicaFrame.Reply::status)
+        .containsOnly(ReplicaFrame.Status.REVOKED);
+  }
+
+  private RosterUpdate signRevocation(int administratorIndex, ClientId client) {
+    ClientId administrator = new ClientId(Role.ADMINISTRATOR, administratorIndex);
+    scenario.group.getHistory().addHostileClient(administrator);
+    Signer signer = scenario.environment.getKeys().createSigner();
+    return RosterUpdate.signEntries(
+            List.of(new RosterEntry(client, 100, false)),
+            scenario.group.issueCredential(administrator, signer.getKey()),
+            signer)
+        .get(0);
+  }
+
+  private void restartGroup(IntFunction<List<RosterUpdate>> rosterBySlot) {
+    scenario.group.setWrapperFactory(
+        replica ->
+            new ReplicaWrapper() {
+              @Override
+              public ReplicaHandler createCore(
+                  ReplicaSettings settings,
+                  ReplicaPorts ports,
+                  Function<ReplicaPorts, ReplicaHandler> factory) {
+                return factory.apply(replaceRoster(ports, rosterBySlot.apply(replica.getSlot())));
+              }
+            });
+    List<SimulatedReplica> predecessors = scenario.group.getReplicas();
+    predecessors.forEach(SimulatedReplica::kill);
+    scenario.waitUntil(
+        "a quorum of successors",
+        () -> scenario.group.getReplicas().stream().filter(scenario.group::isMember).count() >= Thresholds.QUORUM);
+  }
+
+  private static ReplicaPorts replaceRoster(ReplicaPorts ports, List<RosterUpdate> roster) {
+    return new ReplicaPorts(
+        ports.key(),
+        ports.network(),
+        ports.wormhole(),
+        ports.batchLog(),
+        ports.stateStore(),
+        ports.verifier(),
+        ports.spareThread(),
+        ports.clock(),
+        ports.coreWait(),
+        ports.random(),
+        roster,
+        ports.rosterSink());
+  }
+}
