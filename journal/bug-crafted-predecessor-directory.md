@@ -1,6 +1,6 @@
 # A crafted directory could occupy its successor
 
-Suspected by a reader of the code (a model), and reproduced in unit tests. Fixed, but for the last paragraph.
+Suspected by a reader of the code (a model), and reproduced in unit tests. Fixed.
 
 **Symptom and cause.** The first batch that no peer supplied made the ordering thread read and index up to 2 GiB of the replaced directory in
 one call, with an object for each 512 bytes, and keep its files open. A missing node queued one task for each 64 MiB of `state.dat`, ahead of
@@ -17,5 +17,6 @@ ones, so a limit could hide a correct directory's last copy.
 **Tests.** `PredecessorScanTest`, and two in `SegmentedBatchLogTest`: `forgedHeadersCountTowardTheStepAndHideNoBatch`, and
 `scansAPredecessorOfAnySizeInBoundedSteps`, which replaces a test of the limit on the files read.
 
-**Not reproduced.** The index of `state.dat` takes up to 128 bytes for each valid record, so gigabytes of 512-byte records could exhaust a
-successor's memory during that scan. It would restart, and keep the nodes that it has fetched.
+**The index.** It takes up to 128 bytes of direct memory for each valid record of `state.dat`, so about 3 GiB of 512-byte records would end a successor whose peers were
+silent for 5 s. The scan now indexes at most one record for each 300 bytes of the heap limit, 2.6 million by default. A restore needs a second index, so a correct state with
+more nodes would hardly fit either. `PredecessorScanTest.predecessorFileWithManyRecordsDoesNotExhaustTheMemory` shows it with a heap of 32 MiB, and failed before.

@@ -20,6 +20,6 @@ process that is not in a `chroot` may create user namespaces.
 its place would have made root open a device, or block. It now runs `find`, which opens relative to a descriptor and follows no link. `chown -RhP` and
 `find -delete` already did so, and `RosterCollector` opens one name once, with `NOFOLLOW_LINKS`. A FIFO can no longer block the eraser, since the type of a moved entry cannot change.
 
-`ProcessTree.listTree` followed a live tree without a bound before its first kill. That race was not reproduced; the walk now stops after 1,024 processes.
+`ProcessTree.listTree` followed a live tree without a bound before its first kill. That race was not reproduced; the walk now stops after 1,024 processes (`ProcessTreeTest`).
 
 **Cost.** One rename for each erased entry, and five short programs at each replica's start.

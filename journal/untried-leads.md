@@ -8,8 +8,7 @@ Independent testers (models) found these by reading. Each still needs a run.
 | `writeStoredPosition` | Each sync of the cell log also waits for the replicas' disk, so a separate log disk no longer isolates it. |
 | `erasePartialCopy`, `isRetryingJoin` | An exit on a full disk may count as a crash; a slow start may raise a false `data_missing`. |
 | `ResourceLimits` | Pinned and uncommitted checkpoints may exceed 3 copies of the state. 130 identities with 64 processes each exceed 8,192 descriptors. |
-| a replica's heap | About 300 clients that do not read, or the index of a crafted `state.dat`, may fill it. |
-| `ProposalVoter` | Large requests that stay early, from an accomplice console, may outrun the members' fetches. A client with conflicting bodies may use up correct proposers' allowance for padding. |
+| a replica's heap | About 300 clients that do not read may fill it. |
 | `Clients.adoptLink` | A forwarded connection may displace a client's real link. |
 | `RedialLimiter` | Dials to unreachable hosts may starve other links of a runtime with many groups. |
 | `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |

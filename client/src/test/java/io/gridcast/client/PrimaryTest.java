@@ -12,6 +12,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -99,6 +100,22 @@ class PrimaryTest {
     CoreFixture.Call call =
         fresh.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
     fresh.runFor(10 * SECOND);
+
+    assertThat(call.result.value()).isEqualTo(PAYLOAD);
+    assertThat(call.latencyNanos).isLessThan(200 * MILLI);
+  }
+
+  @Test
+  @ExpectedFailure("hostile-primary-delays-distant-client")
+  void silentPrimaryDoesNotDelayTheFirstLargeRequestOfADistantClient() {
+    CoreFixture distant = CoreFixture.createConnected();
+    distant.group.commitNanos = () -> 60 * MILLI;
+    distant.submitSpaced(8, 100 * MILLI);
+    distant.getReplica(primarySlot).becomeSilent();
+
+    CoreFixture.Call call =
+        distant.submit(new Operation(Operation.Kind.UPDATE, PAYLOAD), SendOptions.DEFAULT);
+    distant.runFor(10 * SECOND);
 
     assertThat(call.result.value()).isEqualTo(PAYLOAD);
     assertThat(call.latencyNanos).isLessThan(200 * MILLI);

@@ -1,6 +1,5 @@
 package io.gridcast.simulator;
 
-import io.gridcast.wormhole.api.Thresholds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -19,6 +18,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -40,7 +40,9 @@ class HostRosterScenarioTest {
     SignedRequest request = scenario.signUpdate(revokedClient, 1, 0);
     restartGroup(slot -> roster);
 
-    scenario.waitUntil("the hostile proposer", () -> scenario.group.getReplica(6).filter(scenario.group::isMember).isPresent());
+    scenario.waitUntil(
+        "the hostile proposer",
+        () -> scenario.group.getReplica(6).filter(scenario.group::isMember).isPresent());
     List<Digest> digests = new ArrayList<>();
     for (int count = 0; count < 10; count++) {
       digests.add(scenario.injectProposal(6, Faults.ALL_HOSTS, request));
@@ -61,7 +63,9 @@ class HostRosterScenarioTest {
     restartGroup(
         slot ->
             List.of(
-                signRevocation(1, ClientId.ofSubstation(500 + slot)), common.get(0), common.get(1)));
+                signRevocation(1, ClientId.ofSubstation(500 + slot)),
+                common.get(0),
+                common.get(1)));
 
     assertClientIsRefused(scenario.signUpdate(revokedClient, 1, 0));
   }
@@ -102,7 +106,9 @@ class HostRosterScenarioTest {
     predecessors.forEach(SimulatedReplica::kill);
     scenario.waitUntil(
         "a quorum of successors",
-        () -> scenario.group.getReplicas().stream().filter(scenario.group::isMember).count() >= Thresholds.QUORUM);
+        () ->
+            scenario.group.getReplicas().stream().filter(scenario.group::isMember).count()
+                >= Thresholds.QUORUM);
   }
 
   private static ReplicaPorts replaceRoster(ReplicaPorts ports, List<RosterUpdate> roster) {

@@ -1,10 +1,5 @@
 package io.gridcast.simulator;
 
-import org.junit.jupiter.api.Test;
-import io.gridcast.replica.ordering.EncodedBatch;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -13,14 +8,18 @@ import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.api.Digest;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

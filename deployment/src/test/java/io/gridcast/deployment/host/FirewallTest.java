@@ -62,7 +62,8 @@ class FirewallTest {
 
   @ParameterizedTest
   @CsvSource({"192.0.2.1", "2001:db8::1"})
-  void floodOfConnectionsIsLimitedAndSparesTheOtherReplicaOfTheHost(String host) throws IOException {
+  void floodOfConnectionsIsLimitedAndSparesTheOtherReplicaOfTheHost(String host)
+      throws IOException {
     String program =
         """
         host = "%s"
@@ -74,7 +75,8 @@ class FirewallTest {
         print("neighbor", all(can_connect(SECOND_REPLICA, host, listener) for _ in range(20)))
         """;
 
-    assertThat(runProgram(program.formatted(host))).containsExactly("limited True", "neighbor True");
+    assertThat(runProgram(program.formatted(host)))
+        .containsExactly("limited True", "neighbor True");
   }
 
   @Test
@@ -123,7 +125,8 @@ class FirewallTest {
         ChildProcesses.findFailure(List.of("unshare", "--net", "true")).isEmpty(),
         "this machine lacks network namespaces");
     Process process =
-        new ProcessBuilder("timeout", "100", "unshare", "--net", "/usr/bin/python3", "-c", PRELUDE + program)
+        new ProcessBuilder(
+                "timeout", "100", "unshare", "--net", "/usr/bin/python3", "-c", PRELUDE + program)
             .redirectErrorStream(true)
             .start();
     return process.inputReader(StandardCharsets.UTF_8).lines().toList();

@@ -260,7 +260,10 @@ class IsolationTest {
 
   /** Returns the operations that succeeded in the replica of slot 0. */
   static List<String> runProbes(LocalCell cell, List<String> operations) throws IOException {
-    Path replicaDirectory = getProbedDirectory(cell);
+    return runProbes(getProbedDirectory(cell), operations);
+  }
+
+  static List<String> runProbes(Path replicaDirectory, List<String> operations) throws IOException {
     Path result = replicaDirectory.resolve(ProbingReplicaMain.RESULT_FILE);
     Files.deleteIfExists(result);
     Path request = Files.write(replicaDirectory.resolve("partial-request"), operations);

@@ -12,6 +12,7 @@ import java.net.StandardSocketOptions;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -51,7 +52,10 @@ public final class ProbingReplicaMain {
     List<String> lines = new ArrayList<>();
     for (Path file : FileTrees.listDirectory(directory)) {
       lines.add(
-          "uid=" + Files.getAttribute(file, "unix:uid") + " readable=" + Files.isReadable(file));
+          "uid="
+              + Files.getAttribute(file, "unix:uid", LinkOption.NOFOLLOW_LINKS)
+              + " readable="
+              + Files.isReadable(file));
     }
     return lines;
   }

@@ -1,8 +1,8 @@
 package io.gridcast.replica.ordering;
 
-import io.gridcast.protocol.Credential;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;

@@ -17,7 +17,11 @@ final class ProposalValidator {
   private final Authenticator authenticator;
   private final HostRevocations hostRevocations;
 
-  ProposalValidator(RequestPool pool, Sessions sessions, Authenticator authenticator, HostRevocations hostRevocations) {
+  ProposalValidator(
+      RequestPool pool,
+      Sessions sessions,
+      Authenticator authenticator,
+      HostRevocations hostRevocations) {
     this.hostRevocations = hostRevocations;
     this.pool = pool;
     this.sessions = sessions;
@@ -44,7 +48,10 @@ final class ProposalValidator {
   /** A correct member may have proposed it just before the revocation, so it proves no fault. */
   boolean hasRevokedKey(Batch batch) {
     return batch.requests().stream()
-        .anyMatch(signed -> sessions.isRevoked(signed.request().credential()) || hostRevocations.rejectsRequest(signed));
+        .anyMatch(
+            signed ->
+                sessions.isRevoked(signed.request().credential())
+                    || hostRevocations.rejectsRequest(signed));
   }
 
   /** Returns whether each request that can still apply comes from its client. */

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class PredecessorSource {
   private static final int MAX_TASKS = 4;
 
+  /**
+   * An entry takes up to 128 bytes of direct memory, whose limit is the heap's. The restore needs a
+   * second index, so a state with more nodes could not be copied anyway.
+   */
+  private static final long MAX_INDEXED_RECORD_COUNT = Runtime.getRuntime().maxMemory() / 300;
+
   private final TransferContext context;
   private final RestoreQueue queue;
   private final Disk disk;
@@ -68,6 +74,7 @@ final class PredecessorSource {
                 () ->
                     source.startScan(
                         Runnable::run,
+                        MAX_INDEXED_RECORD_COUNT,
                         () -> context.mailbox().postAction(nowNanos -> scanned = true));
             context.tasks().execute(() -> runIgnoringIoErrors(scan));
           }

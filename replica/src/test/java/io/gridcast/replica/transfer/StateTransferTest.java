@@ -245,6 +245,21 @@ class StateTransferTest {
     assertThat(successor.store.pollFaultySlot()).isEqualTo(-1);
   }
 
+  /** A running predecessor could make a read of its files block or never end. */
+  @Test
+  void readsNoFileOfALivePredecessorEvenWhileNoSourceAnswers() {
+    startSources(1, 2);
+    sources.forEach(source -> source.responseFilter = frame -> null);
+
+    Replica successor = cluster.startSuccessor(0, checkpoint);
+    cluster.runFor(20 * SECOND);
+    assertThat(successor.store.isRestored()).as("its directory has every node").isFalse();
+    sources.get(1).responseFilter = frame -> frame;
+    cluster.runUntil(successor.store::isRestored);
+
+    model.assertStateMatches(successor.store);
+  }
+
   @Test
   void usesPredecessorForNodesThatPeersLack() {
     startSources(1, 2);

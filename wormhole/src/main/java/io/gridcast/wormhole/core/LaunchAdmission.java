@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import org.jspecify.annotations.Nullable;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.Progress;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when this host starts a replica on an empty directory. The scheduler knows nothing of
@@ -57,7 +57,8 @@ final class LaunchAdmission {
   private void admitWaitingGroups() {
     int host = settings.host();
     long nowMicros = log.getCellMicros();
-    TransferAdmission transfers = new TransferAdmission(settings, state.transferRates[host], previousScan, nowMicros);
+    TransferAdmission transfers =
+        new TransferAdmission(settings, state.transferRates[host], previousScan, nowMicros);
     previousScan = transfers;
     long reservedBytes = 0;
     for (GroupState group : state.groups.values()) {

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;

@@ -120,7 +120,11 @@ final class RebuildScheduler {
     nowNanos = pollNanos;
     nowMicros = log.getCellMicros();
     cellRefillMicros = state.reactiveRefillMicros;
-    Arrays.setAll(admissions, host -> new TransferAdmission(settings, state.transferRates[host], admissions[host], nowMicros));
+    Arrays.setAll(
+        admissions,
+        host ->
+            new TransferAdmission(
+                settings, state.transferRates[host], admissions[host], nowMicros));
     if (state.rollout.hasProposal()
         && IntStream.range(0, Thresholds.SLOT_COUNT)
             .filter(host -> log.isReachable(host) && log.describeStall(host).isEmpty())

@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.core;
 
-import org.jspecify.annotations.Nullable;
-import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.core.Command.StopCause;
+import org.jspecify.annotations.Nullable;
 
 /** Decides, for one scan of the groups, whether one host has room for another joiner. */
 final class TransferAdmission {
@@ -38,7 +38,8 @@ final class TransferAdmission {
       @Nullable TransferAdmission previousScan,
       long scanMicros) {
     this.scanMicros = scanMicros;
-    if (previousScan != null && previousScan.lastRefusalMicros > scanMicros - MAX_REFUSAL_GAP_MICROS) {
+    if (previousScan != null
+        && previousScan.lastRefusalMicros > scanMicros - MAX_REFUSAL_GAP_MICROS) {
       firstRefusalMicros = previousScan.firstRefusalMicros;
       lastRefusalMicros = previousScan.lastRefusalMicros;
     }

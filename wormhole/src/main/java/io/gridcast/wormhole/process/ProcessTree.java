@@ -16,6 +16,7 @@ import java.util.StringTokenizer;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 
 /** One incarnation's process and its descendants. */
 public final class ProcessTree {
@@ -87,11 +88,15 @@ public final class ProcessTree {
     }
   }
 
-  /** Returns the root and its descendants, breadth first. */
   private List<ProcessHandle> listTree() {
-    List<ProcessHandle> tree = new ArrayList<>(List.of(root.toHandle()));
+    return listTree(root.toHandle(), ProcessTree::listChildren);
+  }
+
+  /** Returns {@code root} and its descendants, breadth first. */
+  static <T> List<T> listTree(T root, Function<T, List<T>> listChildren) {
+    List<T> tree = new ArrayList<>(List.of(root));
     for (int index = 0; index < Math.min(tree.size(), MAX_LISTED_COUNT); index++) {
-      tree.addAll(listChildren(tree.get(index)));
+      tree.addAll(listChildren.apply(tree.get(index)));
     }
     return tree;
   }

@@ -56,6 +56,14 @@ public final class NodeFile implements NodeStore, AutoCloseable {
 
   /** Finds the intact records, then runs {@code onComplete}. Nothing may be written until then. */
   public void startScan(Executor workers, Runnable onComplete) {
+    startScan(workers, Long.MAX_VALUE, onComplete);
+  }
+
+  /**
+   * Ignores all records after the first {@code maxRecordCount}, so nothing may be written at all.
+   */
+  public void startScan(Executor workers, long maxRecordCount, Runnable onComplete) {
+    AtomicLong recordCount = new AtomicLong();
     long blockCount =
         Math.min(file.getSize() / options.blockBytes() + 1, BlockAllocator.MAX_BLOCKS);
     int endSector = (int) blockCount * BlockAllocator.SECTORS_PER_BLOCK;
@@ -68,7 +76,11 @@ public final class NodeFile implements NodeStore, AutoCloseable {
             records.scanRecords(
                 firstSector,
                 Math.min(endSector, firstSector + BlockAllocator.REGION_SECTORS),
-                this::addScannedNode);
+                (digest, extent) -> {
+                  if (recordCount.incrementAndGet() <= maxRecordCount) {
+                    addScannedNode(digest, extent);
+                  }
+                });
             if (remainingCount.decrementAndGet() == 0) {
               onComplete.run();
             }
