@@ -1,13 +1,14 @@
-# A disk with one old bad block counted as lost at every boot
+# A disk with an old bad block counted as lost again
 
-**Found by.** The simulator, at seed 7080.
+**Found by.** The simulator, at seeds 7080, 11198, 13736 and 15309.
 
 **How it showed.** Three hosts each had an unreadable block, at different times, and each had caught up before the next. After a power
 failure the cell waited for an operator, as with 3 lost disks.
 
-**Cause.** If the first block of the older segment is unreadable, that segment may be the newer one, so the disk counts as lost. The file
-stayed as it was until the log next changed segments.
+**Cause.** A boot rewrote only the newer segment, so a bad block stayed in the older one. As that file's first block it counted as a loss at
+every boot, since the file might be the newer one. Elsewhere it did so once the log had returned to the file, and ended just before the block.
 
-**Fix.** Once the newer segment has recorded the loss, `SegmentFiles` empties the file.
+**Fix.** Once the newer segment has recorded the loss, `SegmentFiles` rewrites the older one with its readable prefix. A first version did so only
+for a bad first block, which cured one seed of the four.
 
-**Test.** `LogDamageTest.unreadableOlderSegmentCountsAsLostDiskOnlyOnce`.
+**Tests.** `LogDamageTest.unreadableOlderSegmentCountsAsLostDiskOnlyOnce` and `badBlocksOfTheOlderSegmentAreGoneBeforeItIsUsedAgain`.

@@ -40,6 +40,11 @@ final class Segment {
     return blocks.size() * SegmentBlock.BYTES;
   }
 
+  boolean hasUnreadableBlock() {
+    return IntStream.range(0, content.length / SegmentBlock.BYTES)
+        .anyMatch(index -> isUnreadable(index * SegmentBlock.BYTES));
+  }
+
   private boolean isUnreadable(int offset) {
     return offset + SegmentBlock.BYTES <= content.length
         && IntStream.range(offset, offset + SegmentBlock.BYTES)

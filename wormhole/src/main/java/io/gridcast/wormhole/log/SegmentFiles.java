@@ -4,6 +4,7 @@ import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.api.Decoder;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ final class SegmentFiles {
   /** The newer segment as it was found, until this boot's first write. */
   private @Nullable Segment recovered;
 
-  private boolean isOlderUnusable;
+  private @Nullable Segment damagedOlder;
   private long generation;
   private long highestGeneration;
   private long savedGeneration;
@@ -63,8 +64,8 @@ final class SegmentFiles {
                 .map(Decoder::getCounter)
                 .orElse(0L)
             > newer.generation;
-    isOlderUnusable = older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
-    newer.damaged |= isOlderUnusable;
+    newer.damaged |= older.damaged && older.blocks.isEmpty(); // Its generation is unknown.
+    damagedOlder = older.damaged || older.hasUnreadableBlock() ? older : null;
     recovered = newer;
     return List.of(older, newer);
   }
@@ -147,17 +148,22 @@ final class SegmentFiles {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
       storage.replaceSegment(
-          NAMES.get(fileIndex), bytes, stored, () -> discardUnusableSegment(onDurable));
+          NAMES.get(fileIndex), bytes, stored, () -> repairOlderSegment(onDurable));
     }
   }
 
-  /** The newer segment has recorded the loss, which would otherwise count again at every boot. */
-  private void discardUnusableSegment(Runnable onDurable) {
-    if (isOlderUnusable) {
-      fileSizes[1 - fileIndex] = 0;
-      storage.replace(NAMES.get(1 - fileIndex), new byte[0], onDurable);
-    } else {
+  /**
+   * The newer segment has recorded any loss. A bad block that stayed would count as another, at the
+   * next boot or when the file is used again.
+   */
+  private void repairOlderSegment(Runnable onDurable) {
+    Segment older = damagedOlder;
+    damagedOlder = null;
+    if (older == null) {
       onDurable.run();
+    } else {
+      Arrays.fill(older.content, older.getSize(), older.content.length, (byte) 0);
+      storage.replace(NAMES.get(1 - fileIndex), older.content, onDurable);
     }
   }
 

@@ -192,6 +192,21 @@ class LogDamageTest {
   }
 
   @Test
+  void badBlocksOfTheOlderSegmentAreGoneBeforeItIsUsedAgain() {
+    SimulatedCell cell = startCellWithLargeSegments();
+    SimulatedHost host = cell.hosts.get(0);
+    byte[] content = new byte[8 * BLOCK_BYTES];
+    Arrays.fill(content, 3 * BLOCK_BYTES, 4 * BLOCK_BYTES, Storage.UNREADABLE_BYTE);
+    host.crash();
+    host.storage.setContent("segment-1", content);
+
+    host.start();
+    cell.waitUntil(5000, () -> host.getLogStatus().voter());
+
+    assertThat(host.storage.read("segment-1")).doesNotContain(Storage.UNREADABLE_BYTE);
+  }
+
+  @Test
   void everyHostListsAllDamagedDisks() {
     SimulatedCell cell = startCellWithLargeSegments();
     cell.runTraffic(0, 200);
