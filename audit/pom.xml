@@ -33,10 +33,6 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
-    <dependency>
-      <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-test-support</artifactId>
-    </dependency>
   </dependencies>
 
   <build>

@@ -6,8 +6,10 @@ import io.gridcast.audit.history.Delivery;
 import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.history.Subscriber;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Judges a history against every {@link Promise}. It uses nothing but the history. */
 public final class Checker {
@@ -15,6 +17,11 @@ public final class Checker {
 
   /** How far the recorder's clock may be from the cell's agreed time. */
   static final long CLOCK_TOLERANCE_MICROS = 100_000;
+
+  /** A call must end before its group has served later ones in this many consecutive seconds. */
+  private static final int STALL_SECONDS = 5;
+
+  private static final long SECOND_MICROS = 1_000_000;
 
   private Checker() {}
 
@@ -34,8 +41,38 @@ public final class Checker {
       groupHistory.subscribers.forEach(
           new DeliveryChecker(groupHistory, verdict, writes, numbersByCallId)::checkSubscriber);
       checkDeadlines(groupHistory, history.phases(), verdict);
+      checkStalls(groupHistory, verdict);
     }
     return verdict;
+  }
+
+  /** An outage promises no deadline, but each client must resume once the group has. */
+  private static void checkStalls(GroupHistory history, Verdict verdict) {
+    Set<Long> servedSeconds = new HashSet<>();
+    for (Call call : history.calls) {
+      Completion result = history.findResult(call);
+      if (result != null && result.returnMicros() - call.invokeMicros() <= DEADLINE_MICROS) {
+        servedSeconds.add(call.invokeMicros() / SECOND_MICROS);
+      }
+    }
+    for (Call call : history.calls) {
+      Completion completion = history.findCompletion(call);
+      if (completion != null) {
+        long endSecond = completion.returnMicros() / SECOND_MICROS;
+        int servedCount = 0;
+        for (long second = call.invokeMicros() / SECOND_MICROS + 1;
+            second < endSecond && servedCount < STALL_SECONDS;
+            second++) {
+          servedCount = servedSeconds.contains(second) ? servedCount + 1 : 0;
+        }
+        verdict.checkCondition(
+            Promise.AVAILABILITY,
+            servedCount < STALL_SECONDS,
+            "a call stalled while its group served later ones",
+            call,
+            completion);
+      }
+    }
   }
 
   private static void checkDeadlines(GroupHistory history, List<Phase> phases, Verdict verdict) {

@@ -16,7 +16,6 @@ import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.history.Subscriber;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -145,11 +144,12 @@ class CheckerTest {
 
   /** A phase with an outage promises no deadline, even once the group answers others again. */
   @Test
-  @ExpectedFailure("tests-that-cannot-fail")
   void detectsClientThatStallsWhileItsGroupServesOthers() {
     deadlinePromised = false;
     setFields(completions, 0, Map.of("returnMicros", 9 * SECOND_MICROS));
-    assertThat(listViolations()).isNotEmpty();
+    assertViolations(Promise.AVAILABILITY);
+    setFields(completions, 0, Map.of("returnMicros", 5 * SECOND_MICROS));
+    assertViolations();
   }
 
   @Test
