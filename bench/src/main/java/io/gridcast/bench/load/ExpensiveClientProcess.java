@@ -2,11 +2,13 @@ package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.hostile.ClientAttack;
 import io.gridcast.hostile.ExpensiveClients;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -47,8 +49,9 @@ public final class ExpensiveClientProcess implements ClientAttack {
   }
 
   /**
-   * Takes the deployment directory, the group and the substation indexes. Prints the action count
-   * until its output is closed, so it ends with its parent.
+   * Takes the deployment directory, the group and the substation indexes. Begins at the first byte
+   * of its input, and prints the action count until its output is closed, so it ends with its
+   * parent.
    */
   public static void main(String[] args) throws IOException, InterruptedException {
     Deployment deployment = Deployment.open(Path.of(args[0]));
@@ -56,12 +59,26 @@ public final class ExpensiveClientProcess implements ClientAttack {
     for (int index = 2; index < args.length; index++) {
       bundles.add(deployment.getClientBundle(ClientId.ofSubstation(Integer.parseInt(args[index]))));
     }
+    ClientRuntime.start(1).close(); // Loads classes, which would otherwise shorten the attack.
+    if (System.in.read() < 0) {
+      return;
+    }
     try (ClientAttack attack = new ExpensiveClients(bundles, Integer.parseInt(args[1]))) {
       while (!System.out.checkError()) {
         Thread.sleep(REPORT_INTERVAL_MILLIS);
         System.out.println(attack.getActionCount());
       }
     }
+  }
+
+  /** Returns this attack, which has then begun. */
+  ClientAttack beginAttack() {
+    try (OutputStream input = process.getOutputStream()) {
+      input.write(0);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the process of the expensive clients has ended", e);
+    }
+    return this;
   }
 
   @Override

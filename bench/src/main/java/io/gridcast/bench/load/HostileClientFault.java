@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Runs the additional substations of one {@code hostile_client} or {@code expensive_client} fault.
@@ -26,10 +27,10 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
   /** Returns one strike for each of the fault's groups that is among {@code ownGroups}. */
   List<HostRecord.Strike> runFault(Set<Integer> ownGroups, RunClock clock)
       throws IOException, InterruptedException {
-    Map<Integer, List<ClientBundle>> bundles = new TreeMap<>();
+    Map<Integer, Supplier<ClientAttack>> starters = new TreeMap<>();
     for (int group : fault.groups()) {
       if (ownGroups.contains(group)) {
-        bundles.put(group, readBundles(group));
+        starters.put(group, prepareAttack(readBundles(group), group));
       }
     }
     clock.sleepUntil(RunClock.toMicros(fault.startSeconds()));
@@ -37,7 +38,7 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
     Map<Integer, ClientAttack> running = new TreeMap<>();
     Map<Integer, IdleTimer> idleTimers = new TreeMap<>();
     try {
-      bundles.forEach((group, own) -> running.put(group, startAttack(own, group)));
+      starters.forEach((group, starter) -> running.put(group, starter.get()));
       long endMicros = RunClock.toMicros(fault.endSeconds());
       do {
         clock.sleepUntil(Math.min(endMicros, clock.getMicros() + RunClock.MICROS_PER_SECOND));
@@ -70,10 +71,11 @@ record HostileClientFault(Workload workload, Fault fault, Deployment deployment)
     return strikes;
   }
 
-  private ClientAttack startAttack(List<ClientBundle> bundles, int group) {
+  /** A child JVM starts at once, so that its start is not part of the fault's duration. */
+  private Supplier<ClientAttack> prepareAttack(List<ClientBundle> bundles, int group) {
     return fault.kind() == FaultKind.EXPENSIVE_CLIENT
-        ? new ExpensiveClientProcess(deployment, bundles, group)
-        : HostileClients.start(bundles, group, workload.seed() + group);
+        ? new ExpensiveClientProcess(deployment, bundles, group)::beginAttack
+        : () -> HostileClients.start(bundles, group, workload.seed() + group);
   }
 
   private List<ClientBundle> readBundles(int group) throws IOException {
