@@ -123,7 +123,7 @@ class HostRosterScenarioTest {
         ports.clock(),
         ports.coreWait(),
         ports.random(),
-        roster,
+        () -> roster,
         ports.rosterSink());
   }
 }

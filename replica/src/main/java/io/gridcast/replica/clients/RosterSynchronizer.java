@@ -11,6 +11,7 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.wormhole.api.Decoder;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -32,13 +33,14 @@ final class RosterSynchronizer {
     this.context = context;
     this.sessions = sessions;
     this.ordering = ordering;
+    readHostUpdates(); // Before the first vote.
   }
 
   /** Returns whether the state covers the host's roster. If not, it has the next update ordered. */
   boolean synchronizeState(long nowNanos) {
     if (pendingUpdates.isEmpty() && nowNanos >= readAtNanos) {
       readAtNanos = nowNanos + READ_INTERVAL_NANOS;
-      pendingUpdates.addAll(context.getPorts().hostRoster().get());
+      readHostUpdates();
     }
     while (!pendingUpdates.isEmpty()) {
       SignedRequest signed = pendingUpdates.getFirst().getSignedRequest();
@@ -79,6 +81,12 @@ final class RosterSynchronizer {
         }
       }
     }
+  }
+
+  private void readHostUpdates() {
+    List<RosterUpdate> updates = context.getPorts().hostRoster().get();
+    ordering.addHostUpdates(updates);
+    pendingUpdates.addAll(updates);
   }
 
   private void exportUpdate(byte[] update) {

@@ -22,7 +22,7 @@ final class HostRevocations {
   /** The host kept these while their signers were valid. */
   private final Set<Digest> updateDigests = new HashSet<>();
 
-  HostRevocations(List<RosterUpdate> hostRoster) {
+  void addUpdates(List<RosterUpdate> hostRoster) {
     for (RosterUpdate update : hostRoster) {
       updateDigests.add(update.getSignedRequest().digest());
       update.getEntries().forEach(entry -> entry.mergeInto(entries));

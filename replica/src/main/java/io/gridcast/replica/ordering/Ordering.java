@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
@@ -29,7 +30,7 @@ public final class Ordering {
   private final Sessions sessions;
   private final Authenticator authenticator;
   private final Commits commits;
-  private final HostRevocations hostRevocations;
+  private final HostRevocations hostRevocations = new HostRevocations();
   private final RequestPool pool = new RequestPool();
   private final ClientBudgets budgets = new ClientBudgets();
   private final ProposalSchedule schedule;
@@ -58,7 +59,6 @@ public final class Ordering {
     this.sessions = sessions;
     this.authenticator = authenticator;
     this.commits = commits;
-    hostRevocations = new HostRevocations(context.getPorts().hostRoster());
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
     directVoter = new DirectVoter(context, voter);
@@ -73,6 +73,11 @@ public final class Ordering {
             voter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, sessions);
     proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
+  }
+
+  /** From now on, no proposal with a key that {@code updates} revoke gets a vote. */
+  public void addHostUpdates(List<RosterUpdate> updates) {
+    hostRevocations.addUpdates(updates);
   }
 
   public boolean isRevokedByHost(Credential credential) {
