@@ -134,6 +134,42 @@ class ForeignDiskIT {
     }
   }
 
+  @Test
+  void coldStartGivesUpWhatNoReplicaHas() throws Exception {
+    Installation gridcast = Installation.unpack(scratch);
+    Path cell = scratch.resolve("cell");
+    for (int value = 1; value <= 2; value++) {
+      try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
+        dev.waitUntilReady();
+        gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", value);
+      }
+      for (HostBundle host : Deployment.openHostBundles(cell)) {
+        if (value == 1) {
+          FileTrees.copyTree(host.getReplicasDirectory(), getLogCopy(host, 1));
+        } else {
+          replaceTree(host.getReplicasDirectory(), getLogCopy(host, 1));
+        }
+      }
+    }
+
+    try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
+      Installation.waitUntil(
+          "the next step",
+          () -> gridcast.runCommand("cold-start", "--dir", cell).errors().contains("none of hosts="));
+      assertThat(gridcast.runCommand("status", "--dir", cell).exitCode()).isEqualTo(3);
+
+      assertThat(gridcast.getOutput("cold-start", "--dir", cell, "--accept-data-loss"))
+          .contains("group=0 gives up indexes=", "group=0 serves clients again");
+
+      dev.waitUntilReady();
+      assertThat(gridcast.getOutput("read", "--dir", cell, "--substation", 1, "point"))
+          .startsWith("1");
+      Outcome repetition = gridcast.runCommand("cold-start", "--dir", cell, "--accept-data-loss");
+      assertThat(repetition.exitCode()).isEqualTo(2);
+      assertThat(repetition.errors()).contains("needs no cold start");
+    }
+  }
+
   private Path getLogCopy(HostBundle host, int value) {
     return scratch.resolve("log-" + host.getSlot() + "-" + value);
   }

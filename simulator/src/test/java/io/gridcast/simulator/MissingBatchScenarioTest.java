@@ -1,22 +1,39 @@
 package io.gridcast.simulator;
 
+import io.gridcast.wormhole.api.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.ReplicaDirectory;
 import io.gridcast.simulator.cluster.SimulatedHost;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.wormhole.admin.GroupRecovery;
+import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The operator recovers a cell whose log names batches that no replica directory holds. */
+/** The operator recovers a cell whose log names data that no replica directory holds. */
 class MissingBatchScenarioTest {
   private static final List<Integer> INTACT_HOSTS = List.of(0, 1, 2);
+  private static final List<Integer> HOSTILE_SLOTS = List.of(5, 6);
+  private static final long POLL_INTERVAL_NANOS = 250 * Nanos.MILLISECOND;
+  private static final long TIMEOUT_NANOS = 600 * Nanos.SECOND;
 
-  private final Scenario scenario = new Scenario();
+  private final List<GroupRecovery> answers = new ArrayList<>();
+  private Scenario scenario = new Scenario();
 
   @Test
   void forcedStartFromThreeCurrentDisksRestoresTheGroup() {
@@ -24,22 +41,22 @@ class MissingBatchScenarioTest {
     scenario.waitForConvergence();
 
     forceStartFromThreeDisks();
+    recoverGroup();
 
-    assertGroupHasQuorum();
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertGroupServes();
   }
 
   @Test
-  @ExpectedFailure("forced-start-missing-batch")
   void forcedStartFromThreeDisksThatLackTheLastBatchesRestoresTheGroup() {
-    scenario.sendMessages(50);
-    scenario.waitForConvergence();
-    INTACT_HOSTS.forEach(slot -> scenario.faults.pauseReplica(0, slot));
-    scenario.sendMessages(10);
-    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    long keptIndex = loseLastBatches();
+    scenario.cell.runFor(60 * Nanos.SECOND);
+    assertThat(countMembers()).as("memberCount without an order").isZero();
 
-    forceStartFromThreeDisks();
+    recoverGroup();
 
-    assertGroupHasQuorum();
+    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertGroupServes();
   }
 
   @Test
@@ -50,25 +67,267 @@ class MissingBatchScenarioTest {
 
     restoreAllBackups();
 
-    assertGroupHasQuorum();
+    scenario.waitUntil("a quorum", () -> countMembers() >= Thresholds.QUORUM);
+    assertGroupServes();
   }
 
   /** An archiver reads {@code replicas/} before {@code wormhole/}, while the group commits. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void restoreOfBackupsOfRunningHostsRestoresTheGroup(int checkpointCount) {
+    long keptIndex = restoreOutdatedReplicas(checkpointCount);
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertThat(hasAnswer(Step.RESTORE_OLDER_CHECKPOINT)).isEqualTo(checkpointCount > 0);
+    assertGroupServes();
+    assertThat(scenario.getCoverage("HISTORY_CHANGE")).isPositive();
+  }
+
   @Test
-  @ExpectedFailure("restore-hot-backup")
-  void restoreOfBackupsOfRunningHostsRestoresTheGroup() {
+  void returnsToTheBackupsCheckpointIfTheEntriesAfterItAreDiscarded() {
+    commitCheckpoints(2);
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    saveReplicaBackups();
+    commitCheckpoints(4);
+    restoreWithCurrentLogs();
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).containsExactly(checkpointIndex);
+    assertGroupServes();
+  }
+
+  @Test
+  void missingCheckpointIsComputedAgainWithoutLoss() {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    scenario.group.getReplicas().stream()
+        .filter(replica -> INTACT_HOSTS.contains(replica.getSlot()))
+        .forEach(replica -> replica.getWorkerThread().pause());
+    commitCheckpoints(1);
+
+    forceStartFromThreeDisks();
+    recoverGroup();
+
+    assertThat(hasAnswer(Step.RESTORE_OLDER_CHECKPOINT)).isTrue();
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertGroupServes();
+  }
+
+  @Test
+  void emptyDirectoriesAreRefusedAndTheRightOnesStillRestoreEverything() {
+    commitCheckpoints(3);
+    saveReplicaBackups();
+    List<Fault> outages = cutPowerOfAllHosts();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
+    outages.forEach(Fault::end);
+    repeatOrderUntil(() -> hasAnswer(Step.IMPOSSIBLE));
+
+    outages = cutPowerOfAllHosts();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    outages.forEach(Fault::end);
+
+    assertGroupServes();
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+  }
+
+  @Test
+  void hostileReportsDoNotTruncateHealthyGroup() {
     scenario.sendMessages(50);
+    long index = scenario.group.getLog().getEntries().size() - 3;
+    HOSTILE_SLOTS.forEach(
+        slot -> scenario.compromiseReplica(slot).injectCall(new WormholeCall.MissingData(index)));
+
+    repeatOrderFor(20 * Nanos.SECOND);
+
+    assertThat(answers).extracting(GroupRecovery::step).containsOnly(Step.NONE);
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+  }
+
+  /** The hostile slots report an earlier entry, or a later one, until their hosts are stopped. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 5})
+  void hostileReportsDoNotMoveTheTruncation(long indexOffset) {
+    long keptIndex = loseLastBatches();
+    scenario.waitUntil("joiners", () -> scenario.group.getLog().getView().listJoiners().size() == 7);
+    for (int slot : HOSTILE_SLOTS) {
+      scenario
+          .compromiseReplica(slot)
+          .setCallFilter(
+              call ->
+                  call instanceof WormholeCall.MissingData report
+                      ? new WormholeCall.MissingData(report.index() + indexOffset)
+                      : call instanceof WormholeCall.AppliedReport ? null : call);
+      scenario.getReplica(slot).injectCall(new WormholeCall.AppliedReport(0, Digest.ZERO));
+    }
+    repeatOrderFor(20 * Nanos.SECOND);
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertThat(answers.get(answers.size() - 1).missingIndexes())
+        .containsEntry(0, keptIndex + 1)
+        .containsEntry(6, keptIndex + 1 + indexOffset);
+
+    List<Fault> outages = HOSTILE_SLOTS.stream().map(scenario.faults::killWormhole).toList();
+    recoverGroup();
+    outages.forEach(Fault::end);
+
+    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertGroupServes();
+  }
+
+  /** A majority, or the third highest report, would discard what this replica holds. */
+  @Test
+  void partitionedReplicaWithTheOnlyCopyPreventsTheTruncation() {
+    commitCheckpoints(2);
+    List.of(1, 2).forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    scenario.sendMessages(10);
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    Fault partition = scenario.faults.partitionLinks(List.of(0));
+    forceStartFromThreeDisks();
+
+    repeatOrderFor(30 * Nanos.SECOND);
+    assertThat(answers.get(answers.size() - 1).missingIndexes().get(1)).isPositive();
+    partition.end();
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertGroupServes();
+  }
+
+  /** The older checkpoint's restore would free the only copy of the last one. */
+  @Test
+  void returningHostEndsTheSearchForAnOlderCheckpoint() {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    commitCheckpoints(4);
+    List<Fault> outages = cutPowerOfAllHosts();
+    for (int slot = 0; slot < 6; slot++) {
+      scenario.faults.loseReplicaDisk(0, slot, true);
+      outages.get(slot).end();
+    }
+    repeatOrderUntil(() -> hasAnswer(Step.TRUNCATE_LOG) || countFallbacks() == 3);
+    scenario.cell.runFor(Nanos.SECOND);
+
+    outages.get(6).end();
+
+    assertGroupServes();
+    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+  }
+
+  @Test
+  void membersThatLackTheBatchAreTruncatedWithoutAnOutageOfTheCell() {
+    commitCheckpoints(2);
+    long lastIndex = scenario.group.getLog().getEntries().size();
+    Fault partition = scenario.faults.partitionLinks(INTACT_HOSTS);
+    scenario.sendMessages(10);
+    long keptIndex = findLastIndexBeforeBatch(lastIndex);
+    Faults.exclude(Faults.ALL_HOSTS, INTACT_HOSTS)
+        .forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, false));
+    // The partition has only delayed the proposals.
+    INTACT_HOSTS.forEach(
+        host ->
+            scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(host), () -> true));
+    partition.end();
+    scenario.cell.runFor(Nanos.SECOND);
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).containsExactly(keptIndex);
+    assertGroupServes();
+  }
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("gridcast.recoverySeeds", 6));
+  }
+
+  /** Power failures and changes of the coordinator strike at and between the steps. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("listSeeds")
+  void faultsDuringTheRecoveryLoseNothingElse(long seed) {
+    SeededRandom random = new SeededRandom(seed);
+    long rebuildIntervalMillis = random.nextBoolean(0.5) ? 0 : random.nextUniform(1500, 6000);
+    scenario = new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(rebuildIntervalMillis), seed);
+    commitCheckpoints(1 + random.nextInt(3));
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    saveReplicaBackups();
+    scenario.runTraffic(30, random.nextLogUniform(200 * Nanos.MILLISECOND, 4 * Nanos.SECOND));
+    restoreWithCurrentLogs();
+
+    for (int faultCount = 0; faultCount < 4; faultCount++) {
+      answers.clear();
+      repeatOrderUntil(() -> answers.stream().anyMatch(answer -> answer.step() != Step.WAIT));
+      scenario.cell.runFor(random.nextLogUniform(10 * Nanos.MICROSECOND, 2 * Nanos.SECOND));
+      int host = scenario.cell.findCoordinator().map(SimulatedHost::getIndex).orElse(0);
+      List<Fault> faults =
+          switch (random.nextInt(3)) {
+            case 0 -> cutPowerOfAllHosts();
+            case 1 -> List.of(scenario.faults.killWormhole(host));
+            default -> List.of(scenario.faults.pauseWormhole(host));
+          };
+      scenario.cell.runFor(random.nextLogUniform(Nanos.MILLISECOND, 2 * Nanos.SECOND));
+      faults.forEach(Fault::end);
+    }
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes())
+        .hasSizeLessThanOrEqualTo(1)
+        .allMatch(keptIndex -> keptIndex >= checkpointIndex);
+    assertGroupServes();
+  }
+
+  /** Returns the last index that the intact hosts can supply. */
+  private long loseLastBatches() {
+    commitCheckpoints(2);
+    long lastIndex = scenario.group.getLog().getEntries().size();
+    INTACT_HOSTS.forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    scenario.sendMessages(10);
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    forceStartFromThreeDisks();
+    return findLastIndexBeforeBatch(lastIndex);
+  }
+
+  /** Returns the last index that the backups can supply. */
+  private long restoreOutdatedReplicas(int checkpointCount) {
+    commitCheckpoints(2);
+    long lastIndex = scenario.group.getLog().getEntries().size();
+    saveReplicaBackups();
+    scenario.sendMessages(10);
+    commitCheckpoints(checkpointCount);
+    restoreWithCurrentLogs();
+    return findLastIndexBeforeBatch(lastIndex);
+  }
+
+  private long findLastIndexBeforeBatch(long startIndex) {
+    return scenario.group.getLog().getEntries().stream()
+            .skip(startIndex)
+            .filter(LogEntry.BatchCommitted.class::isInstance)
+            .findFirst()
+            .orElseThrow()
+            .index()
+        - 1;
+  }
+
+  private void commitCheckpoints(int checkpointCount) {
+    for (int count = 0; count < checkpointCount; count++) {
+      long index = scenario.group.getLog().getCheckpoint().index();
+      scenario.workload.setRate(30);
+      scenario.waitUntil("a checkpoint", () -> scenario.group.getLog().getCheckpoint().index() > index);
+    }
     scenario.waitForConvergence();
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+  }
+
+  private void saveReplicaBackups() {
     for (SimulatedHost host : scenario.cell.getHosts()) {
       host.getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
     }
-    scenario.sendMessages(10);
-    scenario.waitForConvergence();
+  }
+
+  private void restoreWithCurrentLogs() {
     scenario.cell.getHosts().forEach(SimulatedHost::saveWormholeBackup);
-
     restoreAllBackups();
-
-    assertGroupHasQuorum();
   }
 
   private void forceStartFromThreeDisks() {
@@ -78,26 +337,72 @@ class MissingBatchScenarioTest {
     outages.forEach(Fault::end);
     scenario.cell.runFor(5 * Nanos.SECOND);
     scenario.faults.forceColdStart(0);
+    scenario.cell.runFor(Nanos.SECOND);
   }
 
   private void restoreAllBackups() {
     List<Fault> outages = cutPowerOfAllHosts();
     Faults.ALL_HOSTS.forEach(host -> scenario.faults.loseHostDisk(host, true));
     outages.forEach(Fault::end);
+    scenario.cell.runFor(Nanos.SECOND);
   }
 
   private List<Fault> cutPowerOfAllHosts() {
     return Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList();
   }
 
-  private void assertGroupHasQuorum() {
-    scenario.cell.runFor(60 * Nanos.SECOND);
-    if (scenario.cell.findCoordinator().isEmpty()) {
-      // An AssertionError would count as the expected failure.
-      throw new IllegalStateException("no coordinator" + scenario.cell.describeState());
+  /** Does what {@code gridcast cold-start --accept-data-loss} does once there is a coordinator. */
+  private void recoverGroup() {
+    int answerCount = answers.size();
+    repeatOrderUntil(
+        () -> answers.size() > answerCount && answers.get(answers.size() - 1).step() == Step.NONE);
+  }
+
+  private void repeatOrderFor(long durationNanos) {
+    long endNanos = scenario.environment.getNowNanos() + durationNanos;
+    repeatOrderUntil(() -> scenario.environment.getNowNanos() >= endNanos);
+  }
+
+  /** Two operators give each order, on different hosts. */
+  private void repeatOrderUntil(BooleanSupplier condition) {
+    long deadlineNanos = scenario.environment.getNowNanos() + TIMEOUT_NANOS;
+    do {
+      assertThat(scenario.environment.getNowNanos())
+          .as(() -> "answers=" + answers.stream().distinct().toList() + scenario.cell.describeState())
+          .isLessThan(deadlineNanos);
+      List.of(0, 1).forEach(host -> scenario.faults.recoverGroup(host, 0, answers::add));
+      int answerCount = answers.size();
+      scenario.cell.runUntil(() -> answers.size() > answerCount, POLL_INTERVAL_NANOS);
+    } while (!condition.getAsBoolean() && !scenario.cell.runUntil(() -> false, POLL_INTERVAL_NANOS));
+  }
+
+  private boolean hasAnswer(Step step) {
+    return answers.stream().anyMatch(answer -> answer.step() == step);
+  }
+
+  private long countFallbacks() {
+    return answers.stream()
+        .filter(answer -> answer.step() == Step.RESTORE_OLDER_CHECKPOINT)
+        .map(GroupRecovery::keptIndex)
+        .distinct()
+        .count();
+  }
+
+  private long countMembers() {
+    List<SimulatedReplica> replicas = scenario.group.getReplicas();
+    return replicas.stream().filter(scenario.group::isMember).count();
+  }
+
+  /** The group commits and checkpoints, and restarts by itself after a power failure. */
+  private void assertGroupServes() {
+    for (int round = 0; round < 2; round++) {
+      scenario.waitUntil("all members", () -> countMembers() == Thresholds.SLOT_COUNT);
+      int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
+      scenario.workload.setRate(30);
+      scenario.waitUntil(
+          "results", () -> scenario.group.getHistory().getAcknowledgedCount() > acknowledgedCount + 10);
+      commitCheckpoints(2);
+      cutPowerOfAllHosts().forEach(Fault::end);
     }
-    assertThat(scenario.group.getReplicas().stream().filter(scenario.group::isMember).count())
-        .as(() -> "memberCount after 60 s" + scenario.cell.describeState())
-        .isGreaterThanOrEqualTo(Thresholds.QUORUM);
   }
 }

@@ -77,6 +77,11 @@ final class OfflineState implements StateTransfer, AutoCloseable {
   public void updateLease(ViewLease lease) {}
 
   @Override
+  public boolean isRestoreBlocked() {
+    return false;
+  }
+
+  @Override
   public int pollFaultySlot() {
     return -1;
   }

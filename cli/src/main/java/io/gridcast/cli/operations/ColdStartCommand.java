@@ -1,5 +1,7 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.deployment.bundle.HostBundle;
+import java.util.List;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.status.DeploymentStatus;
@@ -15,10 +17,19 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Forces a cell to start with fewer hosts than its rules allow. */
+/** Starts a cell, and its groups, without the data that no running host has. */
 @Command(
     name = "cold-start",
-    description = "Force a stopped cell to start from the best log among its reachable hosts.")
+    description = {
+      "Force a stopped cell to start from the best log among its reachable hosts.",
+      "Then truncate each group's log before the first entry that no running replica can supply."
+    },
+    exitCodeListHeading = "Exit codes:%n",
+    exitCodeList = {
+      "0:The cell has a coordinator, and each group has a quorum of members.",
+      "1:The timeout passed before that.",
+      "2:The order was refused, or the command could not run."
+    })
 public final class ColdStartCommand extends OperatorCommand {
   private static final long POLL_INTERVAL_MILLIS = 50;
 
@@ -29,13 +40,44 @@ public final class ColdStartCommand extends OperatorCommand {
       description = "Confirm that messages held only by unreachable or emptied hosts may be lost.")
   private boolean dataLossAccepted;
 
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the groups. Default: ${DEFAULT-VALUE}.")
+  private int timeoutSeconds = 300;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    DeploymentStatus status = StatusCollector.collectStatus(deployment.openHostBundles());
-    if (!status.cells().isEmpty()
-        && status.cells().values().stream().allMatch(cell -> cell.log().coordinatorHost() >= 0)) {
-      throw new ConfigurationException("the cell has a coordinator and needs no cold start");
+    if (timeoutSeconds < 1) {
+      throw new ConfigurationException("--timeout=" + timeoutSeconds + ": expected at least 1");
     }
+    List<HostBundle> hosts = deployment.openHostBundles();
+    DeploymentStatus status = StatusCollector.collectStatus(hosts);
+    boolean hasCoordinator =
+        !status.cells().isEmpty()
+            && status.cells().values().stream().allMatch(cell -> cell.log().coordinatorHost() >= 0);
+    if (!hasCoordinator) {
+      forceColdStart(status);
+      status = StatusCollector.collectStatus(hosts);
+    }
+    GroupRecoverer recoverer = new GroupRecoverer(hosts, status, this::printLine);
+    if (hasCoordinator) {
+      recoverer.pollGroups(false);
+      if (recoverer.isFinished()) {
+        throw new ConfigurationException("the cell has a coordinator and needs no cold start");
+      } else if (!dataLossAccepted) {
+        throw new ConfigurationException(
+            recoverer.describeGroups() + "; confirm with --accept-data-loss");
+      }
+    }
+    if (recoverer.recoverGroups(Duration.ofSeconds(timeoutSeconds))) {
+      return 0;
+    }
+    printNote("not finished after --timeout=" + timeoutSeconds + ": " + recoverer.describeGroups());
+    return 1;
+  }
+
+  private void forceColdStart(DeploymentStatus status) throws IOException, InterruptedException {
     for (HostReport host : status.hosts()) {
       WormholeStatus answer = host.status();
       if (answer == null || host.hasCoordinator() || host.isHalted()) {
@@ -54,7 +96,7 @@ public final class ColdStartCommand extends OperatorCommand {
       printLine("ordered a cold start of cell=" + host.getCell() + " from " + reachableHosts);
       CoreSettings settings = host.bundle().inventory().getCoreSettings(host.bundle().host());
       waitForCoordinator(client, settings.getForcedStartWindow().plus(settings.hostTimeout()));
-      return 0;
+      return;
     }
     throw new IOException("no wormhole answers; start the surviving hosts first");
   }

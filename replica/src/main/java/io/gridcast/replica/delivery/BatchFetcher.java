@@ -183,6 +183,14 @@ public final class BatchFetcher {
         && nowNanos - search.startNanos > 2 * LAST_RESORT_NANOS;
   }
 
+  /** Returns whether the replaced directory has been searched for {@code digest} as well. */
+  boolean isExhausted(Digest digest, long nowNanos) {
+    Search search = searches.get(digest);
+    return search != null
+        && isUnobtainable(digest, nowNanos)
+        && (context.isSuccessor() || (!isScanning && search.initialScanCount != scanCount));
+  }
+
   /** Copies of small batches cost little, so only large ones wait for the measured latency. */
   private long getBacklogWaitNanos() {
     return meanBatchBytes > MAX_OUTSTANDING_BYTES / MAX_OUTSTANDING

@@ -1,5 +1,6 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -39,6 +40,9 @@ public final class DeliveryQueue {
   private static final int MAX_STALLED_RESTORE_TICKS = 15;
   private static final int MAX_STALLED_FETCH_TICKS = 2;
 
+  /** A checkpoint is reported as missing after this many ticks without progress. */
+  private static final int MISSING_CHECKPOINT_TICKS = 3;
+
   private record Queued(LogEntry entry, @Nullable EncodedBatch batch, long arrivalNanos) {}
 
   private record Loaded(LogEntry entry, @Nullable Batch batch, int batchBytes, long arrivalNanos) {
@@ -72,6 +76,12 @@ public final class DeliveryQueue {
   private boolean isRestored;
   private boolean followsActivation;
   private boolean isSuccessor;
+  private boolean hasReceivedEntry;
+  private long reportedMissingIndex = -1;
+  private long fetchedStateBytes;
+
+  /** When the first entry arrived, if the log has a gap before it, or {@code Long.MAX_VALUE}. */
+  private long gapNanos = Long.MAX_VALUE;
 
   /** The view through which a sync has yet to be reported, or {@code Long.MAX_VALUE}. */
   private long unreportedViewIndex;
@@ -112,6 +122,13 @@ public final class DeliveryQueue {
 
   /** Queues the next entry, with its batch if that is at hand. */
   public void addEntry(LogEntry entry, @Nullable EncodedBatch batch, long nowNanos) {
+    if (!hasReceivedEntry && entry.index() != welcome.checkpoint().index() + 1) {
+      gapNanos = nowNanos;
+    }
+    hasReceivedEntry = true;
+    if (gapNanos != Long.MAX_VALUE) {
+      return; // This incarnation only shows whether its checkpoint can be restored.
+    }
     if (countUnapplied() == MAX_ENTRIES) {
       throw new IllegalStateException(
           "unappliedEntryCount=" + MAX_ENTRIES + ": too far behind the group");
@@ -182,7 +199,7 @@ public final class DeliveryQueue {
     if (!loaded.isEmpty()) {
       return loaded.getFirst().arrivalNanos;
     }
-    return queue.isEmpty() ? Long.MAX_VALUE : queue.getFirst().arrivalNanos;
+    return queue.isEmpty() ? gapNanos : queue.getFirst().arrivalNanos;
   }
 
   /**
@@ -199,6 +216,35 @@ public final class DeliveryQueue {
       checkFetchProgress(isStalled && hearsQuorum);
     } else {
       checkRestoreProgress(hearsQuorum);
+    }
+    reportMissingData(hearsQuorum ? findMissingIndex(nowNanos) : 0);
+  }
+
+  /** Returns the first entry, or the checkpoint, that no source supplies, and otherwise 0. */
+  private long findMissingIndex(long nowNanos) {
+    if (!isRestored) {
+      boolean isMissing =
+          stalledRestoreTickCount >= MISSING_CHECKPOINT_TICKS
+              && context.getPorts().stateStore().isRestoreBlocked();
+      return isMissing ? welcome.checkpoint().index() : 0;
+    }
+    Queued oldest = loaded.isEmpty() ? queue.peek() : null;
+    boolean isBatchMissing =
+        oldest != null
+            && oldest.entry instanceof LogEntry.BatchCommitted commit
+            && fetcher.isExhausted(commit.digest(), nowNanos);
+    return isBatchMissing || gapNanos != Long.MAX_VALUE ? executor.getAppliedIndex() + 1 : 0;
+  }
+
+  /** The last incarnation's report holds until this one has one, or makes progress in a restore. */
+  private void reportMissingData(long missingIndex) {
+    long fetchedBytes = context.getPorts().stateStore().getStatistics().fetchedBytes();
+    boolean isTransferring = !isRestored && fetchedBytes != fetchedStateBytes;
+    fetchedStateBytes = fetchedBytes;
+    if (missingIndex != reportedMissingIndex
+        && (missingIndex > 0 || reportedMissingIndex > 0 || isTransferring)) {
+      reportedMissingIndex = missingIndex;
+      context.getPorts().wormhole().send(new WormholeCall.MissingData(missingIndex));
     }
   }
 

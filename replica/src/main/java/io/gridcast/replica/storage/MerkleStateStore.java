@@ -81,6 +81,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public boolean isRestoreBlocked() {
+    return transfer.isRestoreBlocked();
+  }
+
+  @Override
   public int pollFaultySlot() {
     return transfer.pollFaultySlot();
   }

@@ -51,6 +51,9 @@ public interface StateStore {
   /** Returns whether the restored checkpoint is complete and synced. Reads and writes need that. */
   boolean isRestored();
 
+  /** Returns whether the restore needs a node that the peers and the replaced directory lack. */
+  boolean isRestoreBlocked();
+
   /** Returns, once each, the slots that have served wrong data, or -1. */
   int pollFaultySlot();
 

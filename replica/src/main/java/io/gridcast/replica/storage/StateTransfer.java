@@ -14,6 +14,8 @@ public interface StateTransfer {
   /** Collects the checkpoint's nodes, then calls {@link CheckpointWriter#adoptCheckpoint}. */
   void startRestore(Checkpoint checkpoint);
 
+  boolean isRestoreBlocked();
+
   int pollFaultySlot();
 
   /** Returns the progress of the restore, with the size of the checkpoint that it restores. */

@@ -46,6 +46,11 @@ final class MissingNode {
     return !requestedFromPredecessor && (unsupplied || peersSilent);
   }
 
+  /** Returns whether the peers have lacked it, and no answer awaits verification. */
+  boolean isUnsupplied() {
+    return unsupplied && answeredSlotMask == 0;
+  }
+
   void markRequested(int slot, long nowNanos) {
     requestedSlotMask |= 1 << slot;
     lastActivityNanos = nowNanos;

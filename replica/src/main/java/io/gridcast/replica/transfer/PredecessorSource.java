@@ -28,6 +28,7 @@ final class PredecessorSource {
   private boolean scanStarted;
   private @Nullable NodeFile file;
   private boolean scanned;
+  private volatile boolean hasScanFailed;
   private int taskCount;
 
   PredecessorSource(TransferContext context, RestoreQueue queue, Disk disk) {
@@ -38,6 +39,14 @@ final class PredecessorSource {
 
   boolean hasRunningTasks() {
     return taskCount > 0;
+  }
+
+  /** Returns whether a node that no peer supplies may still be found here. */
+  boolean isSearching() {
+    if (!scanned) {
+      return !scanStarted || (file != null && !hasScanFailed);
+    }
+    return taskCount > 0 || queue.hasMissingNode(node -> node.needsPredecessor(false));
   }
 
   /** With {@code peersSilent}, every missing node counts as one that no peer supplies. */
@@ -108,11 +117,11 @@ final class PredecessorSource {
     }
   }
 
-  private static void runIgnoringIoErrors(Runnable task) {
+  private void runIgnoringIoErrors(Runnable task) {
     try {
       task.run();
     } catch (UncheckedIOException e) {
-      // The peers remain as sources.
+      hasScanFailed = true; // The peers remain as sources.
     }
   }
 }

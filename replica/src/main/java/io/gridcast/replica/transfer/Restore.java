@@ -31,6 +31,7 @@ final class Restore {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final RestoreQueue queue;
+  private final TransferCounters counters;
   private final List<PeerSource> peers = new ArrayList<>();
   private final @Nullable PredecessorSource predecessor;
   private final PeerSource livePredecessor;
@@ -42,6 +43,7 @@ final class Restore {
 
     queue = new RestoreQueue(context, root);
 
+    counters = context.counters();
     FrameBuffers buffers = new FrameBuffers(context.options());
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       peers.add(new PeerSource(context, queue, buffers, slot, nowNanos));
@@ -65,6 +67,9 @@ final class Restore {
       lastRetryNanos = nowNanos;
       int connectedSlotMask = peers.stream().mapToInt(PeerSource::getConnectedMask).sum();
       queue.forEachMissingNode(node -> node.retrySources(connectedSlotMask, nowNanos));
+      counters.isRestoreBlocked =
+          queue.hasMissingNode(MissingNode::isUnsupplied)
+              && (predecessor == null || livePredecessor.isInView() || !predecessor.isSearching());
     }
     peers.forEach(peer -> peer.pollLink(nowNanos));
     sendRequests(nowNanos);

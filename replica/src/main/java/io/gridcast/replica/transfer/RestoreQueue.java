@@ -69,6 +69,11 @@ final class RestoreQueue {
     return !missingBranches.isEmpty() || !missingLeaves.isEmpty();
   }
 
+  boolean hasMissingNode(Predicate<MissingNode> filter) {
+    return missingBranches.values().stream().anyMatch(filter)
+        || missingLeaves.values().stream().anyMatch(filter);
+  }
+
   boolean isComplete() {
     return !hasMissingNodes() && unvisitedBranches.isEmpty() && unvisitedLeaves.isEmpty();
   }

@@ -145,6 +145,11 @@ public final class StateService implements TransferHandler {
     }
 
     @Override
+    public boolean isRestoreBlocked() {
+      return context.counters().isRestoreBlocked;
+    }
+
+    @Override
     public int pollFaultySlot() {
       return context.counters().pollFaultySlot();
     }

@@ -12,6 +12,7 @@ final class TransferCounters {
 
   final AtomicLong rejectedCount = new AtomicLong();
   volatile long requiredLeaseStartNanos = Long.MIN_VALUE;
+  volatile boolean isRestoreBlocked;
   private final AtomicInteger faultySlotMask = new AtomicInteger();
 
   void reportFaultySlot(int slot) {

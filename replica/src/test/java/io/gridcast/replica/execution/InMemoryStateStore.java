@@ -75,6 +75,11 @@ final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public boolean isRestoreBlocked() {
+    return false;
+  }
+
+  @Override
   public int pollFaultySlot() {
     return -1;
   }

@@ -28,6 +28,7 @@ public final class HistoryChecker {
   private final Scheduler scheduler;
   private final ReferenceState reference = new ReferenceState();
   private final List<Execution> history = new ArrayList<>();
+  private final List<Runnable> undoActions = new ArrayList<>();
   private final Map<Long, Submission> submissions = new HashMap<>();
   private final Map<Sender, Long> lastAppliedIds = new HashMap<>();
   private final Set<ClientId> hostileClients = new HashSet<>();
@@ -42,7 +43,7 @@ public final class HistoryChecker {
     private final Sender sender;
     private final long id;
     private final Operation operation;
-    private final long minLogIndex;
+    private long minLogIndex;
     private @Nullable Execution execution;
     private boolean isReportedUnapplied;
 
@@ -122,6 +123,24 @@ public final class HistoryChecker {
     }
   }
 
+  /** Withdraws the executions after {@code keptIndex}, which an operator has given up. */
+  public void truncateHistory(long keptIndex) {
+    for (int position = findPosition(keptIndex + 1); history.size() > position; ) {
+      history.remove(history.size() - 1);
+      undoActions.remove(undoActions.size() - 1).run();
+    }
+    acknowledgedLogIndex = Math.min(acknowledgedLogIndex, keptIndex);
+    lastAppliedIds.clear();
+    for (Submission submission : submissions.values()) {
+      submission.minLogIndex = Math.min(submission.minLogIndex, keptIndex);
+      if (submission.execution != null && submission.execution.logIndex() > keptIndex) {
+        submission.execution = null;
+      } else if (submission.execution != null) {
+        lastAppliedIds.merge(submission.sender, submission.id, Math::max);
+      }
+    }
+  }
+
   /** Returns the checker for a subscription of {@code client} that starts with the first event. */
   public StreamChecker createStreamChecker(ClientId client, StreamId stream) {
     return switch (stream) {
@@ -181,12 +200,11 @@ public final class HistoryChecker {
       checkIntegrity(message, execution);
     }
     if (!execution.isQuery() && execution.result() != null) {
-      reference
-          .getStream(StreamId.GROUP)
-          .add(
+      reference.appendEvent(StreamId.GROUP,
               new ReferenceState.EmittedEvent(
                   message == null ? new byte[0] : message.payload(), Transaction.NO_EXPIRY));
     }
+    undoActions.add(reference.captureUndo());
   }
 
   private void checkIntegrity(Message message, Execution execution) {

@@ -46,6 +46,12 @@ public final class LogChecker {
   private final Consumer<LogEntry> commitListener;
   private Checkpoint checkpoint = Checkpoint.INITIAL;
   private long checkpointCommitIndex;
+  private final Set<Checkpoint> committedCheckpoints = new HashSet<>(Set.of(Checkpoint.INITIAL));
+
+  /** The last entry and the last view before the last truncation, or -1. */
+  private long keptIndex = -1;
+
+  private long truncatedViewNumber = -1;
 
   /** {@code commitListener} gets each entry once, when the first replica is told of it. */
   public LogChecker(Consumer<LogEntry> commitListener) {
@@ -96,6 +102,20 @@ public final class LogChecker {
     }
   }
 
+  /** Withdraws the entries after {@code index}, which an operator gave up in {@code viewNumber}. */
+  public void truncateLog(long index, long viewNumber) {
+    keptIndex = index;
+    truncatedViewNumber = viewNumber;
+    entries.subList((int) index, entries.size()).clear();
+    checkpointRoots.keySet().removeIf(other -> other > index);
+    historyDigests.keySet().removeIf(other -> other > index);
+  }
+
+  /** Returns whether a truncation has ended the incarnations of that view. */
+  public boolean precedesTruncation(long viewNumber) {
+    return viewNumber <= truncatedViewNumber;
+  }
+
   public void recordSync(VerificationKey key, long index) {
     syncedIndexes.merge(key, index, Math::max);
   }
@@ -132,10 +152,12 @@ public final class LogChecker {
         throw Invariant.AGREEMENT.createViolation("%s repeats a digest since the last void", entry);
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted committed) {
-      checkVotes(entry, new WormholeCall.CheckpointVote(committed.checkpoint()));
+      if (committedCheckpoints.add(committed.checkpoint()) || entry.index() != keptIndex + 1) {
+        checkVotes(entry, new WormholeCall.CheckpointVote(committed.checkpoint()));
+      }
       checkpoint = committed.checkpoint();
       checkpointCommitIndex = entry.index();
-    } else if (entry instanceof LogEntry.ViewCommitted committed) {
+    } else if (entry instanceof LogEntry.ViewCommitted committed && !isRepeatedView(committed.view())) {
       if (committed.view().number() != views.size()) {
         throw Invariant.AGREEMENT.createViolation("%s follows view=%d", entry, getView().number());
       }
@@ -144,6 +166,13 @@ public final class LogChecker {
     }
     entries.add(entry);
     commitListener.accept(entry);
+  }
+
+  /** A truncation commits the views that it discards again. */
+  private boolean isRepeatedView(View view) {
+    return precedesTruncation(view.number())
+        && view.number() < views.size()
+        && views.get((int) view.number()).equals(view);
   }
 
   /** A new member must have synced all that its predecessors voted for. */

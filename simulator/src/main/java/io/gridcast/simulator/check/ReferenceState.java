@@ -41,8 +41,15 @@ final class ReferenceState implements Transaction {
       return call.apply(this);
     } catch (RuntimeException refusal) {
       undoActions.forEach(Runnable::run);
+      undoActions.clear();
       return null;
     }
+  }
+
+  /** Returns what undoes the last call that returned, and the events that were added since. */
+  Runnable captureUndo() {
+    List<Runnable> actions = List.copyOf(undoActions);
+    return () -> actions.forEach(Runnable::run);
   }
 
   /** Returns the events for a {@link ClientId} or a {@link Role}. Index 0 has sequence number 1. */
@@ -90,7 +97,7 @@ final class ReferenceState implements Transaction {
     appendEvent(role, new EmittedEvent(payload, expiryMicros));
   }
 
-  private void appendEvent(Object recipient, EmittedEvent event) {
+  void appendEvent(Object recipient, EmittedEvent event) {
     List<EmittedEvent> stream = getStream(recipient);
     stream.add(event);
     undoActions.push(() -> stream.remove(stream.size() - 1));

@@ -1,5 +1,8 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.wormhole.admin.GroupRecovery;
+import java.util.HashSet;
+import java.util.Set;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -52,6 +55,9 @@ public final class SimulatedGroup {
   private final List<Consumer<LogEntry>> commitListeners = new ArrayList<>();
   private final List<Long> commitNanos = new ArrayList<>();
   private final Consumer<SimulatedReplica> startListener;
+  private final Set<Long> announcedKeptIndexes = new HashSet<>();
+  private final List<Long> truncationIndexes = new ArrayList<>();
+  private boolean isOlderCheckpointOrdered;
   private Function<SimulatedReplica, ReplicaWrapper> wrapperFactory =
       replica -> ReplicaWrapper.NONE;
 
@@ -163,6 +169,23 @@ public final class SimulatedGroup {
     membership.recordCompromise(replica.getSlot(), replica.getIncarnation());
   }
 
+  /** Records what a wormhole has told an operator who accepts data loss. No other loss is legal. */
+  public void recordRecoveryOrder(GroupRecovery recovery) {
+    isOlderCheckpointOrdered |= recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT;
+    if (recovery.step() == GroupRecovery.Step.TRUNCATE_LOG) {
+      announcedKeptIndexes.add(recovery.keptIndex());
+    }
+  }
+
+  /** Returns the last kept index of each truncation. */
+  public List<Long> getTruncationIndexes() {
+    return Collections.unmodifiableList(truncationIndexes);
+  }
+
+  boolean isOlderCheckpointOrdered() {
+    return isOlderCheckpointOrdered;
+  }
+
   public Credential issueCredential(ClientId client, VerificationKey key) {
     return Credential.issue(authority, id, client, 1, key);
   }
@@ -241,6 +264,9 @@ public final class SimulatedGroup {
 
   void recordAudit(AuditEvent event) {
     if (membership.checkAudit(event)) {
+      if (event.type() == AuditEvent.Type.LOG_TRUNCATED) {
+        handleTruncation(event);
+      }
       boolean isRebuild = event.type() == AuditEvent.Type.REBUILD_FINISHED;
       environment.addCoverage(isRebuild ? "REBUILD_" + event.kind() : event.type().name(), 1);
       if (environment.getTrace().isEnabled(Trace.Level.EVENTS)) {
@@ -258,6 +284,17 @@ public final class SimulatedGroup {
     return new LinkNetwork.Address(
         environment.getMachine(addressIndex % Thresholds.SLOT_COUNT),
         4 * id + 2 * endpoint + portOffset);
+  }
+
+  private void handleTruncation(AuditEvent event) {
+    long keptIndex = Long.parseLong(event.reason().substring(0, event.reason().indexOf('.'))) - 1;
+    if (!announcedKeptIndexes.remove(keptIndex)) {
+      throw Invariant.DURABILITY.createViolation("%s, but no order announced it", event);
+    }
+    truncationIndexes.add(keptIndex);
+    log.truncateLog(keptIndex, event.viewNumber());
+    history.truncateHistory(keptIndex);
+    commitNanos.subList((int) keptIndex, commitNanos.size()).clear();
   }
 
   private void handleCommit(LogEntry entry) {

@@ -1,5 +1,7 @@
 package io.gridcast.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.CpuCost;
@@ -24,6 +26,7 @@ final class WormholeSocket implements WormholePort {
   private final SimulatedReplica replica;
   private int unreadCount;
   private long nextIndex;
+  private WormholeNotice.@Nullable Welcome welcome;
 
   /** The writes that had reached the device at the last flush request. */
   private long flushWriteCount;
@@ -84,16 +87,33 @@ final class WormholeSocket implements WormholePort {
   }
 
   void sendNotice(WormholeNotice notice) {
-    if (notice instanceof WormholeNotice.Welcome welcome) {
-      nextIndex = welcome.checkpoint().index() + 1;
-    } else if (notice instanceof LogEntry entry && entry.index() != nextIndex++) {
-      throw Invariant.AGREEMENT.createViolation(
-          "%s was sent %s, expected index=%d", replica, entry, nextIndex - 1);
+    if (notice instanceof WormholeNotice.Welcome first) {
+      welcome = first;
+      nextIndex = first.checkpoint().index() + 1;
+    } else if (notice instanceof LogEntry entry) {
+      checkIndex(entry);
     }
-    group.getLog().checkNotice(replica.getSlot(), notice);
+    // A wormhole that has not applied a truncation yet still delivers the withdrawn entries.
+    if (!group.getLog().precedesTruncation(Objects.requireNonNull(welcome).view().number())) {
+      group.getLog().checkNotice(replica.getSlot(), notice);
+    }
     unreadCount++;
     wormhole.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     wormhole.getProcess().sendEvent(replica.getProcess(), DELAY_NANOS, () -> receiveNotice(notice));
+  }
+
+  /** The entries after a checkpoint that an operator has selected may be discarded. */
+  private void checkIndex(LogEntry entry) {
+    WormholeNotice.Welcome first = Objects.requireNonNull(welcome);
+    boolean isPermittedGap =
+        nextIndex == first.checkpoint().index() + 1
+            && entry.index() <= first.viewIndex()
+            && group.isOlderCheckpointOrdered();
+    if (entry.index() != nextIndex && !isPermittedGap) {
+      throw Invariant.AGREEMENT.createViolation(
+          "%s was sent %s, expected index=%d", replica, entry, nextIndex);
+    }
+    nextIndex = entry.index() + 1;
   }
 
   private void receiveNotice(WormholeNotice notice) {

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.fault;
 
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaDirectory;
@@ -238,6 +239,17 @@ public final class Faults {
     cell.getHost(viaHost)
         .getWormhole()
         .ifPresent(wormhole -> wormhole.submitCommand(WormholeCore::forceColdStart));
+  }
+
+  /** Orders the next step of a recovery that accepts data loss, and passes on the answer. */
+  public void recoverGroup(int viaHost, int group, Consumer<GroupRecovery> listener) {
+    Consumer<GroupRecovery> recorder = cell.getGroup(group)::recordRecoveryOrder;
+    cell.getHost(viaHost)
+        .getWormhole()
+        .ifPresent(
+            wormhole ->
+                wormhole.submitCommand(
+                    core -> recorder.andThen(listener).accept(core.recoverGroup(group, true))));
   }
 
   /** Makes it no violation to accuse, or to be accused by, the hosts among {@code machines}. */

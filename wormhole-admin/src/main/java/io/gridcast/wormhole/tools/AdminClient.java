@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.tools;
 
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.RefusedException;
@@ -73,6 +74,17 @@ public record AdminClient(Path socket, Duration timeout) {
     sendRequest(
         new AdminRequest(AdminRequest.Operation.FORCE_COLD_START, 0, 0, false, Digest.ZERO),
         Long.class);
+  }
+
+  /**
+   * Returns the next step for a group whose committed data no running replica supplies. With {@code
+   * acceptsDataLoss} it also orders that step, which lapses if the group's view changes first.
+   */
+  public GroupRecovery recoverGroup(int group, boolean acceptsDataLoss) throws IOException {
+    return sendRequest(
+        new AdminRequest(
+            AdminRequest.Operation.RECOVER_GROUP, group, 0, acceptsDataLoss, Digest.ZERO),
+        GroupRecovery.class);
   }
 
   /** Reports the rate at which this host can receive and store state. */

@@ -32,7 +32,7 @@ public sealed interface LogEntry extends WormholeNotice {
     }
   }
 
-  /** A quorum synced {@code checkpoint}, which is later than every checkpoint committed before. */
+  /** A quorum synced {@code checkpoint}, and no earlier entry names a later checkpoint. */
   record CheckpointCommitted(long index, long timestampMicros, Checkpoint checkpoint)
       implements LogEntry {
     @Override

@@ -143,6 +143,18 @@ public sealed interface WormholeCall extends Encodable {
     }
   }
 
+  /**
+   * States that the replica has verified the log before {@code index}, and that neither its
+   * directories nor its peers supply that entry. A missing checkpoint has its own index, and 0
+   * withdraws the statement. Only an operator's order acts on it, and only if all replicas agree.
+   */
+  record MissingData(long index) implements WormholeCall {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(13).putLong(index);
+    }
+  }
+
   default byte[] encodeFrame() {
     return new Encoder(FRAME_BYTES).put(this).toPaddedBytes();
   }
@@ -169,6 +181,7 @@ public sealed interface WormholeCall extends Encodable {
       case 8 -> new Heartbeat(decoder.getBoolean(), decoder.getCounter());
       case 9 -> FailureReport.readFields(decoder);
       case 12 -> new FlushRequest(decoder.getCounter());
+      case 13 -> new MissingData(decoder.getCounter());
       default -> throw new MalformedDataException("unknown call type=" + type);
     };
   }

@@ -5,8 +5,8 @@ import io.gridcast.wormhole.api.Digest;
 /**
  * One request on the admin socket. Fields that its operation does not use are zero.
  *
- * @param force whether a rebuild that would cost the quorum waits instead of being refused, or
- *     whether a rollout continues after a failure
+ * @param force whether a rebuild that would cost the quorum waits instead of being refused, a
+ *     rollout continues after a failure, or a recovery may lose data
  */
 public record AdminRequest(
     Operation operation, int group, int slot, boolean force, Digest image, long bytesPerSecond) {
@@ -21,6 +21,7 @@ public record AdminRequest(
     PIN_IMAGE,
     FORCE_COLD_START,
     ORDER_REPLAY,
-    SET_TRANSFER_RATE
+    SET_TRANSFER_RATE,
+    RECOVER_GROUP
   }
 }

@@ -42,7 +42,9 @@ public record AuditEvent(
     /** Correct members voted for different checkpoints. The slot is -1. */
     DIVERGED,
     /** A view that names or drops the slot's successor. Its fields are those of {@code VIEW}. */
-    SUCCESSOR
+    SUCCESSOR,
+    /** An operator gave up the entries whose indexes are in the reason. The slot is -1. */
+    LOG_TRUNCATED
   }
 
   public String formatLine() {

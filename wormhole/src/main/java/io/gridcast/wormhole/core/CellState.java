@@ -91,7 +91,9 @@ final class CellState {
   }
 
   int estimateSnapshotBytes() {
-    return groups.values().stream().mapToInt(group -> group.history.getEncodedSize() + 4096).sum();
+    return groups.values().stream()
+        .mapToInt(group -> group.history.getEncodedSize() + group.olderCheckpoints.getEncodedSize() + 4096)
+        .sum();
   }
 
   /** The entries, which are nearly all of it, are copied only when the result is encoded. */
@@ -107,10 +109,13 @@ final class CellState {
     List<Encodable> histories =
         groups.values().stream().map(group -> group.history.captureEntries()).toList();
     List<List<Fork>> forks = groups.values().stream().map(group -> group.forks).toList();
+    Encoder recoveryStates = new Encoder(4096);
+    groups.values().forEach(group -> group.writeRecoveryState(recoveryStates));
     return output -> {
       output.putFixedBytes(encoder.toBytes());
       histories.forEach(output::put);
       forks.forEach(output::putList);
+      output.putFixedBytes(recoveryStates.toBytes());
     };
   }
 
@@ -129,6 +134,7 @@ final class CellState {
       groups
           .values()
           .forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
+      groups.values().forEach(group -> group.restoreRecoveryState(decoder));
     }
   }
 
@@ -170,6 +176,8 @@ final class CellState {
       markDiverged(group, mark);
     } else if (command instanceof Command.Replay replay && rollout.canReplay(group, replay)) {
       replayGroup(group, replay.version());
+    } else if (command instanceof Command.RecoverData order) {
+      new DataRecovery(this, group).applyOrder(order);
     }
   }
 
@@ -185,6 +193,7 @@ final class CellState {
   private void commitCheckpoint(GroupState group, CommitCheckpoint commit) {
     if (commit.viewNumber() == group.view.number()
         && commit.checkpoint().index() > group.checkpoint.index()) {
+      group.archiveCheckpoint();
       group.history.discardThrough(group.checkpoint.index());
       group.applications.headMap(group.applications.floorKey(group.checkpoint.index())).clear();
       group.checkpoint = commit.checkpoint();

@@ -118,7 +118,9 @@ sealed interface Command extends Encodable {
     /** Its successor was ready. */
     SWAPPED,
     EXPOSURE_BOUND,
-    MALFORMED_CALL
+    MALFORMED_CALL,
+    /** See {@link DataRecovery}. */
+    DATA_RECOVERY
   }
 
   record Stop(int group, int slot, long incarnation, StopCause cause)
@@ -270,6 +272,23 @@ sealed interface Command extends Encodable {
     }
   }
 
+  /** See {@link WormholeCall.MissingData}. */
+  record SetMissingIndex(int group, int slot, long incarnation, long missingIndex)
+      implements IncarnationCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(50).putInt(group).putByte(slot).putLong(incarnation).putLong(missingIndex);
+    }
+  }
+
+  /** An operator's order to go on without the entry or the checkpoint at {@code missingIndex}. */
+  record RecoverData(int group, long viewNumber, long missingIndex) implements GroupCommand {
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putByte(51).putInt(group).putLong(viewNumber).putLong(missingIndex);
+    }
+  }
+
   /** The measured rate at which {@code host} can receive and store state. */
   record SetTransferRate(int host, long bytesPerSecond) implements Command {
     @Override
@@ -344,6 +363,8 @@ sealed interface Command extends Encodable {
       case 26 -> new SetTransferRate(in.getSlot(), in.getLong());
       case 32 -> new BeginEpoch(in.getCounter());
       case 33 -> new ResumeSchedule(in.getCounter());
+      case 50 -> new SetMissingIndex(in.getInt(), in.getSlot(), in.getLong(), in.getCounter());
+      case 51 -> new RecoverData(in.getInt(), in.getLong(), in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };
   }

@@ -31,6 +31,9 @@ final class EntryHistory {
 
   private long viewIndex;
 
+  /** The entries that truncations have removed. It keeps {@link #getVoidIndex} from repeating. */
+  long truncatedCount;
+
   /** Whether a snapshot may still read the arrays, which can then only be appended to. */
   private boolean captured;
 
@@ -92,8 +95,9 @@ final class EntryHistory {
     indexEntry(entry);
   }
 
+  /** Returns a number for the last void, which is its index unless the log was truncated. */
   long getVoidIndex() {
-    return voidIndex;
+    return voidIndex + truncatedCount;
   }
 
   /** Returns the index of the last view, or that of the last discarded entry if it is higher. */
@@ -103,7 +107,7 @@ final class EntryHistory {
 
   /** Returns whether {@code batch} has neither been voided nor committed. */
   boolean isOpen(Command.Batch batch) {
-    return batch.voidIndex() == voidIndex && !hasBatch(batch.digest());
+    return batch.voidIndex() == getVoidIndex() && !hasBatch(batch.digest());
   }
 
   void discardThrough(long index) {
@@ -120,6 +124,16 @@ final class EntryHistory {
       offsets[position] = offsets[position + discardedCount] - discardedBytes;
     }
     firstIndex = index + 1;
+  }
+
+  /** Returns a history that ends at {@code index}, which may precede the retained entries. */
+  EntryHistory copyThrough(long index) {
+    EntryHistory copy = new EntryHistory(Math.min(firstIndex, index + 1));
+    copy.truncatedCount = truncatedCount + getLastIndex() - index;
+    for (long copiedIndex = firstIndex; copiedIndex <= index; copiedIndex++) {
+      copy.appendEntry(getEntry(copiedIndex));
+    }
+    return copy;
   }
 
   /** Returns the present entries, without copying them. */

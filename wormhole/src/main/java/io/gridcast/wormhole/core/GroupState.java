@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Diagnostics;
@@ -38,6 +39,8 @@ final class GroupState implements Encodable {
   /** The application versions of the retained entries, by the index of their activation. */
   final NavigableMap<Long, Digest> applications = new TreeMap<>();
 
+
+  final OlderCheckpoints olderCheckpoints = new OlderCheckpoints();
   View view = View.INITIAL;
   Checkpoint checkpoint = Checkpoint.INITIAL;
   EntryHistory history = new EntryHistory(1);
@@ -78,6 +81,38 @@ final class GroupState implements Encodable {
         Stream.concat(forks.stream(), Stream.of(new Fork(lastIndex, nowMicros)))
             .skip(forks.size() == Fork.MAX_COUNT ? 1 : 0)
             .toList();
+  }
+
+  /** Returns the checkpoint that a new joiner restores. */
+  Checkpoint getJoinCheckpoint() {
+    OlderCheckpoints.Entry fallback = olderCheckpoints.fallback;
+    return fallback == null ? checkpoint : fallback.checkpoint();
+  }
+
+  /** Returns whether the retained entries lead from {@code start} to the present state. */
+  boolean canReplayFrom(Checkpoint start) {
+    // A replay changes the application at the last checkpoint without an entry.
+    return start.equals(checkpoint)
+        || (start.index() + 1 >= history.getFirstIndex()
+            && (!applications.containsKey(checkpoint.index())
+                || history.getEntry(checkpoint.index()) instanceof LogEntry.ApplicationActivated));
+  }
+
+  /** Returns the first entry that {@code joiner} is sent after its welcome. */
+  long getFirstDeliveredIndex(Occupant joiner) {
+    Checkpoint start = joiner.joinCheckpoint;
+    return start.equals(getJoinCheckpoint()) && !canReplayFrom(start)
+        ? checkpoint.index() + 1
+        : start.index() + 1;
+  }
+
+  /** Records the last checkpoint, before a newer one replaces it and its entry is discarded. */
+  void archiveCheckpoint() {
+    long index = checkpoint.index();
+    long timestampMicros =
+        index < history.getFirstIndex() ? 0 : history.getEntry(index).timestampMicros();
+    olderCheckpoints.addEntry(
+        new OlderCheckpoints.Entry(checkpoint, timestampMicros, getApplicationAfter(index)));
   }
 
   /** Returns the version for the entry after {@code index}. The group must have had a joiner. */
@@ -185,6 +220,22 @@ final class GroupState implements Encodable {
         createdAtMicros + intervalMicros * (2L * groups.indexOf(id) + 1) / (2L * groups.size());
     return firstTurnMicros
         + (Math.floorDiv(lastTurnMicros - firstTurnMicros, intervalMicros) + 1) * intervalMicros;
+  }
+
+  /** Writes the state of {@link DataRecovery}, which the snapshots of earlier releases lack. */
+  void writeRecoveryState(Encoder encoder) {
+    encoder.put(olderCheckpoints).putLong(history.truncatedCount);
+    for (SlotState slot : slots) {
+      slot.listOccupants().forEach(occupant -> encoder.putLong(occupant.missingIndex));
+    }
+  }
+
+  void restoreRecoveryState(Decoder decoder) {
+    olderCheckpoints.restoreFrom(decoder);
+    history.truncatedCount = decoder.getCounter();
+    for (SlotState slot : slots) {
+      slot.listOccupants().forEach(occupant -> occupant.missingIndex = decoder.getCounter());
+    }
   }
 
   static GroupState readFrom(Decoder decoder) {

@@ -115,6 +115,7 @@ final class LocalEndpoint {
     long retryAtNanos =
         startedIncarnation == 0 ? nowNanos : startedAtNanos + group.getRetryDelayMicros() * 1000;
     if (occupant.stopCause != StopCause.REPLAY
+        && occupant.stopCause != StopCause.DATA_RECOVERY
         && nowNanos < Math.max(launchAtNanos, retryAtNanos)) {
       return Math.max(launchAtNanos, retryAtNanos);
     }

@@ -50,6 +50,12 @@ final class Occupant implements Encodable {
   /** When {@code progress} last ceased to be {@code ACTIVE}. */
   long stalledAtMicros;
 
+  /**
+   * The entry that it has reported as missing, or 0. It outlasts a restart after a join timeout, or
+   * the reports of all slots might never coincide. {@link GroupState} stores it.
+   */
+  long missingIndex;
+
   Occupant(int endpoint, long createdAtMicros) {
     this.endpoint = endpoint;
     this.createdAtMicros = createdAtMicros;

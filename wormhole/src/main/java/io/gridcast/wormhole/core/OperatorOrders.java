@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -74,6 +75,14 @@ final class OperatorOrders {
     addOrder(replay);
   }
 
+  void orderRecovery(GroupState group, GroupRecovery recovery) {
+    if (recovery.step() == GroupRecovery.Step.TRUNCATE_LOG) {
+      addOrder(new Command.RecoverData(group.id, group.view.number(), recovery.keptIndex() + 1));
+    } else if (recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT) {
+      addOrder(new Command.RecoverData(group.id, group.view.number(), recovery.keptIndex()));
+    }
+  }
+
   void reportTransferRate(long bytesPerSecond) {
     transferRate = new Command.SetTransferRate(context.host(), bytesPerSecond);
   }
@@ -138,6 +147,9 @@ final class OperatorOrders {
     } else if (command instanceof Command.SetTransferRate rate) {
       return !rate.equals(transferRate)
           || context.state().transferRates[rate.host()] == rate.bytesPerSecond();
+    } else if (command instanceof Command.RecoverData order) {
+      GroupState group = context.state().getGroup(order.group());
+      return !new DataRecovery(context.state(), group).isApplicable(order);
     } else if (command instanceof Command.Replay replay) {
       return !rollout.canReplay(context.state().getGroup(replay.group()), replay);
     }

@@ -66,6 +66,10 @@ final class ReplicaSession {
   private long heartbeatDueNanos;
   private long stateBytes;
   private long syncedIndex;
+
+  /** The last {@link WormholeCall.MissingData}, or -1 before the first. */
+  private long missingIndex = -1;
+
   private long helloAtNanos;
 
   ReplicaSession(HostContext context, long incarnation, long nowNanos) {
@@ -93,6 +97,8 @@ final class ReplicaSession {
       blocked = heartbeat.blocked();
       stateBytes = Math.min(heartbeat.stateBytes(), MAX_STATE_BYTES);
       heartbeatDueNanos = nowNanos + HEARTBEAT_TIMEOUT_NANOS;
+    } else if (call instanceof WormholeCall.MissingData report && report.index() < nextIndex) {
+      missingIndex = report.index();
     } else if (call instanceof AppliedReport report) {
       appliedReport = report;
     } else if (call instanceof CounterReport report) {
@@ -136,6 +142,14 @@ final class ReplicaSession {
           .trySend(
               new Command.SetProgress(group.id, context.host(), incarnation, progress, stateBytes));
     }
+    // Until its own report, that of the last incarnation holds, unless this one has passed it.
+    long reportedIndex = missingIndex < 0 ? occupant.missingIndex : missingIndex;
+    long newIndex = appliedReport.index() < reportedIndex ? reportedIndex : 0;
+    if (newIndex != occupant.missingIndex) {
+      context
+          .outbox()
+          .trySend(new Command.SetMissingIndex(group.id, context.host(), incarnation, newIndex));
+    }
   }
 
   boolean hasWaitingCertificate() {
@@ -144,7 +158,7 @@ final class ReplicaSession {
 
   /** Returns whether an entry that this incarnation still needs has been discarded. */
   boolean hasFallenBehind(GroupState group, Occupant occupant) {
-    long neededIndex = nextIndex > 0 ? nextIndex : occupant.joinCheckpoint.index() + 1;
+    long neededIndex = nextIndex > 0 ? nextIndex : group.getFirstDeliveredIndex(occupant);
     return group.getMemberState(context.host(), occupant) != Member.State.DOWN
         && neededIndex < group.history.getFirstIndex();
   }
@@ -222,7 +236,7 @@ final class ReplicaSession {
                       occupant.joinIndex,
                       occupant.joinCheckpoint,
                       group.getApplicationAfter(occupant.joinCheckpoint.index())));
-      nextIndex = writable ? occupant.joinCheckpoint.index() + 1 : 0;
+      nextIndex = writable ? group.getFirstDeliveredIndex(occupant) : 0;
     }
     if (writable && nextIndex <= group.history.getLastIndex() && heldVotes.flushedWriteNumber > 0) {
       WormholeNotice notice = new WormholeNotice.Flushed(heldVotes.flushedWriteNumber);

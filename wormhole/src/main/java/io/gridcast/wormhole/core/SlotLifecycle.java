@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import java.util.function.Predicate;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -53,6 +54,8 @@ final class SlotLifecycle {
       }
     } else if (command instanceof Command.Stop stop) {
       stopIncarnation(occupant, stop.cause());
+    } else if (command instanceof Command.SetMissingIndex report) {
+      occupant.missingIndex = report.missingIndex();
     } else if (command instanceof Command.SetProgress report) {
       if (occupant.progress == Progress.ACTIVE) {
         occupant.stalledAtMicros = cell.nowMicros;
@@ -72,10 +75,13 @@ final class SlotLifecycle {
     if (occupant.bootId != 0) {
       stopIncarnation(occupant, StopCause.HOST_RESTARTED);
     }
+    boolean hostReturned =
+        occupant.lastBootId != launch.bootId() || occupant.stopCause == StopCause.HOST_UNREACHABLE;
+    if (hostReturned) {
+      occupant.missingIndex = 0;
+      new DataRecovery(cell, group).cancelFallback();
+    }
     if (slot.mayLaunch(launch.endpoint(), launch.bootId())) {
-      boolean hostReturned =
-          occupant.lastBootId != launch.bootId()
-              || occupant.stopCause == StopCause.HOST_UNREACHABLE;
       occupant.image = cell.rollout.selectImage(group, index, occupant, hostReturned);
       if (!occupant.image.equals(cell.rollout.pinnedImage) && !group.canRun(occupant.image)) {
         discardFirstApplication();
@@ -95,6 +101,17 @@ final class SlotLifecycle {
     for (Occupant occupant : slot.listOccupants()) {
       stopIncarnation(occupant, StopCause.REPLAY);
       occupant.crashCount = 0;
+    }
+  }
+
+  void stopForRecovery(Predicate<Occupant> filter) {
+    for (Occupant occupant : slot.listOccupants()) {
+      if (filter.test(occupant)) {
+        occupant.missingIndex = 0;
+        if (occupant.bootId != 0) {
+          stopIncarnation(occupant, StopCause.DATA_RECOVERY);
+        }
+      }
     }
   }
 
@@ -147,7 +164,7 @@ final class SlotLifecycle {
       occupant.wipePending = false;
       occupant.joinIndex = group.getNextIndex();
       occupant.requiredIndex = occupant.joinIndex;
-      occupant.joinCheckpoint = group.checkpoint;
+      occupant.joinCheckpoint = group.getJoinCheckpoint();
       commitView(occupant, Member.State.JOINING, join.key(), join.settings(), "");
     }
   }
@@ -186,6 +203,9 @@ final class SlotLifecycle {
     commitView(slot.current, Member.State.MEMBER, group.view.slots().get(index).key(), 0, "");
     slot.current.joinTimeoutCount = 0;
     slot.overdue &= slot.successor != null;
+    if (group.hasQuorumExcept(-1)) {
+      group.olderCheckpoints.fallback = null; // The members have synced the last checkpoint.
+    }
     if (slot.isVacated()) {
       recordAudit(AuditEvent.Type.REBUILD_FINISHED, slot.current.incarnation, "NONE");
       slot.rebuildKind = RebuildKind.NONE;
@@ -243,6 +263,7 @@ final class SlotLifecycle {
     long nowMicros = cell.nowMicros;
     occupant.bootId = 0;
     occupant.stopCause = cause;
+    occupant.missingIndex = cause == StopCause.JOIN_TIMEOUT ? occupant.missingIndex : 0;
     occupant.progress = Progress.ACTIVE;
     if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
       slot.stateBytes = group.getStateBytes(); // A false size must not outlast its sender.

@@ -1,5 +1,6 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
@@ -181,6 +182,20 @@ public final class WormholeCore {
   /** See {@code AdminClient#forceColdStart}. */
   public void forceColdStart() {
     log.forceColdStart();
+  }
+
+  /** See {@code AdminClient#recoverGroup}. */
+  public GroupRecovery recoverGroup(int groupId, boolean acceptsDataLoss) {
+    GroupState group = state.getGroup(getReplica(groupId).groupId);
+    if (!log.isCurrent()) {
+      throw new RefusedException("host=" + settings.host() + " hears no coordinator");
+    }
+    GroupRecovery recovery =
+        new DataRecovery(state, group).planStep(log::isReachable, log::getLastBootId);
+    if (acceptsDataLoss) {
+      orders.orderRecovery(group, recovery);
+    }
+    return recovery;
   }
 
   /** Takes the measured rate at which this host can receive and store state. */

@@ -1,0 +1,38 @@
+# An operator can give up what no disk has
+
+## Problem
+
+A group halts at a batch that nobody supplies, and within the fault bounds it must. A [forced start](bug-forced-start-missing-batch.md) and a
+[restore](bug-restore-hot-backup.md) both promised a way on, and had none.
+
+## Decisions
+
+The rejected options were rejected by argument, unless a test is named.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Who says where the data ends? | The wormhole reads the directories: that puts a parser of hostile files into the trusted process, and a replica can show data and still withhold it. | Joiners, which verify each entry by digest as they always do. |
+| How many reports? | The third highest, which 2 hostile slots cannot move. But the attacker has the ordinary network, and can cut off the one correct holder: `partitionedReplicaWithTheOnlyCopyPreventsTheTruncation`. | The same report from every running slot. |
+| A slot that disagrees? | Ignore it after a timeout: a hostile one and a correct one that is cut off look the same. | The command names it, and the operator stops its host or repairs its network. |
+| Where are the reports? | In the coordinator's memory. | In the cell log, so any host can show them, and the order is checked again when it is applied. They outlast a join timeout: with a short T_D the reports of 7 joiners might never coincide. |
+| A missing checkpoint? | Truncate to the one before: that loses entries that the batches can compute again. | Restore the one before, and leave the log alone. Only a missing entry truncates. |
+| An older copy than the retained entries? | Refuse: a copy of many groups takes longer than two checkpoints. Ask the replicas which roots they have: a hostile answer would discard the log for nothing. | The cell remembers 32 roots, and the joiners try them in turn. |
+| The empty state as a fallback? | Always: a group whose disks are not mounted would be emptied. | Only while the log is retained from its first entry. |
+
+## Traps
+
+- Indexes repeat after a truncation, and votes name their void by its index. A late vote of the old branch would have raised the coordinator's
+  tally above every new vote. The number of a void now adds the count of truncated entries.
+- A replica learns from a log entry which checkpoint its votes name. If that entry is discarded, it is committed again.
+- A restore frees all other nodes. A host that returns during the search may hold the last checkpoint, so any host's start ends the search.
+- A replay changes the application at the last checkpoint without an entry, so the checkpoint before it cannot be replayed through that point. It counts as one without entries.
+
+## Cost
+
+2.6 KB more in a snapshot for each group, and no message while nothing is missing. A hostile replica can delay the recovery until its host is stopped.
+
+## The simulator
+
+The checkers accept a truncation only at an index that an order was told, and then withdraw exactly the later executions. The fault is not among the
+random run's kinds: together with those it can destroy every copy, and the run could then require nothing. It has its own seeded test,
+`faultsDuringTheRecoveryLoseNothingElse`. Seeds 1 to 120 passed.

@@ -1,0 +1,188 @@
+package io.gridcast.wormhole.core;
+
+import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.GroupRecovery;
+import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.admin.RebuildKind;
+import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The state machine's transitions for a group whose committed data no running replica supplies.
+ *
+ * <p>A step needs the same report from every slot that runs. A correct replica reports an entry as
+ * missing only after it has verified all earlier ones by digest, and has searched its directories.
+ * So no step discards an entry that one correct replica can apply, whatever the others or the
+ * network do. A hostile replica can only prevent a step, until the operator stops its host.
+ */
+final class DataRecovery {
+  private final CellState cell;
+  private final GroupState group;
+
+  DataRecovery(CellState cell, GroupState group) {
+    this.cell = cell;
+    this.group = group;
+  }
+
+  /** Returns the next step. A slot counts only with what it has reported in its host's boot. */
+  GroupRecovery planStep(IntPredicate isReachable, IntToLongFunction getBootId) {
+    Map<Integer, Long> missingIndexes = new TreeMap<>();
+    int servingCount = 0;
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      Occupant occupant = group.slots[slot].current;
+      boolean isCurrentBoot = occupant.lastBootId == getBootId.applyAsLong(slot);
+      if (isReachable.test(slot) || occupant.bootId != 0) {
+        missingIndexes.put(slot, isCurrentBoot ? getMissingIndex(slot) : 0);
+        servingCount +=
+            isCurrentBoot && group.view.isMember(slot) && occupant.missingIndex == 0 ? 1 : 0;
+      }
+    }
+    Step step = servingCount >= Thresholds.QUORUM ? Step.NONE : selectStep(missingIndexes.values());
+    long lastIndex = group.history.getLastIndex();
+    if (step != Step.TRUNCATE_LOG) {
+      return new GroupRecovery(
+          step, missingIndexes, group.getJoinCheckpoint().index(), lastIndex, 0);
+    }
+    long missingIndex = missingIndexes.values().iterator().next();
+    OlderCheckpoints.Entry fallback = group.olderCheckpoints.fallback;
+    return new GroupRecovery(
+        step,
+        missingIndexes,
+        missingIndex - 1,
+        lastIndex,
+        fallback != null && !group.canReplayFrom(fallback.checkpoint())
+            ? fallback.timestampMicros()
+            : group.history.getEntry(missingIndex).timestampMicros());
+  }
+
+  /** Each step changes the view, so an order takes effect at most once. */
+  void applyOrder(Command.RecoverData order) {
+    if (!isApplicable(order)) {
+      return;
+    }
+    if (order.missingIndex() > group.getJoinCheckpoint().index()) {
+      stopOccupants(occupant -> true);
+      truncateLog(order.missingIndex() - 1);
+    } else {
+      OlderCheckpoints.Entry older = findOlderCheckpoint().orElseThrow();
+      stopOccupants(occupant -> true);
+      group.olderCheckpoints.fallback = older;
+      group.applications.put(older.checkpoint().index(), older.application());
+    }
+  }
+
+  /** Also checks the slots that have started since the order was given. */
+  boolean isApplicable(Command.RecoverData order) {
+    List<Long> missingIndexes =
+        IntStream.range(0, Thresholds.SLOT_COUNT)
+            .filter(slot -> group.slots[slot].current.bootId != 0 || getMissingIndex(slot) == order.missingIndex())
+            .mapToObj(this::getMissingIndex)
+            .toList();
+    Step step = selectStep(missingIndexes);
+    return order.viewNumber() == group.view.number()
+        && (step == Step.RESTORE_OLDER_CHECKPOINT || step == Step.TRUNCATE_LOG)
+        && missingIndexes.get(0) == order.missingIndex();
+  }
+
+  /** A returning host may hold a newer checkpoint, whose nodes an older one's restore would free. */
+  void cancelFallback() {
+    OlderCheckpoints.Entry fallback = group.olderCheckpoints.fallback;
+    if (fallback != null) {
+      group.olderCheckpoints.fallback = null;
+      stopOccupants(occupant -> occupant.joinCheckpoint.equals(fallback.checkpoint()));
+    }
+  }
+
+  private Step selectStep(Collection<Long> missingIndexes) {
+    if (missingIndexes.size() < Thresholds.QUORUM || Set.copyOf(missingIndexes).size() > 1) {
+      return Step.WAIT;
+    }
+    long missingIndex = missingIndexes.iterator().next();
+    Checkpoint checkpoint = group.getJoinCheckpoint();
+    long maxIndex =
+        group.canReplayFrom(checkpoint) ? group.history.getLastIndex() : checkpoint.index() + 1;
+    if (missingIndex == 0 || missingIndex > maxIndex) {
+      return Step.WAIT;
+    } else if (missingIndex > checkpoint.index()) {
+      return Step.TRUNCATE_LOG;
+    }
+    return findOlderCheckpoint().isPresent() ? Step.RESTORE_OLDER_CHECKPOINT : Step.IMPOSSIBLE;
+  }
+
+  /** Returns 0 unless the slot's occupant, and a successor that has data, lack the same entry. */
+  private long getMissingIndex(int slotIndex) {
+    SlotState slot = group.slots[slotIndex];
+    long checkpointIndex = group.getJoinCheckpoint().index();
+    // A replica that is stuck before the checkpoint lacks that checkpoint too.
+    long[] indexes =
+        slot.listOccupants().stream()
+            .filter(occupant -> occupant.equals(slot.current) || !occupant.wipePending)
+            .mapToLong(occupant -> occupant.missingIndex)
+            .map(index -> index == 0 ? 0 : Math.max(index, checkpointIndex))
+            .distinct()
+            .toArray();
+    return indexes.length == 1 ? indexes[0] : 0;
+  }
+
+  /** Any directory holds the empty state, so that is a fallback only with the entries after it. */
+  private Optional<OlderCheckpoints.Entry> findOlderCheckpoint() {
+    return group
+        .olderCheckpoints
+        .findNewestBefore(group.getJoinCheckpoint().index())
+        .filter(older -> older.checkpoint().index() > 0 || group.canReplayFrom(older.checkpoint()))
+        .filter(older -> cell.rollout.pinnedImage.hasApplication(older.application()));
+  }
+
+  private void stopOccupants(Predicate<Occupant> filter) {
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      new SlotLifecycle(cell, group, slot).stopForRecovery(filter);
+    }
+  }
+
+  /** The discarded views are committed again, so that the view numbers stay consecutive. */
+  private void truncateLog(long keptIndex) {
+    EntryHistory history = group.history;
+    long lastIndex = history.getLastIndex();
+    List<LogEntry> discardedEntries =
+        LongStream.rangeClosed(Math.max(keptIndex + 1, history.getFirstIndex()), lastIndex)
+            .mapToObj(history::getEntry)
+            .toList();
+    boolean discardsCheckpointCommit =
+        discardedEntries.stream().anyMatch(LogEntry.CheckpointCommitted.class::isInstance);
+    group.history = history.copyThrough(keptIndex);
+    group.applications.tailMap(keptIndex, false).clear();
+    group.addFork(keptIndex, cell.nowMicros);
+    cell.recordAudit(
+        AuditEvent.Type.LOG_TRUNCATED,
+        group,
+        -1,
+        0,
+        RebuildKind.NONE,
+        (keptIndex + 1) + ".." + lastIndex);
+    if (discardsCheckpointCommit) {
+      group.checkpoint = group.getJoinCheckpoint();
+      group.olderCheckpoints.fallback = null;
+      group.olderCheckpoints.discardFrom(group.checkpoint.index());
+      // A replica learns from this entry which checkpoint its votes must name.
+      group.history.appendEntry(
+          new LogEntry.CheckpointCommitted(group.getNextIndex(), cell.nowMicros, group.checkpoint));
+    }
+    for (LogEntry entry : discardedEntries) {
+      if (entry instanceof LogEntry.ViewCommitted change) {
+        cell.commitView(group, change.view(), change.joinerSettings());
+      }
+    }
+  }
+}
