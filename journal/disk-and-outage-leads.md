@@ -25,3 +25,10 @@ behind its wall clock in the other.
 The checker now samples each coordinator's clock at its election, and uses that in this case. Its limits are unchanged.
 New faults have since changed what each seed does. On the old code with this change and the [first pin's fallback](bug-d3-first-pin-has-no-fallback.md)
 alone, these two seeds pass, and so do 29340 and 59197.
+
+## A log disk of its own
+
+Each sync of the cell log also waits for `replicas/watermark`. That is true by construction, and was not measured. It is the
+[recorded cost](bug-restore-recent-cell-log.md) of detecting a restored log, and stays: the position must be durable before the
+acknowledgement, and outside the directory that is restored. A host whose replicas' disk hangs could not vote for a batch either, and 3 such
+hosts delay no commit. The manual now says so.

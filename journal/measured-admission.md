@@ -23,8 +23,8 @@ The first four were rejected by argument, and not built.
   the cell has a coordinator, and again every 30 s until it has had them. The root process interprets no
   byte, serves only its cell's addresses, and each at most once in 30 s.
 - **Refinement**: every 2 s the kernel's counts of written sectors and received bytes give a rate that the
-  device has really reached. Every measurement is a lower bound, so the highest counts. A replica can add
-  traffic, which at most reveals capacity, and can lower nothing.
+  device has really reached. Every measurement is a lower bound, so the highest of the last 3 probes and the traffic since counts.
+  A replica lowers a rate only by competing with all 3.
 
 The wormhole gets 80% of the lowest of disk, link and `link_mbit_s`.
 
@@ -45,5 +45,5 @@ cannot store one state of `state_mib` within T_D. A running host prints a warnin
 ## Limits
 
 - A probe of 250 ms sees a disk's burst rate. An SSD's write cache or a cloud volume's burst credit makes it
-  too high, and so does a device that degrades later. `overdue` then shows it, and `link_mbit_s` caps it.
+  too high. `link_mbit_s` caps it, and after an `overdue` rebuild [repeated probes lower it](bug-transfer-rate-never-falls.md).
 - The rate is of the devices. A transfer that is short of CPU is slower.

@@ -155,7 +155,8 @@ class ForeignDiskIT {
     try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
       Installation.waitUntil(
           "the next step",
-          () -> gridcast.runCommand("cold-start", "--dir", cell).errors().contains("none of hosts="));
+          () ->
+              gridcast.runCommand("cold-start", "--dir", cell).errors().contains("none of hosts="));
       assertThat(gridcast.runCommand("status", "--dir", cell).exitCode()).isEqualTo(3);
 
       assertThat(gridcast.getOutput("cold-start", "--dir", cell, "--accept-data-loss"))

@@ -7,10 +7,13 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.storage.BatchLog;
@@ -27,19 +30,27 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a replica's core applies a backlog of committed entries from a state that is on disk. */
 class DeliveryTest {
   private static final long MILLISECOND = 1_000_000;
+  private static final byte[] SIGNATURE = new byte[Signer.SIGNATURE_BYTES];
   private static final int KEY_COUNT = 200;
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
 
@@ -48,18 +59,25 @@ class DeliveryTest {
   private final BatchLog batchLog =
       new SegmentedBatchLog(new MemoryDisk(), predecessorDisk, 1 << 20);
   private final List<Integer> readValues = new ArrayList<>();
+  private final List<WormholeCall> calls = new ArrayList<>();
+  private final Set<Link> openLinks = new HashSet<>();
+  private final List<Long> releasedIndexes = new ArrayList<>();
+  private long extraRetainedBytes;
+  private View view;
   private StateService stateService;
   private ReplicaCore core;
   private long nowNanos;
   private long queryNanos;
   private long lastIndex;
+  private long lastSequence;
 
   /** An update stores all keys. A query reads one, and takes {@code queryNanos}. */
   private final class Application implements StateMachine {
     @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
       for (int key = 0; key < KEY_COUNT; key++) {
-        transaction.put(new byte[] {(byte) key}, Arrays.copyOf(new byte[] {(byte) key}, 200));
+        byte[] value = {(byte) key, message.payload()[0]};
+        transaction.put(new byte[] {(byte) key}, Arrays.copyOf(value, 200));
       }
       return new byte[0];
     }
@@ -74,6 +92,11 @@ class DeliveryTest {
 
   @BeforeEach
   void startJoiner() {
+    startJoiner(Checkpoint.INITIAL, Long.MAX_VALUE);
+  }
+
+  private void startJoiner(Checkpoint checkpoint, long viewIndex) {
+    lastIndex = checkpoint.index();
     Network network = new UnusedNetwork();
     stateService =
         new StateService(
@@ -95,9 +118,9 @@ class DeliveryTest {
             new ReplicaPorts(
                 key,
                 network,
-                call -> {},
+                calls::add,
                 batchLog,
-                stateService.getStore(),
+                observeStore(stateService.getStore()),
                 (signer, message, signature) -> true,
                 Runnable::run,
                 () -> nowNanos,
@@ -106,10 +129,9 @@ class DeliveryTest {
                 List::of,
                 update -> {}),
             version -> new Application());
-    View view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
+    view = View.INITIAL.replaceSlot(0, new Member(Member.State.JOINING, 1, key));
     core.onNotice(
-        new WormholeNotice.Welcome(
-            HistoryId.UPGRADED, view, Long.MAX_VALUE, Checkpoint.INITIAL, Digest.ZERO),
+        new WormholeNotice.Welcome(HistoryId.UPGRADED, view, viewIndex, checkpoint, Digest.ZERO),
         nowNanos);
     runUntilIdle();
   }
@@ -169,22 +191,136 @@ class DeliveryTest {
     assertThat(core.getAppliedIndex()).isEqualTo(lastIndex);
   }
 
+  /** An upgraded group's log begins after a checkpoint that no entry has committed. */
+  @Test
+  void votesNameTheRestoredCheckpoint() {
+    startJoiner(new Checkpoint(100, Digest.ZERO), 100);
+    commitView(0, Member.State.MEMBER);
+    Request request = createRequest(Operation.Kind.UPDATE, 0, 1);
+    SignedRequest signed =
+        new SignedRequest(request, request.encode(), Digest.compute(request.encode()), SIGNATURE);
+
+    core.onFrame(openLink(0), new ClientFrame.Submit(signed).encode(), nowNanos);
+    runUntilIdle();
+
+    assertThat(calls)
+        .filteredOn(WormholeCall.Vote.class::isInstance)
+        .containsExactly(new WormholeCall.Vote(view.number(), 100, signed.digest()));
+  }
+
+  /** A host kills a replica with more than 8,192 descriptors. */
+  @Test
+  void displacesTheLinksOfTheLargestClientsBelowTheDescriptorLimit() {
+    Link onlyLink = openLink(200);
+    for (int client = 0; client < 130; client++) {
+      for (int process = 0; process < 64; process++) {
+        openLink(client);
+      }
+    }
+
+    assertThat(openLinks).hasSize(6144).contains(onlyLink);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void releasesAJoinersCheckpointOnlyAboveTheDiskBudget(boolean isOverBudget) {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    long pinnedIndex = commitCheckpoint(1);
+    commitView(1, Member.State.JOINING);
+    extraRetainedBytes = isOverBudget ? 512 << 20 : 0;
+
+    IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
+
+    assertThat(releasedIndexes.contains(pinnedIndex)).isEqualTo(isOverBudget);
+  }
+
+  /** Rewrites the whole state, and returns the index of its checkpoint. */
+  private long commitCheckpoint(int period) {
+    long timestampMicros = period * CHECKPOINT_INTERVAL_MICROS;
+    commitOperation(Operation.Kind.UPDATE, period, timestampMicros);
+    runUntilIdle();
+    Checkpoint checkpoint =
+        calls.stream()
+            .filter(WormholeCall.CheckpointVote.class::isInstance)
+            .map(call -> ((WormholeCall.CheckpointVote) call).checkpoint())
+            .reduce((older, newer) -> newer)
+            .orElseThrow();
+    core.onNotice(
+        new LogEntry.CheckpointCommitted(++lastIndex, timestampMicros, checkpoint), nowNanos);
+    runUntilIdle();
+    return checkpoint.index();
+  }
+
+  private void commitView(int slot, Member.State state) {
+    view =
+        view.replaceSlot(
+            slot, new Member(state, 1, new VerificationKey(new Digest(slot + 1, 0, 0, 0))));
+    core.onNotice(
+        new LogEntry.ViewCommitted(++lastIndex, slot * CHECKPOINT_INTERVAL_MICROS, 0, view, 0),
+        nowNanos);
+    runUntilIdle();
+  }
+
+  private Link openLink(int client) {
+    Link link =
+        createProxy(
+            Link.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getRemoteKey" -> VerificationKey.NONE;
+                  case "close" -> openLinks.remove(proxy);
+                  case "hashCode" -> System.identityHashCode(proxy);
+                  case "equals" -> proxy == arguments[0];
+                  case "getQueuedBytes" -> 0;
+                  case "hasPartialFrame" -> false;
+                  default -> null;
+                });
+    openLinks.add(link);
+    core.onOpen(link, nowNanos);
+    core.onFrame(link, new ClientFrame.Hello(createCredential(client)).encode(), nowNanos);
+    return link;
+  }
+
+  private StateStore observeStore(StateStore store) {
+    return createProxy(
+        StateStore.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("releaseCheckpoint")) {
+            releasedIndexes.add((Long) arguments[0]);
+          }
+          return method.getName().equals("getRetainedBytes")
+              ? store.getRetainedBytes() + extraRetainedBytes
+              : method.invoke(store, arguments);
+        });
+  }
+
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private static Credential createCredential(int client) {
+    return new Credential(0, ClientId.ofSubstation(client), 1, VerificationKey.NONE, SIGNATURE);
+  }
+
+  private static Request createRequest(Operation.Kind kind, int key, long sequence) {
+    return new Request(
+        createCredential(0),
+        1,
+        sequence,
+        10 * CHECKPOINT_INTERVAL_MICROS,
+        0,
+        false,
+        List.of(new Operation(kind, new byte[] {(byte) key})));
+  }
+
   private void commitOperation(Operation.Kind kind, int key, long timestampMicros) {
     commitOperation(batchLog, kind, key, timestampMicros);
   }
 
   private void commitOperation(BatchLog log, Operation.Kind kind, int key, long timestampMicros) {
-    byte[] signature = new byte[Signer.SIGNATURE_BYTES];
-    Request request =
-        new Request(
-            new Credential(0, ClientId.ofSubstation(0), 1, VerificationKey.NONE, signature),
-            1,
-            ++lastIndex,
-            2 * CHECKPOINT_INTERVAL_MICROS,
-            0,
-            false,
-            List.of(new Operation(kind, new byte[] {(byte) key})));
-    byte[] batch = request.encode();
+    lastIndex++;
+    byte[] batch = createRequest(kind, key, ++lastSequence).encode();
     log.append(Digest.compute(batch), batch);
     core.onNotice(
         new LogEntry.BatchCommitted(lastIndex, timestampMicros, Digest.compute(batch)), nowNanos);

@@ -1,6 +1,5 @@
 package io.gridcast.simulator;
 
-import io.gridcast.wormhole.api.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.cluster.CellSettings;
@@ -13,6 +12,7 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -151,7 +151,8 @@ class MissingBatchScenarioTest {
   @ValueSource(longs = {-1, 5})
   void hostileReportsDoNotMoveTheTruncation(long indexOffset) {
     long keptIndex = loseLastBatches();
-    scenario.waitUntil("joiners", () -> scenario.group.getLog().getView().listJoiners().size() == 7);
+    scenario.waitUntil(
+        "joiners", () -> scenario.group.getLog().getView().listJoiners().size() == 7);
     for (int slot : HOSTILE_SLOTS) {
       scenario
           .compromiseReplica(slot)
@@ -227,7 +228,10 @@ class MissingBatchScenarioTest {
     // The partition has only delayed the proposals.
     INTACT_HOSTS.forEach(
         host ->
-            scenario.environment.getLinks().resetLinks(scenario.environment.getMachine(host), () -> true));
+            scenario
+                .environment
+                .getLinks()
+                .resetLinks(scenario.environment.getMachine(host), () -> true));
     partition.end();
     scenario.cell.runFor(Nanos.SECOND);
 
@@ -247,7 +251,8 @@ class MissingBatchScenarioTest {
   void faultsDuringTheRecoveryLoseNothingElse(long seed) {
     SeededRandom random = new SeededRandom(seed);
     long rebuildIntervalMillis = random.nextBoolean(0.5) ? 0 : random.nextUniform(1500, 6000);
-    scenario = new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(rebuildIntervalMillis), seed);
+    scenario =
+        new Scenario(CellSettings.DEFAULT.withRebuildIntervalMillis(rebuildIntervalMillis), seed);
     commitCheckpoints(1 + random.nextInt(3));
     long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
     saveReplicaBackups();
@@ -313,7 +318,8 @@ class MissingBatchScenarioTest {
     for (int count = 0; count < checkpointCount; count++) {
       long index = scenario.group.getLog().getCheckpoint().index();
       scenario.workload.setRate(30);
-      scenario.waitUntil("a checkpoint", () -> scenario.group.getLog().getCheckpoint().index() > index);
+      scenario.waitUntil(
+          "a checkpoint", () -> scenario.group.getLog().getCheckpoint().index() > index);
     }
     scenario.waitForConvergence();
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
@@ -368,12 +374,15 @@ class MissingBatchScenarioTest {
     long deadlineNanos = scenario.environment.getNowNanos() + TIMEOUT_NANOS;
     do {
       assertThat(scenario.environment.getNowNanos())
-          .as(() -> "answers=" + answers.stream().distinct().toList() + scenario.cell.describeState())
+          .as(
+              () ->
+                  "answers=" + answers.stream().distinct().toList() + scenario.cell.describeState())
           .isLessThan(deadlineNanos);
       List.of(0, 1).forEach(host -> scenario.faults.recoverGroup(host, 0, answers::add));
       int answerCount = answers.size();
       scenario.cell.runUntil(() -> answers.size() > answerCount, POLL_INTERVAL_NANOS);
-    } while (!condition.getAsBoolean() && !scenario.cell.runUntil(() -> false, POLL_INTERVAL_NANOS));
+    } while (!condition.getAsBoolean()
+        && !scenario.cell.runUntil(() -> false, POLL_INTERVAL_NANOS));
   }
 
   private boolean hasAnswer(Step step) {
@@ -400,7 +409,8 @@ class MissingBatchScenarioTest {
       int acknowledgedCount = scenario.group.getHistory().getAcknowledgedCount();
       scenario.workload.setRate(30);
       scenario.waitUntil(
-          "results", () -> scenario.group.getHistory().getAcknowledgedCount() > acknowledgedCount + 10);
+          "results",
+          () -> scenario.group.getHistory().getAcknowledgedCount() > acknowledgedCount + 10);
       commitCheckpoints(2);
       cutPowerOfAllHosts().forEach(Fault::end);
     }

@@ -1,8 +1,7 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import java.util.List;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.deployment.status.HostReport;
@@ -13,6 +12,7 @@ import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

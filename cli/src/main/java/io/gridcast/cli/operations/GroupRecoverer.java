@@ -21,7 +21,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Orders the steps of {@link GroupRecovery} for the groups of the cells that have a coordinator. */
+/**
+ * Orders the steps of {@link GroupRecovery} for the groups of the cells that have a coordinator.
+ */
 final class GroupRecoverer {
   private static final long POLL_INTERVAL_MILLIS = 250;
 
@@ -69,7 +71,10 @@ final class GroupRecoverer {
     for (Map.Entry<Integer, Integer> entry : new TreeMap<>(cellsByGroup).entrySet()) {
       try {
         AdminClient wormhole = OperatorCommand.selectWormhole(status, entry.getValue());
-        handleStep(entry.getKey(), wormhole.recoverGroup(entry.getKey(), acceptsDataLoss), acceptsDataLoss);
+        handleStep(
+            entry.getKey(),
+            wormhole.recoverGroup(entry.getKey(), acceptsDataLoss),
+            acceptsDataLoss);
       } catch (IOException | RefusedException e) {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
       }
@@ -95,7 +100,8 @@ final class GroupRecoverer {
         output.accept("group=" + group + " serves clients again");
       }
     } else if (isOrdered
-        && (recovery.step() == Step.TRUNCATE_LOG || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT)
+        && (recovery.step() == Step.TRUNCATE_LOG
+            || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT)
         && (printed == null || !printed.missingIndexes().equals(recovery.missingIndexes()))) {
       printedSteps.put(group, recovery);
       output.accept(describeGroup(group));
@@ -104,7 +110,10 @@ final class GroupRecoverer {
 
   private String describeGroup(int group) {
     GroupRecovery recovery = lastSteps.get(group);
-    return "group=" + group + " " + (recovery == null ? "has no known state" : describeStep(recovery));
+    return "group="
+        + group
+        + " "
+        + (recovery == null ? "has no known state" : describeStep(recovery));
   }
 
   private static String describeStep(GroupRecovery recovery) {
@@ -140,7 +149,13 @@ final class GroupRecoverer {
             entry ->
                 "hosts="
                     + entry.getValue()
-                    + (entry.getKey() == 0 ? " report no missing data" : " lack index=" + entry.getKey()))
-        .collect(Collectors.joining(", ", "does not serve, and is truncated only if all running hosts lack the same index: ", ""));
+                    + (entry.getKey() == 0
+                        ? " report no missing data"
+                        : " lack index=" + entry.getKey()))
+        .collect(
+            Collectors.joining(
+                ", ",
+                "does not serve, and is truncated only if all running hosts lack the same index: ",
+                ""));
   }
 }

@@ -5,6 +5,7 @@ import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.tools.AdminClient;
@@ -22,8 +23,10 @@ public final class CapacityMonitor implements AutoCloseable {
   /** How often {@link #updateRate} should be called. */
   public static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
 
-  /** Probes are repeated only while the rates are too low: one may have met other traffic. */
+  /** Probes are repeated only while the rates are too low, or after a rebuild has been overdue. */
   private static final Duration REPEAT_INTERVAL = Duration.ofMinutes(10);
+
+  private static final Duration OVERDUE_CHECK_INTERVAL = Duration.ofSeconds(10);
 
   private static final int MAX_FORMAT_PROBES = 5;
 
@@ -39,6 +42,8 @@ public final class CapacityMonitor implements AutoCloseable {
   private long nextRepeatNanos = BootClock.getNanos() + REPEAT_INTERVAL.toNanos();
   private long nextLinkProbeNanos = BootClock.getNanos();
   private long loggedBytesPerSecond;
+  private long nextOverdueCheckNanos = BootClock.getNanos();
+  private boolean wasOverdue;
 
   /** Measures the disk, so call it before the replicas start. */
   public CapacityMonitor(HostBundle bundle, Consumer<String> log) throws IOException {
@@ -94,11 +99,17 @@ public final class CapacityMonitor implements AutoCloseable {
       capacity.recordDiskRate(diskRate);
     }
     capacity.recordLinkRate(receivedBytes.sampleRate(nowNanos), false);
+    if (!wasOverdue && nowNanos >= nextOverdueCheckNanos) {
+      nextOverdueCheckNanos = nowNanos + OVERDUE_CHECK_INTERVAL.toNanos();
+      wasOverdue = hasOverdueRebuild(adminClient.getStatus().cell());
+    }
     boolean isRepeatDue =
         nowNanos >= nextRepeatNanos
-            && !(capacity.isDiskMeasured()
-                && computePlan(bundle, capacity.updateTransferRate()).isFeasible());
+            && (wasOverdue
+                || !capacity.isDiskMeasured()
+                || !computePlan(bundle, capacity.updateTransferRate()).isFeasible());
     if (isRepeatDue) {
+      wasOverdue = false;
       nextRepeatNanos = nowNanos + REPEAT_INTERVAL.toNanos();
       probeDisk();
     }
@@ -129,9 +140,14 @@ public final class CapacityMonitor implements AutoCloseable {
     }
   }
 
+  private boolean hasOverdueRebuild(CellStatus status) {
+    return status.groups().stream()
+        .anyMatch(group -> group.slots().get(bundle.getSlot()).overdue());
+  }
+
   private void probeDisk() {
     try {
-      capacity.recordDiskRate(DiskProbe.getRecentWriteRate(bundle.getReplicasDirectory()));
+      capacity.recordDiskProbe(DiskProbe.getRecentWriteRate(bundle.getReplicasDirectory()));
     } catch (IOException e) {
       logWarning("cannot measure its disk: " + e.getMessage());
     }

@@ -50,7 +50,7 @@ final class DirectoryRepair {
             "directory="
                 + replica.dataDirectory()
                 + " was deleted or replaced; ordering a rebuild");
-        adminClient.orderRebuild(replica.group(), status.host(), true);
+        adminClient.replaceDirectory(replica.group(), replica.endpoint());
       }
     }
     return lostPids;

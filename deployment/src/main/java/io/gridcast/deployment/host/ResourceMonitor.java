@@ -38,7 +38,7 @@ final class ResourceMonitor {
   private final ToLongFunction<ReplicaEndpoint> chargedMemoryBytes;
   private final SandboxProcesses.KillListener onKill;
   private final Map<Integer, ResourceLimits> limitsByGroup = new HashMap<>();
-  private final Set<Integer> pendingRebuilds = new HashSet<>();
+  private final Set<ReplicaEndpoint> pendingRebuilds = new HashSet<>();
   private long pollCount;
 
   interface StatusSource {
@@ -85,13 +85,13 @@ final class ResourceMonitor {
       Optional<String> violation =
           findViolation(sandbox, disk, isMemoryScarce ? limits.withScarceMemory() : limits);
       if (violation.isPresent() && sandbox.kill(violation.get(), onKill)) {
-        pendingRebuilds.add(sandbox.endpoint().group());
+        pendingRebuilds.add(sandbox.endpoint());
       }
     }
     eraseOversizedDirectories(sandboxes, usages);
-    for (int group : List.copyOf(pendingRebuilds)) {
-      adminClient.orderRebuild(group, bundle.getSlot(), true);
-      pendingRebuilds.remove(group);
+    for (ReplicaEndpoint endpoint : List.copyOf(pendingRebuilds)) {
+      adminClient.replaceDirectory(endpoint.group(), endpoint.index());
+      pendingRebuilds.remove(endpoint);
     }
   }
 

@@ -40,6 +40,27 @@ class CapacityTest {
   }
 
   @Test
+  void rateFallsAfterThreeLowerProbesUnlessTrafficContradictsThem() {
+    TransferCapacity capacity = new TransferCapacity(10_000);
+    capacity.recordDiskProbe(5000);
+    capacity.recordDiskProbe(500);
+    capacity.recordDiskRate(2000);
+    capacity.recordDiskProbe(500);
+    assertThat(capacity.updateTransferRate()).isEqualTo(4000);
+    capacity.recordDiskProbe(500);
+    assertThat(capacity.updateTransferRate()).isEqualTo(1600);
+    capacity.recordDiskProbe(500);
+    assertThat(capacity.updateTransferRate()).isEqualTo(400);
+
+    capacity.recordLinkRate(1000, true);
+    for (int probeCount = 0; probeCount < 3; probeCount++) {
+      assertThat(capacity.updateTransferRate()).isEqualTo(400);
+      capacity.recordLinkRate(100, true);
+    }
+    assertThat(capacity.updateTransferRate()).isEqualTo(80);
+  }
+
+  @Test
   void computesRateFromAKernelCounter() throws IOException {
     Path file = Files.writeString(directory.resolve("stat"), "  5   100 7\n");
     DeviceCounter counter = new DeviceCounter(file, 1, 512);

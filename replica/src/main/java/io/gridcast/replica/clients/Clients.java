@@ -42,6 +42,14 @@ public final class Clients {
   /** It closes the link, and the client's next one costs a handshake. */
   private static final int MALFORMED_FRAME_COST = 200;
 
+  /**
+   * Beyond this many links, only an identity's first 3 are certain to stay. A host kills a replica
+   * with more descriptors than 8,192, or than 4 for each client.
+   */
+  private static final int MAX_SHARED_LINKS = 6144;
+
+  private static final int RESERVED_LINKS_PER_CLIENT = 3;
+
   private static final long POOL_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final ReplicaContext context;
@@ -83,11 +91,7 @@ public final class Clients {
         (isRevoked(credential) ? revokedAccounts : accounts)
             .computeIfAbsent(credential.client(), client -> new ClientAccount(client, nowNanos));
     if (account.links.size() == ClientAccount.MAX_LINKS) {
-      // The oldest link of the lowest generation goes, so a revoked key cannot displace its
-      // successor.
-      ClientLink oldest =
-          Collections.min(
-              account.links, Comparator.comparingLong(other -> other.credential.generation()));
+      ClientLink oldest = findOldestLink(account);
       if (oldest.credential.generation() > credential.generation()) {
         return false;
       }
@@ -102,7 +106,24 @@ public final class Clients {
     if (announcedViewNumber > 0) {
       link.send(new ReplicaFrame.ViewNotice(announcedViewNumber).encode());
     }
+    if (links.size() > MAX_SHARED_LINKS) {
+      closeSurplusLink();
+    }
     return true;
+  }
+
+  private void closeSurplusLink() {
+    links.values().stream()
+        .map(link -> link.account)
+        .max(Comparator.comparingInt(account -> account.links.size()))
+        .filter(account -> account.links.size() > RESERVED_LINKS_PER_CLIENT)
+        .ifPresent(account -> closeLink(findOldestLink(account)));
+  }
+
+  /** It is of the lowest generation, so a revoked key cannot displace its successor. */
+  private static ClientLink findOldestLink(ClientAccount account) {
+    return Collections.min(
+        account.links, Comparator.comparingLong(link -> link.credential.generation()));
   }
 
   /** Handles a frame, and returns false if {@code link} is not a client's. */

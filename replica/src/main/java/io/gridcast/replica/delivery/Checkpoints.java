@@ -17,6 +17,11 @@ import java.util.TreeMap;
 
 /** Tracks this replica's checkpoints against the committed ones: which to vote for and to keep. */
 public final class Checkpoints {
+  /** With the batch log, this stays below the disk limit at which a host kills its replica. */
+  private static final double MAX_STATE_COPIES = 2.5;
+
+  private static final long EXTRA_DISK_BYTES = 512 << 20;
+
   private final ReplicaContext context;
   private final StateStore store;
 
@@ -31,6 +36,9 @@ public final class Checkpoints {
   private long verifiedIndex;
   private long votedIndex;
   private int unsyncedCount;
+
+  /** A release frees space in the background, so each commit permits only one of a pinned root. */
+  private boolean mayReleasePinned;
 
   /** The view in which {@link #advance} last ran, or -1 if its input has changed since. */
   private long advancedViewNumber = -1;
@@ -53,6 +61,7 @@ public final class Checkpoints {
     }
     olderCommittedIndex = latestCommitted.index();
     latestCommitted = checkpoint;
+    mayReleasePinned = true;
     advancedViewNumber = -1;
     expectedRoots.put(checkpoint.index(), checkpoint.root());
   }
@@ -82,7 +91,14 @@ public final class Checkpoints {
     int uncommittedCount =
         unsyncedCount + syncedRoots.tailMap(latestCommitted.index(), false).size();
     return store.canStartCheckpoint()
-        && (!context.isMember() || uncommittedCount < Budgets.CHECKPOINT_WINDOW);
+        && (!context.isMember()
+            || uncommittedCount < (isOverDiskBudget() ? 1 : Budgets.CHECKPOINT_WINDOW));
+  }
+
+  /** Under scattered writes the retained checkpoints share few nodes. */
+  private boolean isOverDiskBudget() {
+    return store.getRetainedBytes() - EXTRA_DISK_BYTES
+        > (long) (MAX_STATE_COPIES * (double) store.getStatistics().stateBytes());
   }
 
   void start(long index) {
@@ -161,7 +177,9 @@ public final class Checkpoints {
     for (long index :
         List.copyOf(
             syncedRoots.headMap(Math.min(olderCommittedIndex, getSyncedIndex())).keySet())) {
-      if (!pinnedIndexes.containsValue(index)) {
+      boolean isPinned = pinnedIndexes.containsValue(index);
+      if (!isPinned || (mayReleasePinned && isOverDiskBudget())) {
+        mayReleasePinned &= !isPinned; // Its joiner restarts from a newer checkpoint.
         syncedRoots.remove(index);
         store.releaseCheckpoint(index);
       }

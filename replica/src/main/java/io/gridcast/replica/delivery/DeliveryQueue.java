@@ -1,6 +1,5 @@
 package io.gridcast.replica.delivery;
 
-import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -13,6 +12,7 @@ import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -106,6 +106,7 @@ public final class DeliveryQueue {
     this.prefetcher = new Prefetcher(context, predictor);
     this.syncReporter = new SyncReporter(context, checkpoints);
     this.appliedReporter = new AppliedReporter(context, executor);
+    ordering.startFrom(welcome.checkpoint());
     application.activateVersion(welcome.application());
     context.getPorts().stateStore().startRestore(welcome.checkpoint());
   }

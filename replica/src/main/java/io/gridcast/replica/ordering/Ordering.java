@@ -11,6 +11,7 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
@@ -138,6 +139,11 @@ public final class Ordering {
     }
     directVoter.setVote(pending, Vote.COMMITTED);
     return EncodedBatch.createDirect(pending.signed);
+  }
+
+  /** Takes the checkpoint that precedes the first entry. */
+  public void startFrom(Checkpoint checkpoint) {
+    voter.startFrom(checkpoint);
   }
 
   /** Delays {@code client}'s next requests by the work that applying its last one took. */

@@ -3,6 +3,7 @@ package io.gridcast.replica.ordering;
 import io.gridcast.protocol.Batch;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaPorts;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -41,6 +42,11 @@ final class Voter {
     closedVotes.clear();
     unsentVotes.clear();
     return true;
+  }
+
+  /** No entry commits the checkpoint from which an upgraded group continues. */
+  void startFrom(Checkpoint checkpoint) {
+    checkpointIndex = checkpoint.index();
   }
 
   void closeVote(Digest digest) {

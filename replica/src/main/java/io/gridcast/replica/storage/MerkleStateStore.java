@@ -216,6 +216,11 @@ public final class MerkleStateStore implements StateStore {
   }
 
   @Override
+  public long getRetainedBytes() {
+    return nodeFile.getUsedBytes();
+  }
+
+  @Override
   public Statistics getStatistics() {
     Statistics restore = transfer.getStatistics();
     return tree == null

@@ -103,4 +103,7 @@ public interface StateStore {
   void releaseCheckpoint(long index);
 
   Statistics getStatistics();
+
+  /** Returns the disk space of all retained checkpoints together. */
+  long getRetainedBytes();
 }

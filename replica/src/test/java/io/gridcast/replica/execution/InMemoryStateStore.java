@@ -80,6 +80,11 @@ final class InMemoryStateStore implements StateStore {
   }
 
   @Override
+  public long getRetainedBytes() {
+    return 0;
+  }
+
+  @Override
   public int pollFaultySlot() {
     return -1;
   }

@@ -200,9 +200,10 @@ public final class HistoryChecker {
       checkIntegrity(message, execution);
     }
     if (!execution.isQuery() && execution.result() != null) {
-      reference.appendEvent(StreamId.GROUP,
-              new ReferenceState.EmittedEvent(
-                  message == null ? new byte[0] : message.payload(), Transaction.NO_EXPIRY));
+      reference.appendEvent(
+          StreamId.GROUP,
+          new ReferenceState.EmittedEvent(
+              message == null ? new byte[0] : message.payload(), Transaction.NO_EXPIRY));
     }
     undoActions.add(reference.captureUndo());
   }

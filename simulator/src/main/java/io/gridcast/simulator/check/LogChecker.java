@@ -157,7 +157,8 @@ public final class LogChecker {
       }
       checkpoint = committed.checkpoint();
       checkpointCommitIndex = entry.index();
-    } else if (entry instanceof LogEntry.ViewCommitted committed && !isRepeatedView(committed.view())) {
+    } else if (entry instanceof LogEntry.ViewCommitted committed
+        && !isRepeatedView(committed.view())) {
       if (committed.view().number() != views.size()) {
         throw Invariant.AGREEMENT.createViolation("%s follows view=%d", entry, getView().number());
       }

@@ -1,8 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.wormhole.admin.GroupRecovery;
-import java.util.HashSet;
-import java.util.Set;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -15,6 +12,7 @@ import io.gridcast.simulator.check.MembershipChecker;
 import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Trace;
 import io.gridcast.wormhole.admin.AuditEvent;
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
@@ -26,8 +24,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;

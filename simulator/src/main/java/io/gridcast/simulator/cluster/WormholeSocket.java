@@ -1,7 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.CpuCost;
@@ -11,6 +9,8 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The Unix socket between one incarnation and its wormhole. The log checker sees all its traffic.

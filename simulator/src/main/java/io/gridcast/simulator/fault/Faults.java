@@ -1,6 +1,5 @@
 package io.gridcast.simulator.fault;
 
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.simulator.cluster.Cell;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.ReplicaDirectory;
@@ -10,6 +9,7 @@ import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.core.WormholeCore;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.tools;
 
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.api.Digest;
@@ -43,6 +43,17 @@ public record AdminClient(Path socket, Duration timeout) {
     return sendRequest(
         new AdminRequest(
             AdminRequest.Operation.ORDER_REBUILD, group, slot, queueIfUnsafe, Digest.ZERO),
+        Long.class);
+  }
+
+  /**
+   * Orders a rebuild of this host's slot that discards the directory of {@code endpoint}, also if
+   * that belongs to the joiner of an earlier order. It waits until it is safe.
+   */
+  public void replaceDirectory(int group, int endpoint) throws IOException {
+    sendRequest(
+        new AdminRequest(
+            AdminRequest.Operation.REPLACE_DIRECTORY, group, endpoint, false, Digest.ZERO),
         Long.class);
   }
 

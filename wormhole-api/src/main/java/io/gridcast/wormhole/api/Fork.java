@@ -2,8 +2,8 @@ package io.gridcast.wormhole.api;
 
 /**
  * The start of a branch of a group's log within one history: a cold start, which may follow a
- * restore from backups, a replay, or a truncation. An entry above {@code lastIndex} that a client saw on an
- * earlier branch is withdrawn. After an ordinary power failure there is no such entry.
+ * restore from backups, a replay, or a truncation. An entry above {@code lastIndex} that a client
+ * saw on an earlier branch is withdrawn. After an ordinary power failure there is no such entry.
  *
  * @param lastIndex the last entry that this branch shares with its parent
  * @param startMicros the agreed time at which the branch began, which also identifies it

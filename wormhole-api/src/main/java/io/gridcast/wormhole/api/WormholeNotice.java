@@ -8,7 +8,8 @@ public sealed interface WormholeNotice extends Encodable
   /**
    * The first notice. Every entry after {@code checkpoint} follows, in order. A replica that falls
    * behind the entries that the wormhole retains is restarted. If an operator has selected an older
-   * checkpoint whose entries are discarded, those after the last checkpoint follow, for their views.
+   * checkpoint whose entries are discarded, those after the last checkpoint follow, for their
+   * views.
    *
    * @param view the view that first names this incarnation, as a joiner
    * @param viewIndex the log position of that view

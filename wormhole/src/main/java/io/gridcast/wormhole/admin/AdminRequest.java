@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.Digest;
 /**
  * One request on the admin socket. Fields that its operation does not use are zero.
  *
+ * @param slot for {@code REPLACE_DIRECTORY}, an endpoint of this host's slot
  * @param force whether a rebuild that would cost the quorum waits instead of being refused, a
  *     rollout continues after a failure, or a recovery may lose data
  */
@@ -22,6 +23,7 @@ public record AdminRequest(
     FORCE_COLD_START,
     ORDER_REPLAY,
     SET_TRANSFER_RATE,
-    RECOVER_GROUP
+    RECOVER_GROUP,
+    REPLACE_DIRECTORY
   }
 }

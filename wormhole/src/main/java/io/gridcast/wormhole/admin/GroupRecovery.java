@@ -23,7 +23,9 @@ public record GroupRecovery(
     NONE,
     /** The replicas are still joining, or do not all lack the same entry. */
     WAIT,
-    /** Every replica lacks the checkpoint, so they restart from the one before. It loses nothing. */
+    /**
+     * Every replica lacks the checkpoint, so they restart from the one before. It loses nothing.
+     */
     RESTORE_OLDER_CHECKPOINT,
     /** Every replica has verified the log through {@code keptIndex}, and lacks the next entry. */
     TRUNCATE_LOG,

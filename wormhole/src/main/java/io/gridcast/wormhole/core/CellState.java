@@ -92,7 +92,9 @@ final class CellState {
 
   int estimateSnapshotBytes() {
     return groups.values().stream()
-        .mapToInt(group -> group.history.getEncodedSize() + group.olderCheckpoints.getEncodedSize() + 4096)
+        .mapToInt(
+            group ->
+                group.history.getEncodedSize() + group.olderCheckpoints.getEncodedSize() + 4096)
         .sum();
   }
 

@@ -87,7 +87,10 @@ final class DataRecovery {
   boolean isApplicable(Command.RecoverData order) {
     List<Long> missingIndexes =
         IntStream.range(0, Thresholds.SLOT_COUNT)
-            .filter(slot -> group.slots[slot].current.bootId != 0 || getMissingIndex(slot) == order.missingIndex())
+            .filter(
+                slot ->
+                    group.slots[slot].current.bootId != 0
+                        || getMissingIndex(slot) == order.missingIndex())
             .mapToObj(this::getMissingIndex)
             .toList();
     Step step = selectStep(missingIndexes);
@@ -96,7 +99,9 @@ final class DataRecovery {
         && missingIndexes.get(0) == order.missingIndex();
   }
 
-  /** A returning host may hold a newer checkpoint, whose nodes an older one's restore would free. */
+  /**
+   * A returning host may hold a newer checkpoint, whose nodes an older one's restore would free.
+   */
   void cancelFallback() {
     OlderCheckpoints.Entry fallback = group.olderCheckpoints.fallback;
     if (fallback != null) {

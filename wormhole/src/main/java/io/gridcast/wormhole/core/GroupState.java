@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Diagnostics;
@@ -12,6 +11,7 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Fork;
+import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
@@ -38,7 +38,6 @@ final class GroupState implements Encodable {
 
   /** The application versions of the retained entries, by the index of their activation. */
   final NavigableMap<Long, Digest> applications = new TreeMap<>();
-
 
   final OlderCheckpoints olderCheckpoints = new OlderCheckpoints();
   View view = View.INITIAL;
@@ -222,11 +221,14 @@ final class GroupState implements Encodable {
         + (Math.floorDiv(lastTurnMicros - firstTurnMicros, intervalMicros) + 1) * intervalMicros;
   }
 
-  /** Writes the state of {@link DataRecovery}, which the snapshots of earlier releases lack. */
+  /** Writes the state that concerns missing data, which the snapshots of earlier releases lack. */
   void writeRecoveryState(Encoder encoder) {
     encoder.put(olderCheckpoints).putLong(history.truncatedCount);
     for (SlotState slot : slots) {
-      slot.listOccupants().forEach(occupant -> encoder.putLong(occupant.missingIndex));
+      slot.listOccupants()
+          .forEach(
+              occupant ->
+                  encoder.putLong(occupant.missingIndex).putBoolean(occupant.wasBlockedAtTimeout));
     }
   }
 
@@ -234,7 +236,10 @@ final class GroupState implements Encodable {
     olderCheckpoints.restoreFrom(decoder);
     history.truncatedCount = decoder.getCounter();
     for (SlotState slot : slots) {
-      slot.listOccupants().forEach(occupant -> occupant.missingIndex = decoder.getCounter());
+      for (Occupant occupant : slot.listOccupants()) {
+        occupant.missingIndex = decoder.getCounter();
+        occupant.wasBlockedAtTimeout = decoder.getBoolean();
+      }
     }
   }
 

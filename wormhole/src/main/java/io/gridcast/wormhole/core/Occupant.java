@@ -56,6 +56,12 @@ final class Occupant implements Encodable {
    */
   long missingIndex;
 
+  /**
+   * Whether the last incarnation was a joiner without progress at its join timeout. Stored
+   * likewise.
+   */
+  boolean wasBlockedAtTimeout;
+
   Occupant(int endpoint, long createdAtMicros) {
     this.endpoint = endpoint;
     this.createdAtMicros = createdAtMicros;

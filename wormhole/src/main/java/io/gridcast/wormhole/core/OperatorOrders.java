@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Digest;
@@ -53,6 +53,14 @@ final class OperatorOrders {
       addOrder(new Command.OrderRebuild(group.id, slot, group.slots[slot].orderCount));
     }
     return group.slots[slot].rebuildCount;
+  }
+
+  /** A rebuild that is under way discards the directory, unless it is that of its own joiner. */
+  void replaceDirectory(GroupState group, int endpoint) {
+    SlotState slot = group.slots[context.host()];
+    if (!slot.ordered && (slot.getNewest().endpoint == endpoint || !isFulfillingOrder(slot))) {
+      addOrder(new Command.OrderRebuild(group.id, context.host(), slot.orderCount));
+    }
   }
 
   long pinImage(Image image, boolean ignoresFailures) {

@@ -1,6 +1,5 @@
 package io.gridcast.wormhole.core;
 
-import java.util.function.Predicate;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
@@ -9,6 +8,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.core.Command.StopCause;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The state machine's transitions for one slot: starts, stops, admissions and rebuilds. */
 final class SlotLifecycle {
@@ -264,6 +264,10 @@ final class SlotLifecycle {
     occupant.bootId = 0;
     occupant.stopCause = cause;
     occupant.missingIndex = cause == StopCause.JOIN_TIMEOUT ? occupant.missingIndex : 0;
+    occupant.wasBlockedAtTimeout =
+        cause == StopCause.JOIN_TIMEOUT
+            && group.getMemberState(index, occupant) == Member.State.JOINING
+            && occupant.progress != Progress.ACTIVE;
     occupant.progress = Progress.ACTIVE;
     if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
       slot.stateBytes = group.getStateBytes(); // A false size must not outlast its sender.

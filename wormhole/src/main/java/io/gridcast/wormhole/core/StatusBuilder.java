@@ -173,11 +173,10 @@ final class StatusBuilder {
         Optional.ofNullable(slot.successor).map(this::buildSuccessor));
   }
 
-  /** A joiner that timed out stays blocked through its restart, so that its alarm has no gap. */
+  /** A blocked joiner stays so through its restart after a timeout, so its alarm has no gap. */
   private boolean isRetryingJoin(GroupState group, int index) {
     Occupant joiner = group.slots[index].current;
-    return joiner.stopCause == Command.StopCause.JOIN_TIMEOUT
-        && joiner.joinIndex > 0
+    return joiner.wasBlockedAtTimeout
         && !group.view.isMember(index)
         && (joiner.bootId == 0 || nowMicros - joiner.launchedAtMicros < STALL_REPORT_MICROS);
   }

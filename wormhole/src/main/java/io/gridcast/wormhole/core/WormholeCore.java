@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class WormholeCore {
   private static final long PROGRESS_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** One exit on a full disk frees space, while others whose writes have failed are under way. */
+  private static final long DISK_FULL_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final CoreSettings settings;
   private final WormholePorts ports;
   private final CellState state;
@@ -49,6 +52,7 @@ public final class WormholeCore {
   private final Deque<LocalReplica> replicasToPoll = new ArrayDeque<>();
   private @Nullable GroupCoordinator coordinator;
   private long ordersRefusedAtNanos = Long.MIN_VALUE;
+  private long diskFullUntilNanos = Long.MIN_VALUE;
   private long progressCheckAtNanos = Long.MIN_VALUE;
 
   /** The replicas that have a deadline, which few have at any time. */
@@ -120,7 +124,11 @@ public final class WormholeCore {
 
   /** Reports that the process ended or closed its socket. */
   public void onReplicaExited(int group, long incarnation) {
-    StopCause cause = ports.isDiskFull() ? StopCause.DISK_FULL : StopCause.CRASHED;
+    if (ports.isDiskFull()) {
+      diskFullUntilNanos = ports.getNanos() + DISK_FULL_WINDOW_NANOS;
+    }
+    StopCause cause =
+        ports.getNanos() < diskFullUntilNanos ? StopCause.DISK_FULL : StopCause.CRASHED;
     getReplica(group).onFailure(incarnation, cause, ports.getNanos());
     requestPoll(getReplica(group));
   }
@@ -165,6 +173,12 @@ public final class WormholeCore {
   public long orderRebuild(int group, int slot, boolean queueIfUnsafe) {
     requireCoordinator();
     return orders.orderRebuild(state.getGroup(getReplica(group).groupId), slot, queueIfUnsafe);
+  }
+
+  /** See {@code AdminClient#replaceDirectory}. */
+  public void replaceDirectory(int group, int endpoint) {
+    requireCoordinator();
+    orders.replaceDirectory(state.getGroup(getReplica(group).groupId), endpoint);
   }
 
   /** See {@code AdminClient#orderReplay}. */

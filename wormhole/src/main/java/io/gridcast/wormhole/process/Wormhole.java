@@ -138,6 +138,8 @@ public final class Wormhole {
       }
       case ORDER_REPLAY -> runOnLoop(() -> core.orderReplay(request.group()));
       case SET_TRANSFER_RATE -> runOnLoop(() -> setTransferRate(request.bytesPerSecond()));
+      case REPLACE_DIRECTORY ->
+          runOnLoop(() -> core.replaceDirectory(request.group(), request.slot()));
       case RECOVER_GROUP -> callOnLoop(() -> core.recoverGroup(request.group(), request.force()));
       case FORCE_COLD_START -> runOnLoop(core::forceColdStart);
     };

@@ -22,6 +22,25 @@ class CrashLoopTest {
     assertThat(cell.hosts).noneMatch(CrashLoopTest::hasRecentCrashLoop);
   }
 
+  /** The host erases the first replica's partial copy before it sees the second exit. */
+  @Test
+  void exitJustAfterTheDiskWasFullIsNoCrash() {
+    SimulatedCell fullCell = SimulatedCell.startCell(1, 3, 0);
+    SimulatedHost host = fullCell.hosts.get(SLOT);
+    host.freeBytes = 0;
+    host.core.onReplicaExited(0, 1);
+    host.freeBytes = Long.MAX_VALUE;
+    fullCell.runFor(500);
+    host.core.onReplicaExited(1, 1);
+    fullCell.runFor(5000);
+    host.core.onReplicaExited(2, 1);
+    fullCell.runFor(100);
+
+    assertThat(host.core.getStatus().diagnostics().groups())
+        .extracting(group -> group.slots().get(SLOT).lastStop())
+        .containsExactly("DISK_FULL", "DISK_FULL", "CRASHED");
+  }
+
   private static boolean hasRecentCrashLoop(SimulatedHost host) {
     return host.core
         .getStatus()

@@ -12,9 +12,11 @@ import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.Collections;
 import java.util.List;
@@ -406,6 +408,50 @@ class RebuildTest {
     assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(1);
     assertThat(cell.getEvents(REBUILD_FINISHED)).hasSize(1);
     assertThat(cell.hosts.get(1).core.orderRebuild(0, 6, false)).isOne();
+  }
+
+  @Test
+  void hostsOrderWipesTheJoinerOfAnOrderedRebuild() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
+    SimulatedHost host = cell.hosts.get(6);
+    host.onReplicaStarted = replica -> replica.reportsSyncs = false;
+    host.core.orderRebuild(0, 6, false);
+    cell.runFor(2000);
+    host.core.replaceDirectory(0, 0);
+    cell.runFor(2000);
+    assertThat(cell.getEvents(REBUILD_STARTED)).as("for the predecessor's directory").hasSize(1);
+
+    host.core.replaceDirectory(0, 1);
+    cell.runFor(2000);
+
+    assertThat(cell.getEvents(REBUILD_STARTED)).hasSize(2);
+    assertThat(host.launches.subList(1, host.launches.size()))
+        .hasSize(2)
+        .allMatch(launch -> launch.endpoint() == 1 && launch.wipesDirectory());
+  }
+
+  /** Three blocked joiners raise {@code DATA_MISSING}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinerThatTimedOutCountsAsBlockedOnlyIfItHadJoined(boolean isBlocked) {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 30);
+    SimulatedHost host = cell.hosts.get(6);
+    host.onReplicaStarted = replica -> replica.silent = true;
+    host.core.onReplicaExited(0, 1);
+    cell.runFor(1000);
+    if (isBlocked) {
+      host.core.onReplicaCall(0, 2, new WormholeCall.Hello(VerificationKey.NONE, 0));
+      host.core.onReplicaCall(0, 2, new WormholeCall.Heartbeat(true, 0));
+      cell.runFor(1000);
+    }
+    for (int second = 0; second < 10; second++) {
+      host.core.onReplicaCall(0, 2, new WormholeCall.Heartbeat(isBlocked, 0));
+      cell.runFor(1000);
+    }
+
+    assertThat(host.core.getStatus().diagnostics().groups().get(0).slots().get(6).lastStop())
+        .isEqualTo("JOIN_TIMEOUT");
+    assertThat(cell.getGroup(0).slots().get(6).progress() == Progress.BLOCKED).isEqualTo(isBlocked);
   }
 
   @Test

@@ -76,6 +76,10 @@ final class BlockAllocator {
     return usedBlocks.length() * SECTORS_PER_BLOCK;
   }
 
+  int countUsedBlocks() {
+    return usedBlocks.cardinality();
+  }
+
   static int countBlocks(int sectorCount) {
     return (sectorCount + SECTORS_PER_BLOCK - 1) / SECTORS_PER_BLOCK;
   }

@@ -104,6 +104,10 @@ final class NodeDirectory {
     return records.getPosition(allocator.getEndSector());
   }
 
+  synchronized int countUsedBlocks() {
+    return allocator.countUsedBlocks();
+  }
+
   private void freeExtent(Extent extent) {
     allocator.freeRecord(extent.firstSector(), records.countSectors(extent.nodeBytes()));
   }

@@ -93,6 +93,11 @@ public final class NodeFile implements NodeStore, AutoCloseable {
     return scannedBytes.get();
   }
 
+  /** Returns the size of the blocks that hold a record. */
+  public long getUsedBytes() {
+    return (long) directory.countUsedBlocks() * options.blockBytes();
+  }
+
   public @Nullable Extent findExtent(Digest digest) {
     return directory.findExtent(digest);
   }
