@@ -136,7 +136,7 @@ class MissingBatchScenarioTest {
   @Test
   void hostileReportsDoNotTruncateHealthyGroup() {
     scenario.sendMessages(50);
-    long index = scenario.group.getLog().getEntries().size() - 3;
+    long index = scenario.group.getLog().getEntries().size() - 3L;
     HOSTILE_SLOTS.forEach(
         slot -> scenario.compromiseReplica(slot).injectCall(new WormholeCall.MissingData(index)));
 

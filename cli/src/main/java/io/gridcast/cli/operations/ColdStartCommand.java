@@ -57,10 +57,12 @@ public final class ColdStartCommand extends OperatorCommand {
         !status.cells().isEmpty()
             && status.cells().values().stream().allMatch(cell -> cell.log().coordinatorHost() >= 0);
     if (!hasCoordinator) {
-      forceColdStart(status);
-      status = StatusCollector.collectStatus(hosts);
+      status = StatusCollector.waitForCoordinator(hosts, forceColdStart(status));
     }
     GroupRecoverer recoverer = new GroupRecoverer(hosts, status, this::printLine);
+    if (!hasCoordinator && recoverer.isFinished()) {
+      printNote("this host hears no coordinator; check the groups on a host that has not halted");
+    }
     if (hasCoordinator) {
       recoverer.pollGroups(false);
       if (recoverer.isFinished()) {
@@ -77,7 +79,8 @@ public final class ColdStartCommand extends OperatorCommand {
     return 1;
   }
 
-  private void forceColdStart(DeploymentStatus status) throws IOException, InterruptedException {
+  /** Returns the cell that it has started. */
+  private int forceColdStart(DeploymentStatus status) throws IOException, InterruptedException {
     for (HostReport host : status.hosts()) {
       WormholeStatus answer = host.status();
       if (answer == null || host.hasCoordinator() || host.isHalted()) {
@@ -96,7 +99,7 @@ public final class ColdStartCommand extends OperatorCommand {
       printLine("ordered a cold start of cell=" + host.getCell() + " from " + reachableHosts);
       CoreSettings settings = host.bundle().inventory().getCoreSettings(host.bundle().host());
       waitForCoordinator(client, settings.getForcedStartWindow().plus(settings.hostTimeout()));
-      return;
+      return host.getCell();
     }
     throw new IOException("no wormhole answers; start the surviving hosts first");
   }
