@@ -8,7 +8,7 @@
 with half the cores, thousands are late, commands included. One group at 58,000 messages/s has 0.4 to 1.1% late.
 
 **Cause.** Mostly CPU: a host's replicas and its wormhole queue for cores, and a command waits in those queues as long as telemetry. Nothing
-sheds load before the deadline. [Elections](bug-needless-elections.md) add the slowest messages.
+sheds load before the deadline.
 
 **Tried and failed.** See [overload](overload.md) and [storms](storms.md). No fix has been tried since.
 

@@ -5,7 +5,7 @@
 | test | cause | fix | shown by |
 | --- | --- | --- | --- |
 | `HandoverTest`, capped link | The coordinator's full queue dropped its pings for a second, and only a ping updated the peers' loss figures. 2 of 24 seeds took 2.1 s against a limit of 2 s. | A host that gets frames but no ping for 500 ms reports the link as lossy. 80 seeds take at most 1.9 s. | that test, unchanged |
-| `overloadOfAllHostsProvokesNoElection` | It passed only at some start times. | None: see [the open bug](bug-needless-elections.md). | |
+| `overloadOfAllHostsProvokesNoElection` | It passed only at some start times. | See [its bug](bug-needless-elections.md). | |
 | `RolloutIT` (F12) | Not known: its one failure, at a pin, left no message. Three possible causes follow. | | |
 | | `image pin`, `rebuild` and `replay` took one status, with a timeout of 1 s, and failed if it showed no coordinator. | They wait up to 15 s for one. | `OrderDuringElectionIT`, seen failing |
 | | The trial of an image was killed after 60 s. It needs 8 s of CPU, and took 42 s on a core with 9 busy loops. | 150 s, and the error names the timeout. | `CacheTrainingTest`, for the message |
