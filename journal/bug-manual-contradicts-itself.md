@@ -27,4 +27,5 @@
 | 19 | the admin calls | Corrected: there are six. |
 | 20 | removed features | The Javadoc is corrected. `audit --help` says that `REBUILD_SKIPPED` is only in the logs of 0.1.0, which stay readable. |
 
-**Test.** None for the text. Rows 1 and 13 have expected failures under their own bugs.
+**Test.** `ThinLinkScenarioTest.firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary` is expected to fail, for row 7. Rows 1 and 13 have
+expected failures under their own bugs. Rows 2, 5 and 6 are limits of the design, which no test shows.

@@ -185,6 +185,26 @@ class ThinLinkScenarioTest {
   }
 
   @Test
+  void firstLargeMessageOfADistantClientMeetsTheDeadline() {
+    assertFirstLargeMessageIsTimely(Adversary.NONE);
+  }
+
+  /** Small messages cannot tell a distant link from a thin one, so the primary gets more time. */
+  @Test
+  @ExpectedFailure("manual-contradicts-itself")
+  void firstLargeMessageOfADistantClientMeetsTheDeadlineBesideASilentPrimary() {
+    assertFirstLargeMessageIsTimely(Adversary.SILENT);
+  }
+
+  private void assertFirstLargeMessageIsTimely(Adversary adversary) {
+    connectClient(100_000, adversary);
+    submitUpdate(16 * 1024, SendOptions.DEFAULT);
+
+    assertNoFailure("16 KiB at 100 Mbit/s");
+    assertThat(Collections.max(latencies)).isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  @Test
   void rebuildDelaysNoUpdateBeyondOneSecondAt64Kbit() {
     connectClient(64, Adversary.NONE);
     scenario.faults.orderRebuild(4, 0, 4);
