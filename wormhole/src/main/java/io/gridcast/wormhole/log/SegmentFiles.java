@@ -147,8 +147,9 @@ final class SegmentFiles {
     } else {
       System.arraycopy(recovered.content, 0, bytes, 0, recovered.getSize());
       recovered = null;
+      String olderName = NAMES.get(1 - fileIndex); // A rotation can precede the callback.
       storage.replaceSegment(
-          NAMES.get(fileIndex), bytes, stored, () -> repairOlderSegment(onDurable));
+          NAMES.get(fileIndex), bytes, stored, () -> repairOlderSegment(olderName, onDurable));
     }
   }
 
@@ -156,14 +157,14 @@ final class SegmentFiles {
    * The newer segment has recorded any loss. A bad block that stayed would count as another, at the
    * next boot or when the file is used again.
    */
-  private void repairOlderSegment(Runnable onDurable) {
+  private void repairOlderSegment(String name, Runnable onDurable) {
     Segment older = damagedOlder;
     damagedOlder = null;
     if (older == null) {
       onDurable.run();
     } else {
       Arrays.fill(older.content, older.getSize(), older.content.length, (byte) 0);
-      storage.replace(NAMES.get(1 - fileIndex), older.content, onDurable);
+      storage.replace(name, older.content, onDurable);
     }
   }
 
