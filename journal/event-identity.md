@@ -9,7 +9,7 @@ history id. Ten bugs had that cause. In the worst, a console was told that an ea
 
 | question | rejected | chosen |
 | --- | --- | --- |
-| What identifies a command? | its commit time, which its stored row lacks | its expiry, which rows, events, receipts and `watch` already have |
+| What identifies a command? | its commit time, which its stored row lacks | its expiry, which rows, events, receipts and `watch` already have, and [a checksum](bug-replay-shifts-commands-of-one-entry.md) |
 | What does an acknowledgement name? | the last event's time alone: a replay keeps the times, so a logged acknowledgement would remove shifted events | the CRC-32C of each event, which the client reads first for a cursor and for `acknowledge(sequence)` |
 | Where does a client learn of forks? | an ordered read: after a restore its session is stuck | the certificate, with 16 bytes for each of 256 forks, once on each link |
 | What is a position? | a branch and an index: an event does not name its branch, so a cursor that advances through a power failure would be refused | a branch, an index and the entry's time, which dates the entry to a descendant |
@@ -23,7 +23,8 @@ The checks of the view and of the previous event stay, because a snapshot of run
 - A position before the last 256 forks [is refused](bug-old-cursor-misses-fork.md).
 - If the restored hosts' clocks are behind a cursor's last event, and the cursor's branch is an ancestor, the event looks
   like a later one. A running client also checks its last certificate's index, which needs no clock.
-- Two commands with one number and the same explicit deadline have the same identity.
+- Two commands that differ only in their attachments, with one number and one expiry, have the same identity.
+- A number alone means the command that the runtime's listener was given, also if the program read it from an earlier process's file.
 - An offline upgrade starts from a genesis without forks. A later one must carry them over, or it invalidates cursors.
 
 ## Items to reproduce

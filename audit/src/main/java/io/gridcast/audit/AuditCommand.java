@@ -1,5 +1,6 @@
 package io.gridcast.audit;
 
+import io.gridcast.audit.commands.CommandScenario;
 import io.gridcast.audit.check.Checker;
 import io.gridcast.audit.check.Summary;
 import io.gridcast.audit.check.Verdict;
@@ -127,6 +128,37 @@ public final class AuditCommand {
               waitForPhase("load", durationSeconds, deadlinePromised));
       return printVerdict(load.saveHistory(recorder.finishRecording(phases)), List.of());
     }
+  }
+
+  @Command(
+      name = "commands",
+      description = "Check commands across a restore, a forced start, a format and replays.")
+  int runCommandScenario(
+      @Option(
+              names = "--data-dir",
+              defaultValue = "/var/tmp",
+              paramLabel = "DIR",
+              description = "The parent of the cell's directory, which is kept after a failure.")
+          Path dataDirectory,
+      @Option(names = "--seed", defaultValue = "1", description = "The seed of the load.")
+          long seed,
+      @Option(
+              names = "--outages",
+              split = ",",
+              defaultValue = "RESTART,RESTORE,FORCED_START,FORMAT,REPLAY",
+              paramLabel = "OUTAGE",
+              description = "Default: ${DEFAULT-VALUE}.")
+          List<CommandScenario.Outage> outages)
+      throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory(dataDirectory, "gridcast-audit");
+    System.err.println("seed=" + seed + " directory=" + directory);
+    List<String> violations = CommandScenario.runScenario(directory, outages, seed);
+    violations.forEach(System.out::println);
+    System.out.println(violations.isEmpty() ? "PASSED" : "FAILED");
+    if (violations.isEmpty()) {
+      FileTrees.deleteTree(directory);
+    }
+    return violations.isEmpty() ? 0 : 1;
   }
 
   @Command(name = "check", description = "Check a saved history.")

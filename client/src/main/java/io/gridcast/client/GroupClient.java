@@ -189,6 +189,13 @@ public final class GroupClient implements AutoCloseable {
         .thenApply(result -> ByteBuffer.wrap(result.value()).getLong(Long.BYTES));
   }
 
+  /** Returns how many events through {@code lastSequence} this client's outbox holds. */
+  public CompletableFuture<Integer> readOutboxCount(long lastSequence, SendOptions options) {
+    return submit(
+            Operations.createChecksumRead(Acknowledgement.createCumulative(lastSequence)), options)
+        .thenApply(result -> result.value().length / Integer.BYTES);
+  }
+
   /**
    * Returns the one observer of {@code type}, which the first call creates. All clients of this
    * runtime, identity and group share it.

@@ -76,6 +76,10 @@ final class Lease {
     return forks;
   }
 
+  List<VerificationKey> getHostKeys() {
+    return descriptor.wormholeKeys();
+  }
+
   View getView() {
     return view;
   }

@@ -1,12 +1,16 @@
 package io.gridcast.client;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.TokenBucket;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Paces the dials that follow a slow failure, for all clients that share a link. Handshakes that
  * time out together on a thin link would otherwise be repeated together, and keep it full. A dial
- * that ends quickly shows that the link has room, and earns further ones. It is thread-safe.
+ * that ends quickly shows that the link has room, and earns further ones. The hosts take turns, so
+ * that the many links to an unreachable one do not starve another's. It is thread-safe.
  */
 final class RedialLimiter {
   /** A dial that takes longer has waited in a queue, or for an unreachable host. */
@@ -21,6 +25,16 @@ final class RedialLimiter {
   /** Well within the handshake's timeout. A credit also lasts this long. */
   private static final long TIMELY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A waiting link asks several times within this. */
+  private static final long WAITING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final class HostState {
+    long askedAtNanos;
+    long nextTurnNanos = Long.MIN_VALUE;
+    int creditCount;
+  }
+
+  private final Map<VerificationKey, HostState> waitingHosts = new HashMap<>();
   private final TokenBucket dials;
   private long creditCount;
   private long creditExpiryNanos = Long.MIN_VALUE;
@@ -29,16 +43,34 @@ final class RedialLimiter {
     dials = new TokenBucket(DIALS_PER_SECOND, BURST_DIALS, nowNanos);
   }
 
-  synchronized boolean tryStartDial(long nowNanos) {
+  /** {@code hostKey} is that of the dialed host's wormhole. */
+  synchronized boolean tryStartDial(VerificationKey hostKey, long nowNanos) {
+    HostState host = waitingHosts.computeIfAbsent(hostKey, unused -> new HostState());
+    host.askedAtNanos = nowNanos;
+    if (host.creditCount > 0 && nowNanos < creditExpiryNanos) {
+      host.creditCount--;
+      return true;
+    }
     if (creditCount > 0 && nowNanos < creditExpiryNanos) {
       creditCount--;
       return true;
     }
-    return dials.tryTake(1, nowNanos);
+    if (nowNanos < host.nextTurnNanos || !dials.tryTake(1, nowNanos)) {
+      return false;
+    }
+    waitingHosts.values().removeIf(other -> nowNanos - other.askedAtNanos > WAITING_NANOS);
+    host.nextTurnNanos = nowNanos + (long) ((waitingHosts.size() - 1) * 1e9 / DIALS_PER_SECOND);
+    host.creditCount = 0;
+    return true;
   }
 
   /** Records the end of a dial that {@link #tryStartDial} allowed. */
-  synchronized void recordDial(boolean isOpen, long durationNanos, long nowNanos) {
+  synchronized void recordDial(
+      VerificationKey hostKey, boolean isOpen, long durationNanos, long nowNanos) {
+    HostState host = waitingHosts.get(hostKey);
+    if (host != null && isOpen && durationNanos < QUICK_NANOS) {
+      host.creditCount += CREDITS_PER_QUICK_HANDSHAKE;
+    }
     if (durationNanos < (isOpen ? TIMELY_NANOS : QUICK_NANOS)) {
       creditCount = nowNanos < creditExpiryNanos ? creditCount : 0;
       creditCount += isOpen && durationNanos < QUICK_NANOS ? CREDITS_PER_QUICK_HANDSHAKE : 1;

@@ -35,6 +35,7 @@ final class ReplicaLink {
 
   final int endpoint;
 
+  private final VerificationKey hostKey;
   private final RandomGenerator random;
   private final RedialLimiter limiter;
   private @Nullable Link link;
@@ -61,7 +62,8 @@ final class ReplicaLink {
   /** The forks of the last lease on this link, which later certificates omit. */
   private List<Fork> forks = List.of();
 
-  ReplicaLink(int endpoint, RandomGenerator random, RedialLimiter limiter) {
+  ReplicaLink(int endpoint, VerificationKey hostKey, RandomGenerator random, RedialLimiter limiter) {
+    this.hostKey = hostKey;
     this.limiter = limiter;
     this.endpoint = endpoint;
     this.random = random;
@@ -148,7 +150,7 @@ final class ReplicaLink {
     if (nowNanos < dialAtNanos) {
       return;
     }
-    if (isPaced && !limiter.tryStartDial(nowNanos)) {
+    if (isPaced && !limiter.tryStartDial(hostKey, nowNanos)) {
       dialAtNanos = nowNanos + PACED_RETRY_NANOS + random.nextLong(PACED_RETRY_NANOS);
       return;
     }
@@ -166,7 +168,7 @@ final class ReplicaLink {
 
   private void finishDial(boolean isOpen, long nowNanos) {
     if (isPaced) {
-      limiter.recordDial(isOpen, nowNanos - dialedAtNanos, nowNanos);
+      limiter.recordDial(hostKey, isOpen, nowNanos - dialedAtNanos, nowNanos);
     }
     isPaced = !isOpen && nowNanos - dialedAtNanos >= RedialLimiter.QUICK_NANOS;
   }

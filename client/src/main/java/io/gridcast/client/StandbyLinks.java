@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import java.util.List;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
@@ -22,8 +23,8 @@ final class StandbyLinks {
   private boolean isSearching = true;
   private int requiredMask = (1 << Thresholds.SLOT_COUNT) - 1;
 
-  StandbyLinks(RandomGenerator random, RedialLimiter limiter) {
-    Arrays.setAll(links, slot -> new ReplicaLink(1, random, limiter));
+  StandbyLinks(List<VerificationKey> hostKeys, RandomGenerator random, RedialLimiter limiter) {
+    Arrays.setAll(links, slot -> new ReplicaLink(1, hostKeys.get(slot), random, limiter));
   }
 
   ReplicaLink getLink(int slot) {

@@ -1,5 +1,6 @@
 package io.gridcast.audit.scenario;
 
+import java.util.Map;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.host.ImageCaches;
@@ -11,17 +12,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** An image whose application has another version and the same behavior. */
-record NewImage(Digest digest, Digest applicationVersion) {
-  /** Builds and prepares it in {@code host}'s image store, which a local cell's hosts share. */
+/** An image whose application has another version. */
+public record NewImage(Digest digest, Digest applicationVersion) {
+  /** Prepares a version with the same behavior. */
   static NewImage prepareImage(HostBundle host, Path applicationJar) throws IOException {
+    return prepareImage(host, applicationJar, Map.of("version.txt", new byte[] {'2'}));
+  }
+
+  /**
+   * Adds {@code entries} to the current application, and prepares the image in {@code host}'s image
+   * store, which a local cell's hosts share.
+   */
+  public static NewImage prepareImage(
+      HostBundle host, Path applicationJar, Map<String, byte[]> entries) throws IOException {
     ImageStore store = host.getImageStore();
     List<Digest> versions = store.listApplications(host.image());
     Path currentJar =
         store.getImageDirectory(host.image()).resolve("applications/" + versions.get(0) + ".jar");
     Files.write(applicationJar, Files.readAllBytes(currentJar));
     try (FileSystem archive = FileSystems.newFileSystem(applicationJar)) {
-      Files.writeString(archive.getPath("version.txt"), "2");
+      for (Map.Entry<String, byte[]> entry : entries.entrySet()) {
+        Path file = archive.getPath("/" + entry.getKey());
+        Files.createDirectories(file.getParent());
+        Files.write(file, entry.getValue());
+      }
     }
     Digest digest = store.buildImage(applicationJar, versions);
     ImageCaches.prepareImage(host, digest);

@@ -156,6 +156,15 @@ public final class ControlCommand extends GridSubcommand {
     }
   }
 
+  /** A replay can give the receipt's number to another command of the same log entry. */
+  private static boolean isSameCommand(CommandState state, Command.Receipt receipt, Command sent) {
+    Command stored = state.issued().command();
+    return receipt.matchesCommand(state)
+        && stored.point().equals(sent.point())
+        && stored.action() == sent.action()
+        && stored.value() == sent.value();
+  }
+
   /** Polls instead of consuming the outbox, which another process of this console may own. */
   private static CommandResult pollResult(
       Connection connection, Command command, Command.Receipt receipt)
@@ -177,7 +186,7 @@ public final class ControlCommand extends GridSubcommand {
             CommandResult.Status.UNKNOWN,
             "timed out: it has expired and may have been carried out, but the group does not answer");
       }
-      if (read.value().filter(receipt::matchesCommand).isEmpty()) {
+      if (read.value().filter(state -> isSameCommand(state, receipt, command)).isEmpty()) {
         throw new IOException(
             "outcome unknown: the group no longer has command "
                 + receipt.commandNumber()

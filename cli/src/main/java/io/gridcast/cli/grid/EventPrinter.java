@@ -33,6 +33,10 @@ final class EventPrinter implements EventListener {
   private final @Nullable String topic;
   private final boolean keepsEvents;
   private final long firstGapSequence;
+  private final int pendingCount;
+
+  /** How many more missing events were removed before the start. Listener's calls only. */
+  private long removedCount;
 
   // Guarded by this.
   private long remainingCount;
@@ -47,15 +51,17 @@ final class EventPrinter implements EventListener {
   /**
    * Prints only the events of {@code topic}, or all if it is null.
    *
-   * @param firstGapSequence earlier events that are missing were removed before the start, and are
-   *     no gap
+   * @param firstGapSequence earlier events that were removed before the start are no gap
+   * @param pendingCount how many of the earlier events the stream held at the start
    */
   EventPrinter(
       JsonOutput output,
       @Nullable String topic,
       long maxLineCount,
       boolean keepsEvents,
-      long firstGapSequence) {
+      long firstGapSequence,
+      int pendingCount) {
+    this.pendingCount = pendingCount;
     this.firstGapSequence = firstGapSequence;
     this.keepsEvents = keepsEvents;
     this.output = output;
@@ -65,6 +71,7 @@ final class EventPrinter implements EventListener {
 
   @Override
   public synchronized void onStart(StreamCursor cursor) {
+    removedCount = Math.max(0, firstGapSequence - cursor.nextSequence() - pendingCount);
     start = cursor;
     position = cursor;
     notifyAll();
@@ -84,7 +91,9 @@ final class EventPrinter implements EventListener {
   @Override
   public void onGap(long gapStart, long resumeSequence) {
     StreamCursor next = getPosition().withNextSequence(resumeSequence);
-    long firstMissing = Math.max(gapStart, firstGapSequence);
+    long earlierCount = Math.max(0, Math.min(resumeSequence, firstGapSequence) - gapStart);
+    long firstMissing = gapStart + Math.min(earlierCount, removedCount);
+    removedCount -= firstMissing - gapStart;
     if (firstMissing >= resumeSequence) {
       skipEvent(next);
       return;

@@ -54,7 +54,8 @@ final class GridJson {
     putUpdate(json, issued.command())
         .put("command", issued.commandNumber())
         .put("console", issued.console());
-    return json.put("expiry", Values.formatTime(issued.expiryMicros()));
+    return json.put("expiry", Values.formatTime(issued.expiryMicros()))
+        .put("checksum", issued.computeChecksum());
   }
 
   static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {

@@ -41,28 +41,29 @@ final class PublicationParser {
       return new Publication.Multicast(getBase64(json, "message_base64"));
     }
     if (json.has("claim")) {
-      checkKeys(json, "claim", "expiry");
+      checkKeys(json, "claim", "expiry", "checksum");
       return new Publication.Update(
-          new CommandClaim(getInteger(json, "claim"), 0, parseExpiry(json)));
+          new CommandClaim(getInteger(json, "claim"), 0, parseExpiry(json), getInteger(json, "checksum")));
     }
     if (json.has("command")) {
-      checkKeys(json, "command", "status", "detail", "expiry");
+      checkKeys(json, "command", "status", "detail", "expiry", "checksum");
       return new Publication.Update(
           new CommandResult(
               getInteger(json, "command"),
               Values.parseEnum("status", getText(json, "status"), CommandResult.Status.values()),
               json.hasNonNull("detail") ? getText(json, "detail") : "",
-              parseExpiry(json)));
+              parseExpiry(json),
+              getInteger(json, "checksum")));
     }
     throw new IllegalArgumentException(
         "expected a JSON object with the key point, message, message_base64, claim or command");
   }
 
   private static long parseExpiry(JsonNode json) {
-    if (!json.hasNonNull("expiry")) {
+    if (!json.hasNonNull("expiry") || !json.hasNonNull("checksum")) {
       throw new IllegalArgumentException(
-          "a claim or a result needs the key 'expiry', as watch prints it for the command: numbers"
-              + " repeat after a format, a restore or a replay");
+          "a claim or a result needs the key 'expiry' and the key 'checksum', as watch prints them"
+              + " for the command: numbers repeat after a format, a restore or a replay");
     }
     return Values.parseTimeMicros(getText(json, "expiry"));
   }

@@ -96,13 +96,19 @@ public final class WatchCommand extends GridSubcommand {
           stream == StreamId.OUTBOX && position == StreamStart.OLDEST
               ? connection.awaitResult(group.readNextSequence(stream, connection.getSendOptions()))
               : 1;
+      int pendingCount =
+          firstGapSequence == 1
+              ? 0
+              : connection.awaitResult(
+                  group.readOutboxCount(firstGapSequence - 1, connection.getSendOptions()));
       EventPrinter printer =
           new EventPrinter(
               new JsonOutput(getOutput()),
               topic,
               maxLineCount == null ? Long.MAX_VALUE : maxLineCount,
               acknowledge,
-              firstGapSequence);
+              firstGapSequence,
+              pendingCount);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());

@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -147,10 +148,10 @@ class GridCommandsIT {
         .contains("\"command\":1", "\"console\":5", "\"point\":\"tap\"", "\"value\":-2.5");
     String report =
         """
-        {"claim": 1, "expiry": %1$s}
-        {"command": 1, "expiry": %1$s, "status": "failed", "detail": "interlocked"}
+        {"claim": 1, %1$s}
+        {"command": 1, %1$s, "status": "failed", "detail": "interlocked"}
         """
-            .formatted(new ObjectMapper().readTree(lines.get(0)).get("expiry"));
+            .formatted(copyIdentity(lines.get(0)));
     assertThat(
             CommandRun.runWithInput(report, () -> startCommand("publish --substation 5"))
                 .expectExitCode(0)
@@ -236,18 +237,13 @@ class GridCommandsIT {
   @Test
   void watchOmitsSecondResult() throws Exception {
     runCommand("command --substation 8 1 on --expiry 100");
-    String expiry =
-        new ObjectMapper()
-            .readTree(runCommand("watch --substation 8 --count 1").getLines().get(0))
-            .get("expiry")
-            .asText();
     String input =
         """
-        {"command": 1, "status": "failed", "expiry": "%s"}
-        {"command": 1, "status": "succeeded", "expiry": "%s"}
+        {"command": 1, "status": "failed", %1$s}
+        {"command": 1, "status": "succeeded", %1$s}
         {"message": "last"}
         """
-            .formatted(expiry, expiry);
+            .formatted(copyIdentity(runCommand("watch --substation 8 --count 1").getLines().get(0)));
     try (CommandRun watch = startCommand("watch").waitForNotice("following")) {
       CommandRun publish =
           CommandRun.runWithInput(input, () -> startCommand("publish --substation 8"));
@@ -455,6 +451,12 @@ class GridCommandsIT {
         watch.destroyForcibly();
       }
     }
+  }
+
+  /** Returns the keys of a command's line that a claim or a result repeats. */
+  private static String copyIdentity(String line) throws IOException {
+    JsonNode json = new ObjectMapper().readTree(line);
+    return "\"expiry\": " + json.get("expiry") + ", \"checksum\": " + json.get("checksum");
   }
 
   private static ProcessBuilder createProcess(String commandLine) {

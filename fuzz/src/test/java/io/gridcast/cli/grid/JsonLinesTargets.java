@@ -17,8 +17,8 @@ public final class JsonLinesTargets {
         FuzzTarget.encodeTexts(
             "{\"point\":\"Süd\",\"value\":-1e2,\"quality\":[\"overflow\"],\"alarm\":true,\"source_time\":\"2027-01-01T00:00:01Z\",\"attachment_base64\":\"AQI=\"}",
             "\uFEFF{\"point\":7,\"value\":\"1.5\"}\r\n{\"message\":\"text\"}\n{\"message_base64\":\"AQI=\"}",
-            "{\"claim\":1,\"expiry\":\"2027-01-31T12:00:10Z\"}\n"
-                + "{\"command\":1,\"expiry\":\"2027-01-31T12:00:10Z\",\"status\":\"unknown\",\"detail\":\"text\"}");
+            "{\"claim\":1,\"checksum\":1,\"expiry\":\"2027-01-31T12:00:10Z\"}\n"
+                + "{\"command\":1,\"checksum\":1,\"expiry\":\"2027-01-31T12:00:10Z\",\"status\":\"unknown\",\"detail\":\"text\"}");
     return List.of(
         FuzzTarget.create("json-lines", seeds, JsonLinesTargets::parseLines)
             .withException(IllegalArgumentException.class)

@@ -181,6 +181,14 @@ final class Commands {
               + reference.expiryMicros()
               + ": a restore, a replay or a format has reused the number");
     }
+    if (reference.checksum() != 0 && reference.checksum() != state.issued().computeChecksum()) {
+      throw new RejectedMessageException(
+          "commandNumber="
+              + commandNumber
+              + " names another command than that with checksum="
+              + reference.checksum()
+              + ": a replay has shifted the numbers");
+    }
     return state;
   }
 }

@@ -20,10 +20,19 @@ final class DeliveredCommands implements OutboxObserver {
   /** As many as the group retains for a substation. */
   private static final int MAX_NUMBERS = 4096;
 
-  /** The commands with one number, by their expiries. Only a new history adds a second. */
+  /** What tells a command from others with its number. */
+  record Identity(long expiryMicros, long checksum) {
+    static final Identity UNKNOWN = new Identity(0, 0);
+
+    static Identity create(GridEvent.CommandIssued issued) {
+      return new Identity(issued.expiryMicros(), issued.computeChecksum());
+    }
+  }
+
+  /** The commands with one number. Only a new history adds a second. */
   private static final class Entry {
-    final Set<Long> unfinishedExpiries = new HashSet<>(2);
-    long lastExpiryMicros;
+    final Set<Identity> unfinished = new HashSet<>(2);
+    Identity last = Identity.UNKNOWN;
   }
 
   /** In the order of their last delivery. */
@@ -46,34 +55,34 @@ final class DeliveredCommands implements OutboxObserver {
   }
 
   /**
-   * Returns the expiry of the command that the calling thread means by {@code commandNumber}, or 0
+   * Returns the command that the calling thread means by {@code commandNumber}, or {@code UNKNOWN}
    * if none was delivered.
    *
    * @throws HistoryChangedException if it can mean either of two
    */
-  synchronized long resolveExpiry(long commandNumber) {
+  synchronized Identity resolveIdentity(long commandNumber) {
     GridEvent.CommandIssued current = currentCommands.get(Thread.currentThread());
     if (current != null && current.commandNumber() == commandNumber) {
-      return current.expiryMicros();
+      return Identity.create(current);
     }
     Entry entry = entries.get(commandNumber);
     if (entry == null) {
-      return 0;
+      return Identity.UNKNOWN;
     }
-    if (entry.unfinishedExpiries.stream().anyMatch(expiry -> expiry != entry.lastExpiryMicros)) {
+    if (entry.unfinished.stream().anyMatch(identity -> !identity.equals(entry.last))) {
       throw new HistoryChangedException(
           "commandNumber="
               + commandNumber
               + " names commands of two histories; create the claim or result from its CommandIssued");
     }
-    return entry.lastExpiryMicros;
+    return entry.last;
   }
 
   /** Records that the command has a result, after which the program no longer refers to it. */
-  synchronized void markFinished(long commandNumber, long expiryMicros) {
+  synchronized void markFinished(long commandNumber, Identity identity) {
     Entry entry = entries.get(commandNumber);
     if (entry != null) {
-      entry.unfinishedExpiries.remove(expiryMicros);
+      entry.unfinished.remove(identity);
     }
   }
 
@@ -82,8 +91,8 @@ final class DeliveredCommands implements OutboxObserver {
     if (entry == null) {
       entry = new Entry();
     }
-    entry.unfinishedExpiries.add(issued.expiryMicros());
-    entry.lastExpiryMicros = issued.expiryMicros();
+    entry.last = Identity.create(issued);
+    entry.unfinished.add(entry.last);
     entries.put(issued.commandNumber(), entry);
     if (entries.size() > MAX_NUMBERS) {
       entries.remove(entries.keySet().iterator().next());

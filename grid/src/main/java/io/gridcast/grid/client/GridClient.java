@@ -192,22 +192,22 @@ public final class GridClient {
   private <R> CompletableFuture<Committed<R>> sendReference(
       GridUpdate<R> update, CommandReference reference) {
     long number = reference.commandNumber();
-    long expiryMicros;
+    DeliveredCommands.Identity identity;
     try {
-      expiryMicros =
+      identity =
           reference.expiryMicros() != 0
-              ? reference.expiryMicros()
-              : deliveredCommands.resolveExpiry(number);
+              ? new DeliveredCommands.Identity(reference.expiryMicros(), reference.checksum())
+              : deliveredCommands.resolveIdentity(number);
     } catch (HistoryChangedException e) {
       return CompletableFuture.failedFuture(e);
     }
-    byte[] payload = reference.withExpiry(expiryMicros).encode();
+    byte[] payload = reference.withIdentity(identity.expiryMicros(), identity.checksum()).encode();
     return sendUpdate(update, payload, group.bindToOutbox(options.withUrgent(true)))
         .thenApply(
             committed -> {
               if (!(committed.value() instanceof CommandClaim.Receipt claim)
                   || claim.status() == CommandClaim.Status.COMPLETED) {
-                deliveredCommands.markFinished(number, expiryMicros);
+                deliveredCommands.markFinished(number, identity);
               }
               return committed;
             });

@@ -113,7 +113,7 @@ final class CommandExecutor {
       if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
         long leaseId = role.getLeaseId();
         CommandClaim.Receipt claim =
-            group.callFencedUpdate(new CommandClaim(number, leaseId, issued.expiryMicros()));
+            group.callFencedUpdate(new CommandClaim(issued, leaseId));
         if (claim != null) {
           expiredCommands.recordClaim(claim);
           return handleClaim(issued, claim, leaseId, claimNanos);
@@ -146,7 +146,7 @@ final class CommandExecutor {
       long sampleNanos = BootClock.getNanos();
       CommandClaim.Receipt sample =
           group.callFencedUpdate(
-              new CommandClaim(issued.commandNumber(), leaseId, issued.expiryMicros()));
+              new CommandClaim(issued, leaseId));
       if (sample == null || sample.status() != CommandClaim.Status.ALREADY_CLAIMED) {
         break;
       }

@@ -12,8 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param leaseId refuses the claim while a gateway with another lease is active; 0 for no condition
  * @param expiryMicros the command's, which tells it from another with its number after a restore or
  *     a format. The group rejects 0.
+ * @param checksum see {@link CommandReference#checksum}
  */
-public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
+public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, long checksum)
     implements GridUpdate<CommandClaim.Receipt>, CommandReference {
   /** The group's decision. */
   public enum Status {
@@ -57,10 +58,19 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkCounter("leaseId", leaseId);
     GridFormat.checkCounter("expiryMicros", expiryMicros);
+    GridFormat.checkRange("checksum", checksum, 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+  }
+
+  public CommandClaim(long commandNumber, long leaseId, long expiryMicros) {
+    this(commandNumber, leaseId, expiryMicros, 0);
+  }
+
+  public CommandClaim(GridEvent.CommandIssued issued, long leaseId) {
+    this(issued.commandNumber(), leaseId, issued.expiryMicros(), issued.computeChecksum());
   }
 
   public CommandClaim(GridEvent.CommandIssued issued) {
-    this(issued.commandNumber(), 0, issued.expiryMicros());
+    this(issued, 0);
   }
 
   /** Lacks the expiry, which {@code GridClient} adds if its outbox listener had the command. */
@@ -73,9 +83,13 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
     this(commandNumber, leaseId, 0);
   }
 
-  @Override
   public CommandClaim withExpiry(long value) {
-    return new CommandClaim(commandNumber, leaseId, value);
+    return withIdentity(value, 0);
+  }
+
+  @Override
+  public CommandClaim withIdentity(long commandExpiryMicros, long commandChecksum) {
+    return new CommandClaim(commandNumber, leaseId, commandExpiryMicros, commandChecksum);
   }
 
   @Override
@@ -102,6 +116,7 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
     if (expiryMicros != 0) {
       encoder.putLong(expiryMicros);
     }
+    GridFormat.putChecksum(encoder, checksum);
   }
 
   static CommandClaim readBody(Decoder decoder) {
@@ -110,7 +125,8 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros)
       return new CommandClaim(
           commandNumber,
           decoder.getCounter(),
-          GridFormat.getFlaggedCounter(decoder, "expiryMicros"));
+          GridFormat.getFlaggedCounter(decoder, "expiryMicros"),
+          GridFormat.getChecksum(decoder));
     }
     return new CommandClaim(
         commandNumber,

@@ -7,5 +7,8 @@ public sealed interface CommandReference permits CommandClaim, CommandResult {
   /** Returns the command's expiry, or 0 if the update has only the command's number. */
   long expiryMicros();
 
-  GridUpdate<?> withExpiry(long value);
+  /** Returns the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0 for any. */
+  long checksum();
+
+  GridUpdate<?> withIdentity(long expiryMicros, long checksum);
 }

@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param detail the cause, for an operator to read; may be empty
  * @param expiryMicros see {@link CommandClaim#expiryMicros}. The group does not store it.
+ * @param checksum see {@link CommandReference#checksum}. The group does not store it.
  */
-public record CommandResult(long commandNumber, Status status, String detail, long expiryMicros)
+public record CommandResult(
+    long commandNumber, Status status, String detail, long expiryMicros, long checksum)
     implements GridUpdate<CommandResult.Receipt>, CommandReference {
   public static final int MAX_DETAIL_BYTES = 256;
 
@@ -51,10 +53,15 @@ public record CommandResult(long commandNumber, Status status, String detail, lo
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkText("detail", detail, MAX_DETAIL_BYTES);
     GridFormat.checkCounter("expiryMicros", expiryMicros);
+    GridFormat.checkRange("checksum", checksum, 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+  }
+
+  public CommandResult(long commandNumber, Status status, String detail, long expiryMicros) {
+    this(commandNumber, status, detail, expiryMicros, 0);
   }
 
   public CommandResult(GridEvent.CommandIssued issued, Status status, String detail) {
-    this(issued.commandNumber(), status, detail, issued.expiryMicros());
+    this(issued.commandNumber(), status, detail, issued.expiryMicros(), issued.computeChecksum());
   }
 
   /** Lacks the expiry, which {@code GridClient} adds if its outbox listener had the command. */
@@ -62,9 +69,13 @@ public record CommandResult(long commandNumber, Status status, String detail, lo
     this(commandNumber, status, detail, 0);
   }
 
-  @Override
   public CommandResult withExpiry(long value) {
-    return new CommandResult(commandNumber, status, detail, value);
+    return withIdentity(value, 0);
+  }
+
+  @Override
+  public CommandResult withIdentity(long commandExpiryMicros, long commandChecksum) {
+    return new CommandResult(commandNumber, status, detail, commandExpiryMicros, commandChecksum);
   }
 
   @Override
@@ -85,6 +96,7 @@ public record CommandResult(long commandNumber, Status status, String detail, lo
     if (expiryMicros != 0) {
       encoder.putLong(expiryMicros);
     }
+    GridFormat.putChecksum(encoder, checksum);
   }
 
   static CommandResult readBody(Decoder decoder) {
@@ -92,6 +104,7 @@ public record CommandResult(long commandNumber, Status status, String detail, lo
         decoder.getCounter(),
         decoder.getEnum(STATUSES),
         GridFormat.decodeText(decoder.getBytes(MAX_DETAIL_BYTES)),
-        decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "expiryMicros") : 0);
+        decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "expiryMicros") : 0,
+        GridFormat.getChecksum(decoder));
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.grid.message;
 
+import java.util.zip.CRC32C;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
@@ -44,6 +45,17 @@ public sealed interface GridEvent extends Encodable {
   /** A command, in the {@code OUTBOX} of its substation. */
   record CommandIssued(long commandNumber, int console, long expiryMicros, Command command)
       implements GridEvent {
+    /**
+     * Returns a positive number that tells it from the other commands of its log entry, which can
+     * have the same expiry, and after a replay its number. It omits what the group does not store.
+     */
+    public long computeChecksum() {
+      CRC32C checksum = new CRC32C();
+      checksum.update(new Encoder(4).putInt(console).toBytes());
+      checksum.update(command.withAttachment(new byte[0]).withLifetime(1).encode());
+      return Math.max(1, checksum.getValue());
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
       writeBody(GridFormat.putVersion(encoder).putEnum(Type.COMMAND_ISSUED));

@@ -56,6 +56,22 @@ public final class GridFormat {
     return value;
   }
 
+  /** A command's checksum ends its claim or result, and is omitted if it is 0. */
+  static void putChecksum(Encoder encoder, long checksum) {
+    if (checksum != 0) {
+      encoder.putInt((int) checksum);
+    }
+  }
+
+  static long getChecksum(Decoder decoder) {
+    if (decoder.getRemaining() == 0) {
+      return 0;
+    }
+    long checksum = Integer.toUnsignedLong(decoder.getInt());
+    checkRange("checksum", checksum, 1, 0xffffffffL);
+    return checksum;
+  }
+
   /** An attachment has no length prefix: it extends to the end of the message. */
   static byte[] getAttachment(Decoder decoder) {
     return decoder.getFixedBytes(decoder.getRemaining());

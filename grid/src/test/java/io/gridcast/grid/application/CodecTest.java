@@ -49,6 +49,8 @@ class CodecTest {
           new CommandClaim(1, 5),
           new CommandClaim(1, 0, 9),
           new CommandClaim(1, 5, 9),
+          new CommandClaim(1, 0, 9, 0xffffffffL),
+          new CommandResult(1, CommandResult.Status.FAILED, "", 9, 1),
           new CommandResult(1, CommandResult.Status.FAILED, "", 9),
           new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5, 1),
           new PointUpdate(NUMBER, SwitchState.OFF).withOrigin(new GatewayOrigin(5, 1, -1)),

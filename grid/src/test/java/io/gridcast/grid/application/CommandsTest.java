@@ -75,6 +75,22 @@ class CommandsTest {
         .isEqualTo(CommandResult.Receipt.DELIVERED);
   }
 
+  /** A replay that rejects the first command of a log entry gives its number to the second. */
+  @Test
+  void refusesClaimAndResultOfAnotherCommandWithTheSameNumberAndExpiry() {
+    InMemoryGroup original = new InMemoryGroup();
+    original.applyUpdate(CONSOLE, DIRECT);
+    GridEvent.CommandIssued first = original.getCommand(SUBSTATION, 1);
+    group.applyUpdate(CONSOLE, createCommand(3, 8, Action.DIRECT_OPERATE, 1));
+
+    assertThat(group.getCommand(SUBSTATION, 1).expiryMicros()).isEqualTo(first.expiryMicros());
+    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, new CommandClaim(first)))
+        .hasMessageContaining("names another command");
+    assertThatThrownBy(
+            () -> group.applyUpdate(SUBSTATION, new CommandResult(first, Status.FAILED, "")))
+        .hasMessageContaining("names another command");
+  }
+
   /** A process that starts after a format has nothing but the number. */
   @Test
   void refusesNumberThatWasReadInAnotherHistory() {

@@ -20,24 +20,24 @@ class DeliveredCommandsTest {
   void reusedNumberIsAmbiguousOnlyOutsideTheListener() {
     startCall(OLD_EXPIRY);
     commands.onCallEnd();
-    assertThat(commands.resolveExpiry(1)).isEqualTo(OLD_EXPIRY);
+    assertThat(commands.resolveIdentity(1).expiryMicros()).isEqualTo(OLD_EXPIRY);
 
     startCall(NEW_EXPIRY);
-    assertThat(commands.resolveExpiry(1)).isEqualTo(NEW_EXPIRY);
+    assertThat(commands.resolveIdentity(1).expiryMicros()).isEqualTo(NEW_EXPIRY);
     commands.onCallEnd();
-    assertThatThrownBy(() -> commands.resolveExpiry(1)).isInstanceOf(HistoryChangedException.class);
-    assertThat(commands.resolveExpiry(2)).isZero();
+    assertThatThrownBy(() -> commands.resolveIdentity(1)).isInstanceOf(HistoryChangedException.class);
+    assertThat(commands.resolveIdentity(2).expiryMicros()).isZero();
   }
 
   @Test
   void numberOfFinishedCommandIsFreeForAnotherHistory() {
     startCall(OLD_EXPIRY);
     commands.onCallEnd();
-    commands.markFinished(1, OLD_EXPIRY);
+    commands.markFinished(1, commands.resolveIdentity(1));
     startCall(NEW_EXPIRY);
     commands.onCallEnd();
 
-    assertThat(commands.resolveExpiry(1)).isEqualTo(NEW_EXPIRY);
+    assertThat(commands.resolveIdentity(1).expiryMicros()).isEqualTo(NEW_EXPIRY);
   }
 
   private void startCall(long expiryMicros) {

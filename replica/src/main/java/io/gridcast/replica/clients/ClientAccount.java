@@ -72,13 +72,17 @@ final class ClientAccount {
     links.forEach(link -> link.link.setReading(reading));
   }
 
-  /** Returns the link with the longest queue if the client does not read what it is sent. */
-  @Nullable ClientLink findOverflowingLink() {
+  long getQueuedBytes() {
     long queuedBytes = 0;
     for (ClientLink link : links) {
       queuedBytes += link.link.getQueuedBytes();
     }
-    return queuedBytes <= MAX_QUEUED_BYTES
+    return queuedBytes;
+  }
+
+  /** Returns the link with the longest queue if the client does not read what it is sent. */
+  @Nullable ClientLink findOverflowingLink() {
+    return getQueuedBytes() <= MAX_QUEUED_BYTES
         ? null
         : Collections.max(links, Comparator.comparingInt(link -> link.link.getQueuedBytes()));
   }

@@ -24,6 +24,9 @@ final class ClientLink {
   /** The forks of its last lease. Later certificates omit them, and the client restores them. */
   List<Fork> forks = List.of();
 
+  /** Whether the client counts it as a member's. A forwarded link only ever asks for a lease. */
+  boolean isActive;
+
   int digestThreshold = ClientFrame.DigestThreshold.NONE;
 
   private ClientFrame.@Nullable OpenSession openSession;

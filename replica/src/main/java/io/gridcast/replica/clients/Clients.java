@@ -67,6 +67,7 @@ public final class Clients {
 
   private final Set<ClientAccount> pausedAccounts = new LinkedHashSet<>();
 
+  private final ClientBacklog backlog = new ClientBacklog(accounts.values(), this::closeLink);
   private long announcedViewNumber;
 
   public Clients(
@@ -122,8 +123,9 @@ public final class Clients {
 
   /** It is of the lowest generation, so a revoked key cannot displace its successor. */
   private static ClientLink findOldestLink(ClientAccount account) {
+    // Inactive links go first, since a hostile member can forward its own to this replica.
     return Collections.min(
-        account.links, Comparator.comparingLong(link -> link.credential.generation()));
+        account.links, Comparator.<ClientLink>comparingLong(link -> link.credential.generation()).thenComparing(link -> link.isActive));
   }
 
   /** Handles a frame, and returns false if {@code link} is not a client's. */
@@ -213,7 +215,7 @@ public final class Clients {
       pausedAccounts.removeIf(account -> resumeAccount(account, nowNanos));
     }
     if (context.isMember() && roster.synchronizeState(nowNanos)) {
-      subscriptions.sendEvents(nowNanos);
+      backlog.addBytes(subscriptions.sendEvents(nowNanos));
     }
     leases.requestCertificate(nowNanos);
   }
@@ -248,6 +250,7 @@ public final class Clients {
 
   /** Returns whether the frame is a request that is already pending or answered. */
   private boolean dispatchFrame(ClientLink sender, ClientFrame frame, long nowNanos) {
+    sender.isActive |= !(frame instanceof ClientFrame.LeaseRequest);
     if (frame instanceof ClientFrame.Submit submit) {
       return submitRequest(sender, submit.request(), false, nowNanos);
     } else if (frame instanceof ClientFrame.CompactSubmit submit) {
@@ -333,6 +336,7 @@ public final class Clients {
     if (overflowing != null) {
       closeLink(overflowing);
     }
+    backlog.addBytes(frame.length);
   }
 
   private void closeLink(ClientLink link) {

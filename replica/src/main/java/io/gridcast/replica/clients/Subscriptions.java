@@ -126,18 +126,25 @@ final class Subscriptions {
     coalescer.addRequest(request.operations());
   }
 
-  void sendEvents(long nowNanos) {
+  /** Returns the bytes that it has queued. It yields once {@link ClientBacklog} needs to check. */
+  long sendEvents(long nowNanos) {
     if (waitingFollowers != null && coalescer.tryFlush(nowNanos)) {
       waitingFollowers.values().forEach(this::markReady);
       waitingFollowers = null;
     } else if (waitingFollowers != null) {
       pollScheduler.accept(coalescer.getDeadlineNanos());
     }
+    long byteCount = 0;
     for (int count = ready.size(); count > 0; count--) {
+      if (byteCount >= ClientBacklog.CHECK_INTERVAL_BYTES) {
+        pollScheduler.accept(nowNanos);
+        break;
+      }
       Subscription subscription = ready.remove();
       subscription.isReady = false;
       ClientLink link = subscription.link;
-      if (link.link.getQueuedBytes() > MAX_QUEUED_BYTES
+      int queuedBytes = link.link.getQueuedBytes();
+      if (queuedBytes > MAX_QUEUED_BYTES
           || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
         pollScheduler.accept(nowNanos + RETRY_NANOS);
         markReady(subscription);
@@ -148,7 +155,9 @@ final class Subscriptions {
         pollScheduler.accept(nowNanos);
         markReady(subscription);
       }
+      byteCount += Math.max(0, link.link.getQueuedBytes() - queuedBytes);
     }
+    return byteCount;
   }
 
   private void markReady(Subscription subscription) {

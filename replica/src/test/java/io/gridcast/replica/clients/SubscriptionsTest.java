@@ -1,5 +1,7 @@
 package io.gridcast.replica.clients;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -92,6 +94,36 @@ class SubscriptionsTest {
     }
 
     assertThat(link.frameCount).as("reads within a burst of 4 MiB").isBetween(120, 129);
+  }
+
+  @Test
+  void boundsQueuedBytesOfAllClientsThatDoNotRead() {
+    commitUpdates(8, 60_000);
+    List<ClientAccount> accounts = new ArrayList<>();
+    ClientBacklog backlog =
+        new ClientBacklog(
+            accounts,
+            closed -> {
+              closed.account.links.remove(closed);
+              subscriptions.unsubscribe(closed, StreamId.GROUP);
+            });
+    for (int index = 0; index < 100; index++) {
+      ClientAccount account = new ClientAccount(ClientId.ofConsole(index), 0);
+      accounts.add(account);
+      for (int count = 0; count < (index == 0 ? 1 : 20); count++) {
+        ClientLink added = new ClientLink(new CountingLink(), createClientLink().credential, account);
+        account.links.add(added);
+        subscriptions.subscribe(
+            added, new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
+      }
+    }
+
+    for (int round = 0; round < 30; round++) {
+      backlog.addBytes(subscriptions.sendEvents(0));
+      assertThat(accounts.stream().mapToLong(ClientAccount::getQueuedBytes).sum())
+          .isLessThan(ClientBacklog.MAX_BYTES + ClientBacklog.CHECK_INTERVAL_BYTES);
+    }
+    assertThat(accounts.get(0).links).as("the links of the smallest backlog").hasSize(1);
   }
 
   private ClientLink createClientLink() {
