@@ -1,18 +1,21 @@
-# Messages expired early after a cut
+# Messages expired early after a clock step and a cut
 
 Found by the recorded-history check, in 7 of 196,171 calls of one run.
 
 **Symptom.** All wall clocks were stepped by 30 s, and the clients were then cut off from 6 hosts for 10 s. Messages with an
 expiry of 10 s were answered `expired` after about 8.2 to 8.7 s. None was applied, so the answer was true.
 
-**Cause.** An expiry comes from the lower bound of the agreed time, which is early by the delay of the best sample. The client
-[waits for a better one](bug-first-message-expires-early.md) until it has 3. A client that has just started asks every 2 s during a cut of
-its downlink, and then gets all those grants at once. They counted as 3 samples, of which the best was up to 2 s old. The clock step
-plays no part.
+**Cause.** After the step the agreed time gains 0.5 ms a second. A sample's upper bound left that out, so for a reply that the cut had
+delayed by 10 s it was 5 ms too low. The seventh host's leases had kept the bounds narrow, so the two were disjoint. The client took that
+for a frozen machine and kept only the reply's bounds, whose lower one was 10 s old. It [waits for a better sample](bug-first-message-expires-early.md)
+until it has 3, but the other delayed replies supplied those. The queued messages then got an expiry that had already passed.
 
-That run's history was not kept, so the trace rests on a scripted case with the same signature, an error below 2 s. A run of 240 s with only
+That run's history was not kept, so the trace rests on a scripted case with the same faults and symptom. A real run of 240 s with only
 these two faults did not show the bug on the old code (673,434 calls).
 
-**Fix.** A sample counts only if it was requested after the previous one arrived. Cost: up to 2 round trips after such a cut.
+**Fix.** The upper bound includes the slew, and a sample counts only if it was requested after the previous one arrived.
 
-**Test.** `RetryLoadTest.messageOutlivesCutThatDelaysSeveralLeases`.
+**Tried.** The first guess, a new client whose first grants arrive together, did not fail in a scripted run.
+
+**Test.** `RetryLoadTest.messageOutlivesCutFromSixHostsWhileTheAgreedTimeSlews`, `delayedSampleKeepsTheBoundsOfASlewingClock` and
+`samplesThatOneCutHasDelayedCountAsOne`.

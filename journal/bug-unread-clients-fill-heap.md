@@ -2,7 +2,7 @@
 
 Found by an independent tester (a model), by reading.
 
-**Symptom.** 100 identities with 20 subscribed links each made a replica queue over 300 MB. It was reproduced on `Subscriptions`, not on a process.
+**Symptom.** 100 identities with 20 subscribed links each made a replica queue more than 144 MiB, without a limit. It was reproduced on `Subscriptions`, not on a process.
 
 **Cause.** The limits were per link for events and per identity for replies. Nothing bounded the sum.
 

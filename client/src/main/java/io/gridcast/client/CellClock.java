@@ -68,7 +68,8 @@ final class CellClock {
       return;
     }
     long earliest = timestampMicros;
-    long latest = timestampMicros + (nowNanos - askedAtNanos) / 1000 + 1;
+    long delayNanos = nowNanos - askedAtNanos; // The cell's clock may have slewed during it.
+    long latest = timestampMicros + delayNanos / 1000 + delayNanos / NANOS_PER_DRIFT_MICRO + 1;
     // Disjoint bounds mean that a machine was frozen, so the old ones are dropped.
     if (sampleCount > 0
         && earliest <= getLatestMicros(nowNanos)

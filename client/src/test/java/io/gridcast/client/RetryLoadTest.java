@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import java.util.List;
 import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -100,23 +101,56 @@ class RetryLoadTest {
     assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, 1));
   }
 
-  /** A cut of the downlink holds back the grants of several nonces, and delivers them together. */
+  /** After a forward step of the wall clocks, the agreed time gains 0.5 ms a second. */
   @Test
-  void messageOutlivesCutThatDelaysSeveralLeases() {
-    long cutEndNanos = fixture.scheduler.nowNanos + 7900 * MILLI;
-    for (ScriptedReplica replica : group.replicas) {
-      replica.outputFilter =
-          frame -> {
-            replica.sendDelayNanos = Math.max(0, cutEndNanos - fixture.scheduler.nowNanos);
-            return frame;
-          };
+  void messageOutlivesCutFromSixHostsWhileTheAgreedTimeSlews() {
+    group.commitNanos = () -> MILLI / 10;
+    fixture.submitSpaced(5, 100 * MILLI);
+    List<ScriptedReplica> cutReplicas = Arrays.asList(group.replicas).subList(1, 7);
+    cutReplicas.forEach(replica -> replica.outputFilter = frame -> null);
+    for (int count = 0; count < 4; count++) {
+      fixture.submit(new SendOptions(Duration.ofMinutes(1), Duration.ofMinutes(1), true));
+      fixture.runFor(MILLI);
     }
-    fixture.runFor(3 * SECOND);
-    CoreFixture.Call call = fixture.submit(SendOptions.DEFAULT.withExpiry(Duration.ofSeconds(6)));
-    fixture.runFor(6 * SECOND);
+    for (int step = 0; step < 65; step++) {
+      group.cellOffsetMicros += 50;
+      fixture.runFor(100 * MILLI);
+    }
+    CoreFixture.Call call = fixture.submit();
+    // The cut ends soon after the seventh host has granted a lease, which narrows the bounds.
+    int initialLeaseCount = fixture.verificationCount;
+    while (fixture.verificationCount == initialLeaseCount) {
+      group.cellOffsetMicros += 50;
+      fixture.runFor(100 * MILLI);
+    }
+    for (ScriptedReplica replica : cutReplicas) {
+      replica.outputFilter = frame -> frame;
+      group.replies.values().forEach(replica::send);
+    }
+    fixture.runFor(SECOND);
 
     assertThat(call.failure).isNull();
     assertThat(call.result).isNotNull();
+  }
+
+  @Test
+  void delayedSampleKeepsTheBoundsOfASlewingClock() {
+    CellClock clock = new CellClock();
+    clock.addSample(10_005_000, 10 * SECOND - MILLI, 10 * SECOND);
+
+    clock.addSample(100, 0, 10 * SECOND);
+
+    assertThat(clock.getEarliestMicros(10 * SECOND)).isEqualTo(10_005_000);
+  }
+
+  @Test
+  void samplesThatOneCutHasDelayedCountAsOne() {
+    CellClock clock = new CellClock();
+    for (int second = 0; second < 6; second += 2) {
+      clock.addSample(second * 1_000_000L, second * SECOND, 6 * SECOND);
+    }
+
+    assertThat(clock.getReducibleErrorNanos()).isGreaterThan(SECOND);
   }
 
   @Test
