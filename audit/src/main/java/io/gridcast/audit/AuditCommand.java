@@ -1,9 +1,9 @@
 package io.gridcast.audit;
 
-import io.gridcast.audit.commands.CommandScenario;
 import io.gridcast.audit.check.Checker;
 import io.gridcast.audit.check.Summary;
 import io.gridcast.audit.check.Verdict;
+import io.gridcast.audit.commands.CommandScenario;
 import io.gridcast.audit.history.History;
 import io.gridcast.audit.history.Phase;
 import io.gridcast.audit.recorder.Clock;

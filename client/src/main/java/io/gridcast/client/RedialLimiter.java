@@ -1,9 +1,9 @@
 package io.gridcast.client;
 
+import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.wormhole.api.VerificationKey;
 import java.util.HashMap;
 import java.util.Map;
-import io.gridcast.wormhole.api.VerificationKey;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.concurrent.TimeUnit;
 
 /**

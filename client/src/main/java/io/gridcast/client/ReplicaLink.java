@@ -62,7 +62,8 @@ final class ReplicaLink {
   /** The forks of the last lease on this link, which later certificates omit. */
   private List<Fork> forks = List.of();
 
-  ReplicaLink(int endpoint, VerificationKey hostKey, RandomGenerator random, RedialLimiter limiter) {
+  ReplicaLink(
+      int endpoint, VerificationKey hostKey, RandomGenerator random, RedialLimiter limiter) {
     this.hostKey = hostKey;
     this.limiter = limiter;
     this.endpoint = endpoint;

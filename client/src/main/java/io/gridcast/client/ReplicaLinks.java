@@ -97,7 +97,8 @@ final class ReplicaLinks implements LinkListener {
     this.listener = listener;
     this.isAwaited = listener::awaitsReply;
     this.helloFrame = new ClientFrame.Hello(credential).encode();
-    Arrays.setAll(links, slot -> new ReplicaLink(0, lease.getHostKeys().get(slot), random, limiter));
+    Arrays.setAll(
+        links, slot -> new ReplicaLink(0, lease.getHostKeys().get(slot), random, limiter));
     standby = new StandbyLinks(lease.getHostKeys(), random, limiter);
   }
 

@@ -22,7 +22,8 @@ class RedialLimiterTest {
   void unreachableHostsDoNotStarveReachableOne(int reachableLinkCount) {
     RedialLimiter limiter = new RedialLimiter(0);
     VerificationKey reachable = Identity.generate().getKey();
-    List<VerificationKey> links = new ArrayList<>(Collections.nCopies(reachableLinkCount, reachable));
+    List<VerificationKey> links =
+        new ArrayList<>(Collections.nCopies(reachableLinkCount, reachable));
     for (int host = 0; host < 7; host++) {
       links.addAll(Collections.nCopies(600, Identity.generate().getKey()));
     }

@@ -18,7 +18,9 @@ class ForwardedLinkScenarioTest {
     client.sendFrame(6, new ClientFrame.OpenSession(1, 0).encode());
     scenario.cell.runFor(100 * Nanos.MILLISECOND);
     for (int count = 0; count < 100; count++) {
-      client.createSibling().sendFrame(6, new ClientFrame.LeaseRequest(Digest.ZERO, false).encode());
+      client
+          .createSibling()
+          .sendFrame(6, new ClientFrame.LeaseRequest(Digest.ZERO, false).encode());
     }
     scenario.cell.runFor(Nanos.SECOND);
 

@@ -71,8 +71,7 @@ final class CommandLoad implements AutoCloseable {
   private int lastId;
 
   /** The cell must be running, since this provisions the clients. */
-  CommandLoad(Path directory, CommandHistory history, long seed)
-      throws IOException {
+  CommandLoad(Path directory, CommandHistory history, long seed) throws IOException {
     this.history = history;
     random = new SplittableRandom(seed);
     console = connectClient(directory, ClientId.ofConsole(0));
@@ -205,7 +204,11 @@ final class CommandLoad implements AutoCloseable {
           client.submitUpdate(new CommandClaim(key.commandNumber(), 0, expiryMicros, checksum));
           client.submitUpdate(
               new CommandResult(
-                  key.commandNumber(), CommandResult.Status.SUCCEEDED, key.id(), expiryMicros, checksum));
+                  key.commandNumber(),
+                  CommandResult.Status.SUCCEEDED,
+                  key.id(),
+                  expiryMicros,
+                  checksum));
         };
     switch (Integer.parseInt(key.id()) % 3) {
       case 0 -> runLater(report);
@@ -226,8 +229,7 @@ final class CommandLoad implements AutoCloseable {
     StreamCursor start = savedCursor;
     restartingClient
         .consumeOutbox(
-            start == null ? StreamStart.OLDEST : StreamStart.at(start),
-            new CursorListener())
+            start == null ? StreamStart.OLDEST : StreamStart.at(start), new CursorListener())
         .getTermination()
         .whenComplete(
             (result, failure) -> {

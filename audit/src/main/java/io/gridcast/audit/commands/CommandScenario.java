@@ -2,8 +2,8 @@ package io.gridcast.audit.commands;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.audit.scenario.NewImage;
-import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.host.Isolation;
 import io.gridcast.deployment.host.LaunchOptions;
@@ -12,7 +12,7 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.nio.charset.StandardCharsets;
 
 /** Takes a cell through each kind of fork under a load of commands, and checks it after each. */
 public final class CommandScenario {
@@ -56,8 +55,7 @@ public final class CommandScenario {
   public static List<String> runScenario(Path directory, List<Outage> outages, long seed)
       throws IOException, InterruptedException {
     CommandScenario scenario = new CommandScenario(directory);
-    try (CommandLoad load =
-        new CommandLoad(directory.resolve("cell"), scenario.history, seed)) {
+    try (CommandLoad load = new CommandLoad(directory.resolve("cell"), scenario.history, seed)) {
       scenario.runOutages(outages.stream().distinct().sorted().toList(), load);
       return scenario.violations;
     } finally {
@@ -65,7 +63,8 @@ public final class CommandScenario {
     }
   }
 
-  private void runOutages(List<Outage> outages, CommandLoad load) throws IOException, InterruptedException {
+  private void runOutages(List<Outage> outages, CommandLoad load)
+      throws IOException, InterruptedException {
     load.sendCommands(PHASE_COMMAND_COUNT / 5, TIMEOUT);
     checkCommands(load);
     cell.close();
@@ -175,7 +174,11 @@ public final class CommandScenario {
     cell.waitForStatus(
         status ->
             status.isReady()
-                && status.findGroup(0).orElseThrow().getApplication().equals(image.applicationVersion()),
+                && status
+                    .findGroup(0)
+                    .orElseThrow()
+                    .getApplication()
+                    .equals(image.applicationVersion()),
         TIMEOUT);
   }
 

@@ -1,6 +1,5 @@
 package io.gridcast.audit.scenario;
 
-import java.util.Map;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.host.ImageCaches;
@@ -11,6 +10,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** An image whose application has another version. */
 public record NewImage(Digest digest, Digest applicationVersion) {

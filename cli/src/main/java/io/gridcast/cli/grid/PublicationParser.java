@@ -43,7 +43,8 @@ final class PublicationParser {
     if (json.has("claim")) {
       checkKeys(json, "claim", "expiry", "checksum");
       return new Publication.Update(
-          new CommandClaim(getInteger(json, "claim"), 0, parseExpiry(json), getInteger(json, "checksum")));
+          new CommandClaim(
+              getInteger(json, "claim"), 0, parseExpiry(json), getInteger(json, "checksum")));
     }
     if (json.has("command")) {
       checkKeys(json, "command", "status", "detail", "expiry", "checksum");

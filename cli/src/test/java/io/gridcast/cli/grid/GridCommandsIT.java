@@ -1,8 +1,8 @@
 package io.gridcast.cli.grid;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.GridcastCommand;
@@ -243,7 +243,8 @@ class GridCommandsIT {
         {"command": 1, "status": "succeeded", %1$s}
         {"message": "last"}
         """
-            .formatted(copyIdentity(runCommand("watch --substation 8 --count 1").getLines().get(0)));
+            .formatted(
+                copyIdentity(runCommand("watch --substation 8 --count 1").getLines().get(0)));
     try (CommandRun watch = startCommand("watch").waitForNotice("following")) {
       CommandRun publish =
           CommandRun.runWithInput(input, () -> startCommand("publish --substation 8"));

@@ -112,8 +112,7 @@ final class CommandExecutor {
       long takeoverNanos = claimNanos - TAKEOVER_TIMEOUT_NANOS;
       if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
         long leaseId = role.getLeaseId();
-        CommandClaim.Receipt claim =
-            group.callFencedUpdate(new CommandClaim(issued, leaseId));
+        CommandClaim.Receipt claim = group.callFencedUpdate(new CommandClaim(issued, leaseId));
         if (claim != null) {
           expiredCommands.recordClaim(claim);
           return handleClaim(issued, claim, leaseId, claimNanos);
@@ -144,9 +143,7 @@ final class CommandExecutor {
     while (delayNanos > Math.max(MIN_RESAMPLED_DELAY_NANOS, expiryNanos - BootClock.getNanos())
         && BootClock.getNanos() < latestNanos) {
       long sampleNanos = BootClock.getNanos();
-      CommandClaim.Receipt sample =
-          group.callFencedUpdate(
-              new CommandClaim(issued, leaseId));
+      CommandClaim.Receipt sample = group.callFencedUpdate(new CommandClaim(issued, leaseId));
       if (sample == null || sample.status() != CommandClaim.Status.ALREADY_CLAIMED) {
         break;
       }

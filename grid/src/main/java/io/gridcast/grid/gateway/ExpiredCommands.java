@@ -61,8 +61,7 @@ final class ExpiredCommands {
    */
   private CompletableFuture<Boolean> submitCommand(GridEvent.CommandIssued issued, long leaseId) {
     GroupPort port = group.getPort();
-    return port.submitUpdate(
-            new CommandClaim(issued, leaseId))
+    return port.submitUpdate(new CommandClaim(issued, leaseId))
         .thenCompose(
             claim ->
                 claim.status() == CommandClaim.Status.EXPIRED

@@ -1,10 +1,10 @@
 package io.gridcast.grid.message;
 
-import java.util.zip.CRC32C;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.MalformedDataException;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** The payload of an event that the grid application emits. */

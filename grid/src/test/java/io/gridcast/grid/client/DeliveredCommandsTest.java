@@ -25,7 +25,8 @@ class DeliveredCommandsTest {
     startCall(NEW_EXPIRY);
     assertThat(commands.resolveIdentity(1).expiryMicros()).isEqualTo(NEW_EXPIRY);
     commands.onCallEnd();
-    assertThatThrownBy(() -> commands.resolveIdentity(1)).isInstanceOf(HistoryChangedException.class);
+    assertThatThrownBy(() -> commands.resolveIdentity(1))
+        .isInstanceOf(HistoryChangedException.class);
     assertThat(commands.resolveIdentity(2).expiryMicros()).isZero();
   }
 

@@ -125,7 +125,9 @@ public final class Clients {
   private static ClientLink findOldestLink(ClientAccount account) {
     // Inactive links go first, since a hostile member can forward its own to this replica.
     return Collections.min(
-        account.links, Comparator.<ClientLink>comparingLong(link -> link.credential.generation()).thenComparing(link -> link.isActive));
+        account.links,
+        Comparator.<ClientLink>comparingLong(link -> link.credential.generation())
+            .thenComparing(link -> link.isActive));
   }
 
   /** Handles a frame, and returns false if {@code link} is not a client's. */

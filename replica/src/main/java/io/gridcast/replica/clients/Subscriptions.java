@@ -144,8 +144,7 @@ final class Subscriptions {
       subscription.isReady = false;
       ClientLink link = subscription.link;
       int queuedBytes = link.link.getQueuedBytes();
-      if (queuedBytes > MAX_QUEUED_BYTES
-          || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
+      if (queuedBytes > MAX_QUEUED_BYTES || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
         pollScheduler.accept(nowNanos + RETRY_NANOS);
         markReady(subscription);
       } else if (!executor.maySubscribe(link.credential, subscription.stream.id())) {

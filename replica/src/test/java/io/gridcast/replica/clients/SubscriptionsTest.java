@@ -1,7 +1,5 @@
 package io.gridcast.replica.clients;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -14,6 +12,8 @@ import io.gridcast.replica.execution.ExecutorFixture;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -111,7 +111,8 @@ class SubscriptionsTest {
       ClientAccount account = new ClientAccount(ClientId.ofConsole(index), 0);
       accounts.add(account);
       for (int count = 0; count < (index == 0 ? 1 : 20); count++) {
-        ClientLink added = new ClientLink(new CountingLink(), createClientLink().credential, account);
+        ClientLink added =
+            new ClientLink(new CountingLink(), createClientLink().credential, account);
         account.links.add(added);
         subscriptions.subscribe(
             added, new ClientFrame.Subscribe(StreamId.GROUP, 1, true, Integer.MAX_VALUE));
