@@ -102,12 +102,7 @@ final class HostUpgrade {
     List<ReleasedHost> hosts = listHosts(release);
     ReleasedHost localHost = hosts.get(0);
     ReleasedImage bundleImage =
-        ReleasedImage.openImage(
-            release,
-            bundle.getImageStore(),
-            localHost.isArchived() && !isBundleOfRelease(release)
-                ? localHost.readArchivedImage()
-                : bundle.readConfiguredImage());
+        ReleasedImage.openImage(release, bundle.getImageStore(), selectBundleImage(localHost));
     ReleasedLog log;
     try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
       log = reader.readLatestLog(hosts);
@@ -136,7 +131,8 @@ final class HostUpgrade {
     }
     byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
     localHost.installReplicas(stagedDirectories);
-    bundle.replaceImage(image.digest());
+    // The bundle's own files stay valid for the release, in case a backup of its state is restored.
+    bundle.getImageStore().recordUpgrade(bundleImage.digest(), image.digest());
     // A cell that has never started has no history to continue.
     Genesis genesis =
         log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
@@ -145,8 +141,35 @@ final class HostUpgrade {
     progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
   }
 
-  private boolean isBundleOfRelease(Release release) throws IOException {
-    return ReleasedImage.findImage(bundle.getImageStore(), bundle.readConfiguredImage())
+  /** Returns the image that the bundle named under the release. {@code init} may have changed it. */
+  private Digest selectBundleImage(ReleasedHost localHost) throws IOException {
+    Digest configuredImage = bundle.readConfiguredImage();
+    if (isImageOfRelease(configuredImage, localHost.release())) {
+      return configuredImage;
+    }
+    if (localHost.isArchived()) {
+      return localHost.readArchivedImage();
+    }
+    List<Digest> candidates = new ArrayList<>();
+    for (Digest image : bundle.listUpgradedImages()) {
+      if (isImageOfRelease(image, localHost.release())) {
+        candidates.add(image);
+      }
+    }
+    if (candidates.size() == 1) {
+      return candidates.get(0);
+    }
+    if (bundle.getImageStore().findStateVersion(configuredImage).isPresent()) {
+      throw new ConfigurationException(
+          ("directory=%s has state of release %s, but its host.toml names image=%s of another release;"
+                  + " restore the host.toml and the images that release %2$s used")
+              .formatted(bundle.directory(), localHost.release(), configuredImage));
+    }
+    return configuredImage;
+  }
+
+  private boolean isImageOfRelease(Digest digest, Release release) throws IOException {
+    return ReleasedImage.findImage(bundle.getImageStore(), digest)
         .filter(image -> image.release() == release)
         .isPresent();
   }

@@ -20,6 +20,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class HostUpgradeTest {
@@ -37,7 +38,7 @@ class HostUpgradeTest {
     Jars.writeEntries(entries, jar);
     Digest digest = ImageDigest.compute(image);
     Files.move(image, image.resolveSibling(digest.toString()));
-    bundle.replaceImage(digest);
+    replaceConfiguredImage(bundle, digest);
     List<Path> expectedPaths = FileTrees.listTree(bundle.getStateDirectory());
 
     assertThatThrownBy(() -> Upgrade.upgradeDeployment(Deployment.open(cell), line -> {}))
@@ -85,6 +86,43 @@ class HostUpgradeTest {
     assertThat(upgradeFirstHost(cell)).isEqualTo(expectedState);
     deleteSegments(cell);
     assertThat(upgradeFirstHost(cell)).as("a repetition from the archive").isEqualTo(expectedState);
+  }
+
+  /** {@code hasNewHostFile}: the new release's {@code init} has rewritten the bundle since. */
+  @ParameterizedTest
+  @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false", "V0_2_0, true"})
+  void convertsARestoredBackupOfTheReleasesState(ReleaseFixture fixture, boolean hasNewHostFile)
+      throws Exception {
+    Path cell = fixture.unpackDirectory(directory, "permits");
+    Path host = cell.resolve("hosts/host-0");
+    FileTrees.copyTree(host.resolve("state"), directory.resolve("backup"));
+    String expectedState = upgradeFirstHost(cell);
+    HostBundle upgraded = HostBundle.open(host);
+    if (hasNewHostFile) {
+      replaceConfiguredImage(upgraded, upgraded.image());
+    }
+    FileTrees.deleteTree(host.resolve("state"));
+    Files.move(directory.resolve("backup"), host.resolve("state"));
+
+    assertThat(upgradeFirstHost(cell)).isNotEmpty().isEqualTo(expectedState);
+    assertThat(HostBundle.open(host).image()).isEqualTo(upgraded.image());
+    assertThat(upgradeFirstHost(cell)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsTheConfigurationThatTheReleaseNeedsForARestoredBackup(ReleaseFixture fixture)
+      throws Exception {
+    Path cell = fixture.unpackDirectory(directory, "permits");
+    Path host = cell.resolve("hosts/host-0");
+    String expectedHostFile = Files.readString(host.resolve("host.toml"));
+    String expectedInventory = Files.readString(host.resolve("inventory.toml"));
+
+    upgradeFirstHost(cell);
+
+    HostBundle.open(host).checkRelease();
+    assertThat(host.resolve("host.toml")).hasContent(expectedHostFile);
+    assertThat(host.resolve("inventory.toml")).hasContent(expectedInventory);
   }
 
   @Test
@@ -141,6 +179,13 @@ class HostUpgradeTest {
     return Upgrade.upgradeHost(bundles.get(0), copies, notes::add)
         ? notes.get(notes.size() - 1).replaceFirst(".* state=", "")
         : "";
+  }
+
+  private static void replaceConfiguredImage(HostBundle bundle, Digest image) throws Exception {
+    Path file = bundle.directory().resolve("host.toml");
+    Files.writeString(
+        file,
+        Files.readString(file).replace(bundle.readConfiguredImage().toString(), image.toString()));
   }
 
   private static void deleteSegments(Path cell) throws Exception {

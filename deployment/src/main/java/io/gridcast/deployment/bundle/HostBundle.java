@@ -123,6 +123,18 @@ public record HostBundle(
     return readHostFile(directory, inventory).image;
   }
 
+  /** Returns the images that the bundle named at an upgrade, whichever it names now. */
+  public List<Digest> listUpgradedImages() throws IOException {
+    ImageStore store = getImageStore();
+    List<Digest> images = new ArrayList<>();
+    for (Digest storedImage : store.listImages()) {
+      if (!store.resolveUpgrade(storedImage).equals(storedImage)) {
+        images.add(storedImage);
+      }
+    }
+    return images;
+  }
+
   /** Refuses a bundle whose replicas would apply the log with another release's rules. */
   public void checkRelease() throws IOException {
     if (getImageStore().isOfOtherRelease(image)) {
@@ -210,11 +222,6 @@ public record HostBundle(
   public AdminClient createAdminClient(Duration timeout) throws IOException {
     Path runDirectory = SocketDirectories.getShortPath(getRunDirectory());
     return new AdminClient(runDirectory.resolve("admin").resolve("socket"), timeout);
-  }
-
-  /** Names another image in the bundle's files. */
-  public void replaceImage(Digest newImage) throws IOException {
-    withImage(newImage).writeFiles();
   }
 
   void writeFiles() throws IOException {
