@@ -1,6 +1,7 @@
 package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.deployment.bundle.Deployment;
@@ -12,6 +13,7 @@ import io.gridcast.deployment.files.Jars;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -129,6 +131,44 @@ class ReleasedBundlesTest {
     HostBundle replacement = HostBundle.open(fleet.resolve("hosts/host-1"));
     assertThat(replacement.image()).isEqualTo(expectedImage);
     replacement.getImageStore().verifyImage(expectedImage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void imageBuildInheritsOnlyTheSoleApplicationOfTheFirstRelease(boolean hasSecondBuild)
+      throws Exception {
+    Path fleet = ReleaseFixture.V0_1_0.unpackDirectory(directory, "permits");
+    Files.delete(fleet.resolve("development"));
+    ImageStore store = new ImageStore(fleet.resolve("images"));
+    Path keptJar = fleet.resolve("application.jar");
+    Path firstJar = Files.copy(keptJar, directory.resolve("first.jar"));
+    if (hasSecondBuild) {
+      Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(keptJar));
+      entries.put("never-pinned.txt", new byte[1]);
+      Jars.writeEntries(entries, keptJar);
+      Path staging = directory.resolve("staging");
+      FileTrees.copyTree(store.getImageDirectory(store.listImages().get(0)), staging);
+      Jars.writeEntries(entries, staging.resolve(ReleasedImage.APPLICATION_JAR));
+      Files.move(staging, store.getImageDirectory(ImageDigest.compute(staging)));
+    }
+    assertThatThrownBy(() -> Deployment.open(fleet).buildImage(null, List.of()))
+        .as("before the upgrade")
+        .hasMessageContaining("--application");
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    Deployment upgraded = Deployment.open(fleet);
+    Digest firstImage = upgraded.getHostBundle("host-0").image();
+    if (hasSecondBuild) {
+      assertThatThrownBy(() -> upgraded.buildImage(null, List.of()))
+          .hasMessageContaining("--application");
+      assertThat(store.listApplications(upgraded.buildImage(firstJar, List.of())))
+          .as("either version may be active")
+          .hasSize(2)
+          .startsWith(store.listApplications(firstImage).get(0));
+    } else {
+      assertThat(upgraded.buildImage(null, List.of())).isEqualTo(firstImage);
+    }
   }
 
   /** The second release's own upgrade left such clients out of the rosters that it wrote. */

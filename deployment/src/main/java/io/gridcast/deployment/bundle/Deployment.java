@@ -14,15 +14,19 @@ import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.protocol.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -273,14 +277,20 @@ public final class Deployment {
     }
     List<Digest> earlierVersions = new ArrayList<>(keptVersions);
     earlierVersions.addAll(images.listApplications(getLatestImage()));
-    if (applicationJar == null
-        && hasApplication
-        && !isDevelopment()
-        && images.listApplications(getLatestImage()).size() > 1) {
-      throw new ConfigurationException(
-          ("directory=%s has several application versions, and does not know which one was pinned;"
-                  + " name the jar with --application (the one built last is %s)")
-              .formatted(directory, keptJar));
+    if (!isDevelopment()) {
+      Set<Digest> storedVersions = listCurrentVersions(images);
+      earlierVersions.addAll(storedVersions);
+      if (applicationJar == null && hasApplication && storedVersions.size() != 1) {
+        throw new ConfigurationException(
+            ("directory=%s has %s, and does not know which one was pinned;"
+                    + " name the jar with --application (the one built last is %s)")
+                .formatted(
+                    directory,
+                    storedVersions.isEmpty()
+                        ? "only application versions that `gridcast upgrade` has not converted"
+                        : "several application versions",
+                    keptJar));
+      }
     }
     Digest image =
         images.buildImage(
@@ -300,6 +310,22 @@ public final class Deployment {
     if (jar != null) {
       FileTrees.writePrivateFile(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar));
     }
+  }
+
+  /**
+   * Returns the versions that a cell of the running release may have activated. The latest image
+   * lists them, except after an upgrade, which converts each into an image of its own.
+   */
+  private Set<Digest> listCurrentVersions(ImageStore images) throws IOException {
+    List<Digest> storedImages = images.listImages();
+    boolean hasEarlierRelease = storedImages.stream().anyMatch(images::isOfOtherRelease);
+    Set<Digest> versions = new TreeSet<>(Comparator.comparing(Digest::toString));
+    for (Digest image : hasEarlierRelease ? storedImages : List.of(getLatestImage())) {
+      if (images.findStateVersion(image).equals(Optional.of(Limits.STATE_VERSION))) {
+        versions.addAll(images.listApplications(image));
+      }
+    }
+    return versions;
   }
 
   private Digest getLatestImage() throws IOException {
