@@ -7,7 +7,6 @@ import io.gridcast.grid.application.GridStateMachine;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +20,6 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
   /** An image of release 0.1.0 has this jar, or else the grid application on its class path. */
   static final String APPLICATION_JAR = "application/application.jar";
 
-  private static final String SERVICE_ENTRY = "META-INF/services/io.gridcast.api.StateMachine";
   private static final String GRID_CLASS = GridStateMachine.class.getName();
 
   /** Returns nothing if the image is absent, or of the running release. */
@@ -61,7 +59,7 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
 
   /**
    * Returns the version that takes the place of {@code version}, which an image in the store then
-   * holds. The grid application becomes the running release's, since its clients need that.
+   * holds. The bundled grid application becomes the running release's, since its clients need that.
    */
   Digest convertApplication(Digest version, Consumer<String> progress) throws IOException {
     Path jar =
@@ -69,15 +67,14 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
             ? getDirectory().resolve(APPLICATION_JAR)
             : ImageManifest.getApplicationJar(getDirectory(), version);
     Map<String, byte[]> entries = version.equals(Digest.ZERO) ? Map.of() : Jars.readEntries(jar);
-    String service =
-        new String(entries.getOrDefault(SERVICE_ENTRY, new byte[0]), StandardCharsets.UTF_8);
-    if (version.equals(Digest.ZERO) || service.strip().equals(GRID_CLASS)) {
+    if (version.equals(Digest.ZERO) || BundledGridJar.matchesEntries(entries)) {
       return store.listApplications(store.buildImage(null)).get(0);
     }
     if (entries.containsKey(GRID_CLASS.replace('.', '/') + ".class")) {
       progress.accept(
-          ("warning: application=%s contains the grid application of release %s, which refuses messages of the new"
-                  + " grid clients; build it with the new gridcast-grid.jar, and roll it out")
+          ("warning: application=%s contains the grid application of release %s, but is no known build of the bundled"
+                  + " jar, so it is kept. It refuses messages of the new grid clients; build it with the new"
+                  + " gridcast-grid.jar (if it is unmodified, just run `gridcast image build`), and roll it out")
               .formatted(version, release));
     }
     if (release == Release.V0_1_0) {

@@ -1,0 +1,66 @@
+package io.gridcast.upgrade;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.files.Jars;
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.ImageManifest;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+
+/** An operator's build of the grid application can have all the bundled one's entry names. */
+class ModifiedGridApplicationTest {
+  private static final String MODIFIED_ENTRY = "io/gridcast/grid/application/Commands.class";
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture) throws Exception {
+    ImageStore store =
+        new ImageStore(fixture.unpackDirectory(directory, "fleet").resolve("images"));
+    ReleasedImage image =
+        ReleasedImage.openImage(fixture.getRelease(), store, store.listImages().get(0));
+    boolean isFirstRelease = fixture == ReleaseFixture.V0_1_0;
+    Map<String, byte[]> entries =
+        Jars.readEntries(
+            isFirstRelease
+                ? image.getDirectory().resolve("gridcast-grid.jar")
+                : ImageManifest.getApplicationJar(
+                    image.getDirectory(), image.listApplications().get(0)));
+    ClassWriter writer = new ClassWriter(0);
+    new ClassReader(entries.get(MODIFIED_ENTRY)).accept(writer, 0);
+    writer.visitField(Opcodes.ACC_STATIC | Opcodes.ACC_FINAL, "SITE_RULE", "I", null, 1).visitEnd();
+    entries.put(MODIFIED_ENTRY, writer.toByteArray());
+    Path siteJar = directory.resolve("site.jar");
+    Jars.writeEntries(entries, siteJar);
+    Digest version = Digest.compute(Files.readAllBytes(siteJar));
+    Path target =
+        isFirstRelease
+            ? image.getDirectory().resolve(ReleasedImage.APPLICATION_JAR)
+            : ImageManifest.getApplicationJar(image.getDirectory(), version);
+    Files.createDirectories(target.resolveSibling(""));
+    Files.move(siteJar, target);
+    List<String> notes = new ArrayList<>();
+
+    Digest convertedVersion = image.convertApplication(version, notes::add);
+
+    Path convertedImage =
+        store.getImageDirectory(store.buildImageOfVersions(List.of(convertedVersion)));
+    assertThat(Jars.readEntries(ImageManifest.getApplicationJar(convertedImage, convertedVersion)))
+        .extractingByKey(MODIFIED_ENTRY)
+        .satisfies(classFile -> assertThat(classFile).asString(ISO_8859_1).contains("SITE_RULE"));
+    assertThat(notes).anyMatch(note -> note.startsWith("warning: application=" + version));
+  }
+}
