@@ -5,5 +5,3 @@ Independent testers (models) found these by reading. Each still needs a run.
 | where | suspicion |
 | --- | --- |
 | `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
-| the inventory | A lower `rebuild_interval_s` may remove 3 members of every group at once. A host name may resolve to 127.0.1.1. |
-| `upgrade` | A fork of the grid application that keeps the name `GridStateMachine` is replaced by the bundled one. |

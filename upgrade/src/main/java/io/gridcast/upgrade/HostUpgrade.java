@@ -141,7 +141,9 @@ final class HostUpgrade {
     progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
   }
 
-  /** Returns the image that the bundle named under the release. {@code init} may have changed it. */
+  /**
+   * Returns the image that the bundle named under the release. {@code init} may have changed it.
+   */
   private Digest selectBundleImage(ReleasedHost localHost) throws IOException {
     Digest configuredImage = bundle.readConfiguredImage();
     if (isImageOfRelease(configuredImage, localHost.release())) {

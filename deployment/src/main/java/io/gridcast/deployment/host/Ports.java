@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -63,9 +65,37 @@ public final class Ports {
   /** Throws {@link ConfigurationException} with the first port that the host cannot bind. */
   static void checkHostPorts(HostBundle bundle, boolean includeControlPort) throws IOException {
     HostSpec host = bundle.host();
+    checkReachable(bundle, "address", HostSpec::address);
+    checkReachable(bundle, "control_address", HostSpec::controlAddress);
     checkPorts(host, host.address(), host.listReplicaPorts(bundle.getGroups().size()), true);
     if (includeControlPort) {
       checkPorts(host, host.controlAddress(), List.of(host.basePort()), false);
+    }
+  }
+
+  /** Debian maps a machine's own name to 127.0.1.1, which binds but reaches no other machine. */
+  private static void checkReachable(
+      HostBundle bundle, String key, Function<HostSpec, String> getAddress) throws IOException {
+    HostSpec host = bundle.host();
+    InetAddress address = InetAddress.getByName(getAddress.apply(host));
+    if (!address.isLoopbackAddress()) {
+      return;
+    }
+    for (HostSpec peer : bundle.inventory().getCellHosts(host.cell())) {
+      InetAddress peerAddress = InetAddress.getByName(getAddress.apply(peer));
+      if (!peerAddress.isLoopbackAddress()
+          && NetworkInterface.getByInetAddress(peerAddress) == null) {
+        throw new ConfigurationException(
+            ("%s=%s of host=%s resolves to the loopback address %s, which host=%s at %s cannot reach;"
+                    + " correct /etc/hosts, or put the host's IP address into the inventory")
+                .formatted(
+                    key,
+                    getAddress.apply(host),
+                    host.name(),
+                    address.getHostAddress(),
+                    peer.name(),
+                    peerAddress.getHostAddress()));
+      }
     }
   }
 
