@@ -3,7 +3,8 @@
 **Found by.** The developers (models), with `workloads/containment.toml`.
 
 **How it shows.** Hostile replicas exhaust every host, and 3 clients send the most expensive requests that their limits allow. 1 to 4 rebuilds of correct
-members miss their deadline of 5 s, and the longest took 8.4 s.
+members miss their deadline of 5 s, and the longest took 8.4 s. One later run, on 32 cores that other work also saturated, had 1 among 121
+rebuilds, in a group with such a client.
 
 **Cause.** In the simulator: no rule slows clients for a joiner. A client's limit is a share of a whole core, whatever its replica gets, so 3 clients that send
 updates of 60 KB saturate replicas that have 3% or 10% of a core. A joiner must fetch what they have stored and apply all that they send, at the

@@ -4,7 +4,8 @@
 
 **How it showed.** With no fault, 40 increments were confirmed and the counter then read 13. The application searched a `Set.of` of a cheap and an
 expensive check. The 3 members with the cheap order applied all calls and answered. The other 4 refused most as `not applied`, and committed the
-checkpoint. Single calls that searched a larger set made checkpoints differ without any refusal.
+checkpoint. Single calls that searched a larger set made checkpoints differ without any refusal. After a first fix, a cache did the same: 3 members had filled it, 4 had
+been rebuilt since, and a call fitted its budget only with the cache. Two increments were confirmed, and the counter then read 0.
 
 **Cause.** The ledger held step counts in units of 5,000,000, was part of the checkpoint, and decided refusals. A count is no function of the log:
 it depends on iteration order and on caches.
