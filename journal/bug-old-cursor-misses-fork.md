@@ -9,7 +9,7 @@ sequence number, and could skip or repeat events without notice.
 
 **Fix.** A group keeps 256 forks, and a position before all of them is refused. Each link carries the list once, and not in
 every lease. A cursor without a position gets that of its last event before `onStart`, and is checked like any other. One
-without a timestamp, as of release 0.1.0, is refused if that event follows the group's first fork, which is the upgrade.
+of an earlier release without a timestamp is refused if that event follows the group's first fork, which is the upgrade.
 
 **Cost.** Connecting takes 16 bytes for each fork on up to 7 links. A cursor that is idle through 256 cold starts is refused.
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -143,12 +144,27 @@ public final class GroupClient implements AutoCloseable {
 
   /**
    * Removes this client's outbox events through {@code sequence}, also those before its listener's
-   * start. It takes two round trips. It fails with {@link HistoryChangedException} if it would
-   * remove events and the number may count in another history: if this client's outbox listener has
-   * not reached it, or was also given it before a change of history.
+   * start. It fails with {@link HistoryChangedException} if it would remove events and the number
+   * may count in another history: if this client's outbox listener has not reached it, or was also
+   * given it before a change of history.
    */
+  @SuppressWarnings("FutureReturnValueIgnored") // The returned future gets the outcome.
   public CompletableFuture<Result> acknowledge(long sequence) {
-    return outbox.resolveSequence(sequence, this::submitRange);
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    // A later call depends on this one, and must not wait for the caller's callbacks.
+    outbox
+        .resolveSequence(sequence, this::submitRange)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure == null) {
+                future.complete(result);
+              } else {
+                future.completeExceptionally(
+                    failure instanceof CompletionException ? failure.getCause() : failure);
+              }
+            },
+            getCallbackExecutor());
+    return future;
   }
 
   /**
@@ -266,6 +282,9 @@ public final class GroupClient implements AutoCloseable {
 
   private CompletableFuture<Result> submitRange(
       RangeAcknowledger.Range range, SendOptions options) {
+    if (range.isExact()) {
+      return submit(Operations.createAcknowledge(range.events()), options);
+    }
     return submit(
         range.createRead(),
         options,

@@ -1,8 +1,13 @@
 package io.gridcast.client;
 
 import io.gridcast.client.RangeAcknowledger.Range;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +27,20 @@ final class OutboxBinding {
   private final OutboxObservers observers;
   private volatile @Nullable Position position;
 
-  // Guarded by this. The numbers in (min, max] that the program has not yet passed to
-  // resolveSequence: those that a listener was given in this history, and in earlier ones.
-  private long minPendingSequence;
+  // Guarded by this. Listeners were given the numbers in (min, max] in earlier histories, and no
+  // acknowledgement of them has succeeded.
   private long minStaleSequence;
   private long maxStaleSequence;
+
+  // Guarded by this, and for the current history.
+  private long confirmedSequence;
+  private long requestedSequence;
+  private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
+
+  /** The checksums of all delivered events above {@code unknownSequence}, until they are sent. */
+  private final NavigableMap<Long, Integer> checksums = new TreeMap<>();
+
+  private long unknownSequence;
 
   OutboxBinding(OutboxObservers observers) {
     this.observers = observers;
@@ -46,42 +60,102 @@ final class OutboxBinding {
     if (previous != null && previous.historyNumber != historyNumber) {
       long lastSequence = previous.cursor.nextSequence() - 1;
       if (minStaleSequence >= maxStaleSequence) {
-        minStaleSequence = minPendingSequence;
+        minStaleSequence = confirmedSequence;
         maxStaleSequence = lastSequence;
       } else {
-        minStaleSequence = Math.min(minStaleSequence, minPendingSequence);
+        minStaleSequence = Math.min(minStaleSequence, confirmedSequence);
         maxStaleSequence = Math.max(maxStaleSequence, lastSequence);
       }
-      minPendingSequence = 0;
+      confirmedSequence = 0;
     }
+    requestedSequence = 0;
+    lastRequest = CompletableFuture.completedFuture(null);
+    checksums.clear();
+    unknownSequence = cursor.nextSequence() - 1;
     position = new Position(cursor, historyNumber);
   }
 
-  /** Passes the events that the calling thread means by {@code sequence} to {@code submitter}. */
-  <T> T resolveSequence(long sequence, BiFunction<Range, SendOptions, T> submitter) {
-    Position current;
-    Range range;
-    synchronized (this) {
-      current = position;
-      if (!observers.isInCall() && sequence > minStaleSequence && sequence <= maxStaleSequence) {
-        minStaleSequence = sequence;
-        range = Range.createUnverified(sequence, "the listener was given it before the change");
-      } else if (current == null || sequence >= current.cursor.nextSequence()) {
-        range =
-            Range.createUnverified(sequence, "no outbox listener of this client has reached it");
-      } else {
-        minPendingSequence = Math.max(minPendingSequence, sequence);
-        StreamCursor cursor = current.cursor;
-        range =
-            Range.createHandled(
-                cursor.withPosition(sequence + 1, cursor.maxPreviousMicros()).withFirstSequence(1));
-      }
-    }
-    return submitter.apply(
-        range,
+  /**
+   * Passes the events that the calling thread means by {@code sequence} to {@code submitter}, which
+   * must not block. A call that follows another names only the further events.
+   */
+  synchronized CompletableFuture<Result> resolveSequence(
+      long sequence, BiFunction<Range, SendOptions, CompletableFuture<Result>> submitter) {
+    Position current = position;
+    SendOptions options =
         current == null
             ? SendOptions.DEFAULT.withHistoryNumber(1)
-            : current.bindOptions(SendOptions.DEFAULT));
+            : current.bindOptions(SendOptions.DEFAULT);
+    if (!observers.isInCall() && sequence > minStaleSequence && sequence <= maxStaleSequence) {
+      return submitter.apply(
+          Range.createUnverified(sequence, "the listener was given it before the change"), options);
+    }
+    if (current == null || sequence >= current.cursor.nextSequence()) {
+      return submitter.apply(
+          Range.createUnverified(sequence, "no outbox listener of this client has reached it"),
+          options);
+    }
+    StreamCursor cursor = current.cursor;
+    Range whole =
+        Range.createHandled(
+            cursor.withPosition(sequence + 1, cursor.maxPreviousMicros()).withFirstSequence(1));
+    NavigableMap<Long, Integer> unsent = checksums.headMap(sequence, true);
+    CompletableFuture<Result> request;
+    if (unsent.isEmpty() || requestedSequence < unknownSequence) {
+      request = submitter.apply(whole, options);
+    } else {
+      Acknowledgement further =
+          new Acknowledgement(
+              unsent.firstKey(),
+              unsent.lastKey(),
+              Acknowledgement.ANY_TIMESTAMP,
+              List.copyOf(unsent.values()));
+      CompletableFuture<?> previous = lastRequest;
+      request =
+          submitter
+              .apply(new Range(further, lease -> null), options)
+              .thenCompose(
+                  result ->
+                      completePrevious(previous, result, () -> submitter.apply(whole, options)));
+    }
+    unsent.clear();
+    requestedSequence = Math.max(requestedSequence, sequence);
+    unknownSequence = Math.max(unknownSequence, sequence);
+    CompletableFuture<Result> recorded =
+        request.whenComplete(
+            (result, failure) -> recordOutcome(current, sequence, failure == null));
+    lastRequest = recorded;
+    return recorded;
+  }
+
+  /** Returns {@code result} once {@code previous} has succeeded, or else its {@code repetition}. */
+  private static CompletableFuture<Result> completePrevious(
+      CompletableFuture<?> previous,
+      Result result,
+      Supplier<CompletableFuture<Result>> repetition) {
+    return previous
+        .thenApply(unused -> result)
+        .exceptionallyCompose(
+            unused ->
+                repetition
+                    .get()
+                    .exceptionally(
+                        failure -> {
+                          throw new OutcomeUnknownException(
+                              "outcome unknown: earlier events may remain: "
+                                  + failure.getMessage());
+                        }));
+  }
+
+  private synchronized void recordOutcome(Position origin, long sequence, boolean hasSucceeded) {
+    if (origin.historyNumber != Objects.requireNonNull(position).historyNumber) {
+      return;
+    }
+    if (hasSucceeded) {
+      confirmedSequence = Math.max(confirmedSequence, sequence);
+    } else {
+      requestedSequence = confirmedSequence;
+    }
   }
 
   /** Runs the listener's {@code call} for {@code event}. */
@@ -89,6 +163,10 @@ final class OutboxBinding {
     synchronized (this) {
       Position previous = Objects.requireNonNull(position);
       position = new Position(previous.cursor.advancePast(event), previous.historyNumber);
+      checksums.put(event.sequence(), Acknowledgement.computeChecksum(event));
+      if (checksums.size() > Acknowledgement.MAX_EVENTS) {
+        unknownSequence = checksums.pollFirstEntry().getKey();
+      }
     }
     observers.runCall(event, call);
   }

@@ -20,10 +20,7 @@ final class RangeAcknowledger implements ResultListener {
   record Range(Acknowledgement events, Function<Lease, @Nullable GridcastException> check) {
     /** Returns the events that {@code cursor} counts as handled. */
     static Range createHandled(StreamCursor cursor) {
-      long maxMicros =
-          cursor.maxPreviousMicros() == StreamCursor.NO_TIMESTAMP
-              ? cursor.lastEntry().timestampMicros()
-              : cursor.maxPreviousMicros();
+      long maxMicros = cursor.maxPreviousMicros();
       return new Range(
           new Acknowledgement(
               cursor.firstSequence(),
@@ -47,6 +44,11 @@ final class RangeAcknowledger implements ResultListener {
                       + " may count in another history, since "
                       + reason
                       + "; acknowledge the events or a cursor"));
+    }
+
+    /** Returns whether it needs no read. */
+    boolean isExact() {
+      return !events.checksums().isEmpty();
     }
 
     Operation createRead() {

@@ -36,6 +36,9 @@ public record StreamCursor(
     BranchPosition lastEntry) {
   public static final long NO_TIMESTAMP = 0;
 
+  /** The {@code maxPreviousMicros} of an earlier release's cursor that has no timestamp. */
+  public static final long BEFORE_UPGRADE = Long.MAX_VALUE;
+
   private static final Pattern FORMAT =
       Pattern.compile(
           "v[12]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
@@ -66,6 +69,7 @@ public record StreamCursor(
     if (!fields.matches() || isVersion1 != (fields.group(9) == null)) {
       throw new IllegalArgumentException("text=" + text + " is not a stream cursor");
     }
+    long previousMicros = Long.parseLong(fields.group(8));
     return new StreamCursor(
         fields.group(1),
         HistoryId.parseHex(fields.group(2)),
@@ -75,7 +79,7 @@ public record StreamCursor(
             Integer.parseInt(fields.group(5))),
         StreamId.valueOf(fields.group(6)),
         Long.parseLong(fields.group(7)),
-        Long.parseLong(fields.group(8)),
+        isVersion1 && previousMicros == NO_TIMESTAMP ? BEFORE_UPGRADE : previousMicros,
         Long.parseLong(fields.group(isVersion1 ? 7 : 9)),
         isVersion1
             ? BranchPosition.START

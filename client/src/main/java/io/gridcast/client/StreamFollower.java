@@ -99,7 +99,7 @@ final class StreamFollower {
    */
   void locatePosition(Consumer<BranchPosition> listener) {
     List<Fork> forks = lease.getForks();
-    if (maxPreviousMicros == StreamCursor.NO_TIMESTAMP && !forks.isEmpty()) {
+    if (maxPreviousMicros == StreamCursor.BEFORE_UPGRADE && !forks.isEmpty()) {
       maxPreviousMicros = forks.get(0).startMicros(); // The upgrade ends with the first fork.
     }
     verifyPosition();
@@ -210,7 +210,7 @@ final class StreamFollower {
   private void statePosition(int restartMask, long nowNanos) {
     statedSequence = tally.getNextSequence();
     gapStatementNanos = Long.MAX_VALUE;
-    window.recordStatement(nowNanos);
+    window.recordStatement(links.getReceivingMask() != 0, nowNanos);
     restart(restartMask, nowNanos);
     sendPosition(links.getActiveMask() & ~restartMask, false, nowNanos);
   }

@@ -37,12 +37,12 @@ final class StreamWindow {
   }
 
   /** Follows the rate of the events themselves, since a subscriber may send no requests. */
-  void recordStatement(long nowNanos) {
+  void recordStatement(boolean isReceiving, long nowNanos) {
     long measuredBytes =
         2 * consumedBytes * STATEMENT_INTERVAL_NANOS / Math.max(1, nowNanos - statedAtNanos);
     resizeWindow(Math.min(measuredBytes, 2L * windowBytes));
-    // Without progress an event may be in transfer, and its time counts from an earlier statement.
-    statedAtNanos = consumedBytes > 0 ? nowNanos : statedAtNanos;
+    // The time of an event that is still in transfer counts from an earlier statement.
+    statedAtNanos = consumedBytes == 0 && isReceiving ? statedAtNanos : nowNanos;
     consumedBytes = 0;
   }
 

@@ -157,11 +157,23 @@ class ForkTest {
   @Test
   void restoreInvalidatesCursorWithoutTimestamp() {
     commitEvents(3);
-    StreamCursor saved = StreamCursor.create(fixture.access, group.historyId, StreamId.ROLE, 3);
+    StreamCursor saved =
+        StreamCursor.parse(
+            "v1/%s/%s/0/console-0/ROLE/3/0"
+                .formatted(fixture.access.getDeploymentId(), group.historyId));
     forkLog(0);
     commitEvents(3);
 
     assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
+  }
+
+  @Test
+  void powerFailureInvalidatesNoNewCursorWithoutTimestamp() {
+    forkLog(group.logIndex);
+    commitEvents(3);
+    StreamCursor saved = StreamCursor.create(fixture.access, group.historyId, StreamId.ROLE, 3);
+
+    assertThat(resumeAt(saved)).isEqualTo(EventRecorder.listCalls(3, 3));
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
@@ -19,6 +20,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -301,9 +303,72 @@ class GroupClientTest extends LoopbackFixture {
     changeHistory(client);
     events.acquire();
 
-    assertThatThrownBy(() -> client.acknowledge(1).join())
-        .hasCauseInstanceOf(HistoryChangedException.class);
-    client.acknowledge(1).join();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> client.acknowledge(1).join())
+          .hasCauseInstanceOf(HistoryChangedException.class);
+    }
+    runInGroup(() -> group.emitEvents(1));
+    events.acquire();
+    client.acknowledge(2).join();
+  }
+
+  @Test
+  void acknowledgementsOfABacklogNameEachEventOnce() throws InterruptedException {
+    int eventCount = 250;
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore calls = new Semaphore(0);
+    runInGroup(() -> group.emitEvents(eventCount));
+    client.subscribe(StreamId.OUTBOX, StreamStart.OLDEST, event -> calls.release());
+    calls.acquire(eventCount);
+
+    LongStream.rangeClosed(1, eventCount)
+        .mapToObj(client::acknowledge)
+        .toList()
+        .forEach(CompletableFuture::join);
+
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations)))
+        .flatMap(sent -> Decoder.decode(sent.payload(), Acknowledgement::readFrom).checksums())
+        .hasSize(eventCount);
+  }
+
+  @Test
+  void acknowledgementAlsoRemovesTheEventsOfAnEarlierOneThatFailed() throws InterruptedException {
+    GroupClient client = runtime.connect(bundle, 0);
+    Semaphore calls = new Semaphore(0);
+    runInGroup(() -> group.emitEvents(2));
+    client.subscribe(StreamId.OUTBOX, StreamStart.OLDEST, event -> calls.release());
+    calls.acquire(2);
+    runInGroup(() -> group.cellOffsetMicros += 20_000_000);
+
+    CompletableFuture<Result> first = client.acknowledge(1);
+    client.acknowledge(2).exceptionallyCompose(failure -> client.acknowledge(2)).join();
+
+    first.exceptionally(failure -> null).join();
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations)))
+        .flatMap(sent -> Decoder.decode(sent.payload(), Acknowledgement::readFrom).checksums())
+        .containsAll(
+            callGroup(() -> group.events.stream().map(Acknowledgement::computeChecksum).toList()));
+  }
+
+  @Test
+  void acknowledgesCursorWithoutTimestamp() {
+    GroupClient client = runtime.connect(bundle, 0);
+    CompletableFuture<StreamCursor> start = new CompletableFuture<>();
+    client.subscribe(
+        StreamId.OUTBOX,
+        StreamStart.OLDEST,
+        new EventRecorder() {
+          @Override
+          public void onStart(StreamCursor cursor) {
+            start.complete(cursor);
+          }
+        });
+    StreamCursor cursor = start.join().withNextSequence(2);
+    runInGroup(() -> group.emitEvents(1));
+
+    client.acknowledge(cursor).join();
+
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations))).hasSize(1);
   }
 
   @Test
@@ -402,8 +467,10 @@ class GroupClientTest extends LoopbackFixture {
     client.query(new byte[4]).join();
     assertThat(callGroup(() -> List.copyOf(group.appliedOperations)))
         .noneMatch(operation -> operation.kind() == Operation.Kind.ACKNOWLEDGE);
-    client.acknowledge(1).join();
+    assertThatThrownBy(() -> client.acknowledge(1).join()) // It may repeat the first call.
+        .hasCauseInstanceOf(HistoryChangedException.class);
     permits.release();
+    assertThat(waitForAcknowledged()).containsExactly(1L);
   }
 
   @Test

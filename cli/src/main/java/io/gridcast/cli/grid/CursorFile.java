@@ -95,9 +95,13 @@ final class CursorFile {
       unconfirmedRanges.add(
           new Range(range.path(0).longValue(), Math.min(sequence, range.path(1).longValue())));
     }
+    long previousMicros = json.path(TIMESTAMP_KEY).longValue();
+    if (previousMicros == StreamCursor.NO_TIMESTAMP && !json.has(BRANCH_KEY)) {
+      previousMicros = StreamCursor.BEFORE_UPGRADE;
+    }
     return Optional.of(
         StreamCursor.create(access, parseHistoryId(json), stream, sequence)
-            .withPosition(sequence, json.path(TIMESTAMP_KEY).longValue())
+            .withPosition(sequence, previousMicros)
             .withFirstSequence(json.path(FIRST_SEQUENCE_KEY).asLong(sequence))
             .withLastEntry(
                 new BranchPosition(

@@ -90,7 +90,10 @@ final class EventPrinter implements EventListener {
 
   @Override
   public void onGap(long gapStart, long resumeSequence) {
-    StreamCursor next = getPosition().withNextSequence(resumeSequence);
+    // The timestamp stays, so that a retained event with one of the missing numbers shows a
+    // restore.
+    StreamCursor next =
+        getPosition().withPosition(resumeSequence, getPosition().maxPreviousMicros());
     long earlierCount = Math.max(0, Math.min(resumeSequence, firstGapSequence) - gapStart);
     long firstMissing = gapStart + Math.min(earlierCount, removedCount);
     removedCount -= firstMissing - gapStart;

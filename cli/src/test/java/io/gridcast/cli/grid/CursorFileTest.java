@@ -23,7 +23,9 @@ class CursorFileTest {
         ClientBundle.read(directory.resolve("grid/clients/console-0.bundle")).getGroup(0);
     CursorFile file = new CursorFile(directory.resolve("alarms.cursor"), access, StreamId.ROLE);
     assertThat(file.readCursor())
-        .contains(StreamCursor.create(access, HistoryId.UPGRADED, StreamId.ROLE, 13));
+        .contains(
+            StreamCursor.create(access, HistoryId.UPGRADED, StreamId.ROLE, 13)
+                .withPosition(13, StreamCursor.BEFORE_UPGRADE));
 
     StreamCursor cursor = StreamCursor.create(access, new HistoryId(-7), StreamId.ROLE, 2);
     file.writeCursor(cursor, List.of());

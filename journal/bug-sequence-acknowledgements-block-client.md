@@ -1,0 +1,12 @@
+# Acknowledging each event of a backlog by number blocked the client
+
+Found by an independent tester (a model) of [the fix](bug-replayed-acknowledgement-removes-other-event.md).
+
+**Symptom.** At 64 kbit/s, 98 of 250 acknowledgements and half of the other messages expired.
+
+**Cause.** Each call read and sent the checksums of all earlier events.
+
+**Fix.** The client keeps the checksums of the last 256 events that its listener was given, and a call names only those after the previous
+call. If that one fails, it repeats the whole range.
+
+**Test.** `GroupClientTest.acknowledgementsOfABacklogNameEachEventOnce`.
