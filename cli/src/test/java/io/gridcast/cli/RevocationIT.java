@@ -8,6 +8,7 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.deployment.bundle.ClientRegistry;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
@@ -41,6 +42,7 @@ class RevocationIT {
     for (int substation = 0; substation < 2; substation++) {
       gridcast.getOutput("publish", "--dir", directory, "--substation", substation, "point", 1);
     }
+    runClientCommand(directory, "add", 9); // Creates the administrator's bundle.
   }
 
   @AfterAll
@@ -114,10 +116,11 @@ class RevocationIT {
   void groupThatWasWithdrawnAloneStaysWithdrawnAndAffectsNoOther() throws Exception {
     runClientCommand(directory, "add", 15, "--groups", "0,1");
     Path copy = copyAdministratorFiles("copy-15");
+    long generation = ClientBundle.read(getBundleFile(copy, 15)).getGroup(1).credential().generation();
     try (ClientRuntime runtime = ClientRuntime.start()) {
       runtime
           .connect(ClientBundle.read(copy.resolve("clients/administrator-0.bundle")), 1)
-          .revoke(ClientId.ofConsole(15), 1)
+          .revoke(ClientId.ofConsole(15), generation + 1)
           .join();
     }
     Path moved = Files.move(getBundleFile(copy, 15), scratch.resolve("moved15"));
@@ -157,10 +160,25 @@ class RevocationIT {
   }
 
   @Test
+  void outdatedCopySupersedesAnUnusedBundleThatWasIssuedOffline() throws Exception {
+    Path backup = copyAdministratorFiles("backup-21");
+    Path offline = copyAdministratorFiles("offline-21");
+    makeGroup1Unreachable(offline.resolve("clients/administrator-0.bundle"));
+    assertThat(runClientCommand(offline, "add", 21, "--groups", 1).exitCode()).isZero();
+
+    assertThat(runClientCommand(backup, "add", 21, "--groups", 1).exitCode()).isZero();
+
+    assertThat(listUsableGroups(getBundleFile(offline, 21), 21)).isEmpty();
+    assertThat(listUsableGroups(getBundleFile(backup, 21), 21)).containsExactly(1);
+  }
+
+  @Test
   void rosterThatIsCopiedToOneRunningHostTakesEffect() throws Exception {
     runClientCommand(directory, "add", 19, "--groups", "0,1");
     Deployment offline = Deployment.open(copyAdministratorFiles("offline-19"));
-    offline.getClientRegistry().recordRevocation(ClientId.ofConsole(19), 1);
+    ClientRegistry registry = offline.getClientRegistry();
+    ClientId client = ClientId.ofConsole(19);
+    registry.recordRevocation(client, registry.getMinimumGeneration(client) + 1);
     offline.writeRosters();
 
     for (int group = 0; group < 2; group++) {

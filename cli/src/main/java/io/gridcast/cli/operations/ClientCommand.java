@@ -73,11 +73,9 @@ public final class ClientCommand {
       }
       Provisioner provisioner = Provisioner.open(deployment);
       Set<Integer> recordedGroups = provisioner.listLatestGroups(client);
-      boolean hasAllEntries = true;
       try {
         provisioner.fetchEntries(client);
       } catch (IOException e) {
-        hasAllEntries = false;
         printNote("the rosters of this directory are taken as current, since " + e.getMessage());
       }
       Set<Integer> provisionedGroups = provisioner.listProvisionedGroups(client);
@@ -97,10 +95,8 @@ public final class ClientCommand {
       if (replacesKey || provisioner.isRevocationPending(client)) {
         groups.addAll(provisioner.revokeClient(client));
         printNote("the earlier bundle of " + client + " is revoked");
-      } else if (provisionedGroups.isEmpty() && !hasAllEntries) {
-        announcedGroups.addAll(provisioner.supersedeUnknownBundles(client));
       } else if (provisionedGroups.isEmpty()) {
-        provisioner.discardKey(client);
+        announcedGroups.addAll(provisioner.supersedeUnknownBundles(client));
       } else if (!deployment.hasCurrentBundle(client)) {
         throw new ConfigurationException(
             ("--groups keeps the key, but file=%s is not the present bundle of %s; put that bundle"
@@ -113,9 +109,9 @@ public final class ClientCommand {
         provisioner.announceRosters(announcedGroups);
       } catch (IOException e) {
         printNote(client + " is provisioned from its first message on, since " + e.getMessage());
-        if (provisionedGroups.isEmpty() && !hasAllEntries) {
+        if (provisionedGroups.isEmpty()) {
           printNote(
-              "a bundle that another copy of this directory has issued to "
+              "any bundle that another copy of this directory has issued to "
                   + client
                   + " stays valid until the command is repeated with the network");
         }

@@ -76,15 +76,6 @@ public final class Provisioner {
     return Withdrawal.findWithdrawal(deployment, client).filter(Withdrawal::isPending).isPresent();
   }
 
-  /** Makes the next bundle of a client that no group serves have a new key. */
-  public void discardKey(ClientId client) throws IOException {
-    long generation =
-        findEntries(client).values().stream().mapToLong(RosterEntry::generation).max().orElse(0);
-    if (generation > deployment.getClientRegistry().getMinimumGeneration(client)) {
-      deployment.getClientRegistry().recordRevocation(client, generation);
-    }
-  }
-
   /**
    * Copies the groups' entries for {@code client} into this directory, which may be a backup.
    *
@@ -173,7 +164,7 @@ public final class Provisioner {
   private void sendRevocation(ClientId client, SendOptions options) throws IOException {
     Map<Integer, RosterEntry> entries = findEntries(client);
     if (entries.isEmpty()) {
-      throw new ConfigurationException(client + " has no bundle to revoke");
+      throw new ConfigurationException(client + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
     }
     new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
