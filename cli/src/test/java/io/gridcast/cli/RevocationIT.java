@@ -116,7 +116,8 @@ class RevocationIT {
   void groupThatWasWithdrawnAloneStaysWithdrawnAndAffectsNoOther() throws Exception {
     runClientCommand(directory, "add", 15, "--groups", "0,1");
     Path copy = copyAdministratorFiles("copy-15");
-    long generation = ClientBundle.read(getBundleFile(copy, 15)).getGroup(1).credential().generation();
+    long generation =
+        ClientBundle.read(getBundleFile(copy, 15)).getGroup(1).credential().generation();
     try (ClientRuntime runtime = ClientRuntime.start()) {
       runtime
           .connect(ClientBundle.read(copy.resolve("clients/administrator-0.bundle")), 1)

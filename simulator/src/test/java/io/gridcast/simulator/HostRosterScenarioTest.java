@@ -70,6 +70,27 @@ class HostRosterScenarioTest {
     assertClientIsRefused(scenario.signUpdate(revokedClient, 1, 0));
   }
 
+  /** Of 5 members, the 3 with the roster would refuse each other's batches with that request. */
+  @Test
+  void pendingRequestOfTheRevokedClientDoesNotBlockARosterThatArrivesLater() {
+    List<RosterUpdate> roster = new ArrayList<>();
+    restartGroup(slot -> slot < 3 ? roster : List.of());
+    scenario.waitForConvergence();
+    List.of(5, 6).forEach(scenario.faults::killWormhole);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    List.of(3, 4).forEach(slot -> scenario.faults.pauseReplica(0, slot));
+    SignedRequest request = scenario.signUpdate(revokedClient, 1, 0);
+    revokedClient.sendRequest(List.of(0, 1, 2), request);
+    scenario.cell.runFor(Nanos.SECOND);
+
+    roster.add(signRevocation(0, revokedClient.getId()));
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    List.of(3, 4).forEach(slot -> scenario.faults.killReplica(0, slot));
+    scenario.cell.runFor(3 * Nanos.SECOND);
+
+    assertClientIsRefused(request);
+  }
+
   private void assertClientIsRefused(SignedRequest request) {
     scenario.cell.runFor(2 * Nanos.SECOND);
     revokedClient.sendRequest(List.of(0, 1, 2), request);

@@ -164,7 +164,9 @@ public final class Provisioner {
   private void sendRevocation(ClientId client, SendOptions options) throws IOException {
     Map<Integer, RosterEntry> entries = findEntries(client);
     if (entries.isEmpty()) {
-      throw new ConfigurationException(client + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
+      throw new ConfigurationException(
+          client
+              + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
     }
     new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);

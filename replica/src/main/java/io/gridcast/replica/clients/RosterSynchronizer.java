@@ -85,8 +85,10 @@ final class RosterSynchronizer {
 
   private void readHostUpdates() {
     List<RosterUpdate> updates = context.getPorts().hostRoster().get();
-    ordering.addHostUpdates(updates);
-    pendingUpdates.addAll(updates);
+    if (!updates.isEmpty()) {
+      ordering.addHostUpdates(updates);
+      pendingUpdates.addAll(updates);
+    }
   }
 
   private void exportUpdate(byte[] update) {

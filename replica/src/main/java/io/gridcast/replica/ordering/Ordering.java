@@ -79,6 +79,12 @@ public final class Ordering {
   /** From now on, no proposal with a key that {@code updates} revoke gets a vote. */
   public void addHostUpdates(List<RosterUpdate> updates) {
     hostRevocations.addUpdates(updates);
+    for (PendingRequest pending : pool.listRequests()) {
+      // In one batch with its own revocation, it would have both refused for good.
+      if (hostRevocations.rejectsRequest(pending.signed)) {
+        removeRequest(pending);
+      }
+    }
   }
 
   public boolean isRevokedByHost(Credential credential) {
