@@ -16,7 +16,9 @@ whole cell. On real hosts the slowest messages waited for an election of two ter
 measurement alone left 2 of 32 runs in which the coordinator stepped down. Tolerating only a third of the configured timeout was too little for
 round trips of 20 ms between sites.
 
-**Cost.** A coordinator that fails while round trips are unusually long is replaced after up to 600 ms, where it was 300. In the simulator,
+**Cost.** A coordinator that fails while round trips are unusually long is replaced after up to 600 ms, where it was 300. A tester (a model) saw 235 and 541 ms in 2 of 7
+real failovers on a noisy machine, where the earlier code took 73 ms at most. The addition then decayed over 8 s; it now halves at each usual round trip, which
+`failoverIsFastAgainSoonAfterASlowdown` checks, and was not measured again on real hosts. In the simulator,
 with 50 to 90% of every CPU stolen, the failover's latency is unchanged.
 
 **Tests.** `HostOutageScenarioTest.overloadOfAllHostsProvokesNoElection` runs 16 start times, of which 8 failed; 48 have no election now. It replaces the

@@ -35,22 +35,34 @@ final class RosterPublisher {
 
   /** Writes the file of each group whose roster has changed. */
   void publishRosters() throws IOException {
+    IOException failure = null;
     for (int group : bundle.getGroups()) {
-      RosterStore store = RosterStore.open(bundle, group);
-      Path target =
-          HostConfigurator.getReplicaConfigDirectory(bundle).resolve(RosterFile.getFileName(group));
-      List<FileVersion> sources = new ArrayList<>();
-      for (Path file : store.listFiles()) {
-        sources.add(readVersion(file));
+      try {
+        publishRoster(group);
+      } catch (IOException e) {
+        failure = e; // One group's unreadable file must not hold back the others' revocations.
       }
-      if (Files.notExists(target)
-          || !new Publication(sources, readVersion(target)).equals(publications.get(group))) {
-        Path temporary =
-            Files.write(Path.of(target + ".tmp"), RosterFile.encodeUpdates(store.readUpdates()));
-        FileTrees.makeReadable(temporary);
-        Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
-        publications.put(group, new Publication(sources, readVersion(target)));
-      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  private void publishRoster(int group) throws IOException {
+    RosterStore store = RosterStore.open(bundle, group);
+    Path target =
+        HostConfigurator.getReplicaConfigDirectory(bundle).resolve(RosterFile.getFileName(group));
+    List<FileVersion> sources = new ArrayList<>();
+    for (Path file : store.listFiles()) {
+      sources.add(readVersion(file));
+    }
+    if (Files.notExists(target)
+        || !new Publication(sources, readVersion(target)).equals(publications.get(group))) {
+      Path temporary =
+          Files.write(Path.of(target + ".tmp"), RosterFile.encodeUpdates(store.readUpdates()));
+      FileTrees.makeReadable(temporary);
+      Files.move(temporary, target, StandardCopyOption.ATOMIC_MOVE);
+      publications.put(group, new Publication(sources, readVersion(target)));
     }
   }
 

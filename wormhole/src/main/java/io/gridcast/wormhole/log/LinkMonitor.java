@@ -105,9 +105,8 @@ final class LinkMonitor {
    * of CPU pauses for many times its mean delay, and an election would not cure that.
    */
   void recordRoundTrip(long roundTripNanos) {
-    long toleratedNanos =
-        Math.min(2 * usualRoundTripNanos + node.timeoutNanos / 16, node.timeoutNanos / 2);
-    long timeoutNanos = node.timeoutNanos + SLOWDOWN_FACTOR * (roundTripNanos - toleratedNanos);
+    long timeoutNanos =
+        node.timeoutNanos + SLOWDOWN_FACTOR * (roundTripNanos - getToleratedNanos());
     electionTimeoutNanos =
         Math.max(
             electionTimeoutNanos, Math.min(timeoutNanos, MAX_TIMEOUT_FACTOR * node.timeoutNanos));
@@ -149,6 +148,10 @@ final class LinkMonitor {
     return pingAtNanos;
   }
 
+  private long getToleratedNanos() {
+    return Math.min(2 * usualRoundTripNanos + node.timeoutNanos / 16, node.timeoutNanos / 2);
+  }
+
   /** Only a ping updates the frame counts, and a full queue can drop several pings in a row. */
   private double estimateLoss(Link link, long nowNanos) {
     boolean hasLostPings =
@@ -187,8 +190,12 @@ final class LinkMonitor {
     // The peers' delays tell a slow cell from a pause of this host.
     long roundTripNanos =
         Math.min(roundTrips[Thresholds.QUORUM - 2], peerDelayNanos / Math.max(1, linkCount));
-    electionTimeoutNanos =
-        Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, electionTimeoutNanos * 15 / 16));
+    // A slowdown that has passed must not delay a real failover.
+    long keptNanos =
+        roundTripNanos > getToleratedNanos()
+            ? electionTimeoutNanos * 15 / 16
+            : electionTimeoutNanos / 2;
+    electionTimeoutNanos = Math.max(node.timeoutNanos, Math.max(3 * roundTripNanos, keptNanos));
     if (linkCount >= Thresholds.QUORUM - 1) {
       long sampleNanos = roundTrips[Thresholds.QUORUM - 2];
       usualRoundTripNanos =

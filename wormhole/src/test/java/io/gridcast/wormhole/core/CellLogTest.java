@@ -10,6 +10,7 @@ import io.gridcast.wormhole.log.CellLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,6 +135,30 @@ class CellLogTest {
                       >= Thresholds.QUORUM);
       assertThat(outageMillis).as("round=%d", round).isLessThanOrEqualTo(150);
     }
+  }
+
+  @Test
+  void failoverIsFastAgainSoonAfterASlowdown() {
+    cell.runFor(3000);
+    IntBinaryOperator usualDelay = cell.getDelayNanos;
+    cell.getDelayNanos = (sender, receiver) -> 20_000_000;
+    cell.runFor(1000);
+    cell.getDelayNanos = usualDelay;
+    cell.runFor(1500);
+    SimulatedHost crashed = cell.getCoordinator();
+
+    crashed.crash();
+
+    assertThat(
+            cell.waitUntil(
+                3000,
+                () ->
+                    cell.hosts.stream()
+                        .anyMatch(
+                            host ->
+                                host != crashed
+                                    && host.getLogStatus().coordinatorHost() == host.index)))
+        .isLessThan(100);
   }
 
   /** Delays that exceed the 4 ms between the hosts' turns let several hosts campaign at once. */
