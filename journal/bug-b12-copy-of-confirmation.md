@@ -1,7 +1,7 @@
 # A refused command was reported as succeeded after a copy of a confirmation
 
-**Status.** Fixed for a copy of an execute's or a cancel's confirmation. It is open for a select whose refusal follows the copy by over 0.5 s, and
-for an outstation that also repeats the earlier termination.
+**Status.** Fixed for a copy of an execute's or a cancel's confirmation. It is open for a select whose refusal follows the copy by over 0.5 s. It is
+also open for an outstation that repeats the earlier termination too, if the refusal takes that long or another command is waiting.
 
 **Found by.** A review of the code (by a model); an independent tester (a model) then reproduced it.
 
@@ -10,18 +10,32 @@ result was `succeeded`.
 
 **Cause.** A possible copy was accepted after 100 ms without a contradiction, although the outstation has the confirmation timeout to answer.
 
-**Tried and failed.** A wait of 0.5 s only moved the limit.
-
 **Fix.** A possible copy, positive or negative, waits for the whole confirmation timeout, or for a termination that no earlier command is
-owed. If a later command has waited for half of its lifetime, the result is `unknown`.
+owed. If a later command has waited for half of its lifetime, the result is `unknown`. With such a termination it still waits 0.5 s, unless a
+command is queued. A refusal that follows a select's result discards the selection, so its operate is not sent.
 
 **Cost.** A repeated refusal, a repeated cancel, and a repeated execute at an outstation without terminations take 10 s instead of 0.5 s, or are
-`unknown` if commands wait behind them. Time-tagged commands avoid that, and a lower `--confirmation-timeout` shortens it.
+`unknown` if commands wait behind them. Any other repeated execute gets its result after 0.5 s, and is `unknown` if the connection ends before.
+Time-tagged commands avoid all that, and a lower `--confirmation-timeout` shortens the 10 s.
 
-**Why the rest is open.** Until the refusal, a copy has the frames of a genuine confirmation. A select and the outstation's timeout both last
-10 s by default, so the gateway would have to fail each repeated select-before-operate to rule it out. The outstation refuses the operate that follows a
-refused select, and that result is true. Ruling out a copied termination would delay each repeated execute at every outstation by 10 s.
-Neither was built.
+**Tried and failed.** A wait of 0.5 s for every possible copy only moved the limit.
 
-**Test.** `GatewayConfirmationTest.doesNotReportSuccessForCopyFromOutstationWithoutTerminations`, `doesNotReportFailureForCopyOfRefusal` and
-`lateTerminationOfEarlierCommandDoesNotProveAcceptance`. Expected to fail: `doesNotReportSuccessForCopyOfSelectConfirmation`.
+The whole timeout for every possible copy, also a select's and a terminated one, was built and run with the default timeouts. It removed the
+wrong result after a copied termination, and broke these cases at an outstation that sends no copies:
+
+| case | with that wait | test |
+| --- | --- | --- |
+| a breaker's second select-before-operate | the select takes 10 s, and the group refuses the operate: `its selection has expired` | `repeatedSelectBeforeOperateSucceedsWithDefaultTimeouts` |
+| 30 repeated executes at once, each confirmed and terminated | 29 are `unknown`, the last has its result after 29 s | `burstOfRepeatedCommandsSucceedsWithDefaultTimeouts` |
+
+**Why the rest is open.** Take an outstation that answers a repeated command at once, and one that sends copies at once and refuses just within the
+timeout. Their frames are equal until the refusal. A selection lasts 10 s from the command's commit, and the timeout 10 s from its later write. So the
+first needs `succeeded` before the second's refusal has arrived, and no gateway gets both selects right. For an execute, the only right
+result within 10 s is `unknown`, at every outstation. That is worse than the bug, which needs an outstation that violates the standard.
+
+An originator address that changes with each command would identify a copy. It was not built: an outstation may select the control authority
+by that address, or not mirror it.
+
+**Test.** In `GatewayConfirmationTest`: `doesNotReportSuccessForCopyFromOutstationWithoutTerminations`, `doesNotReportFailureForCopyOfRefusal`,
+`lateTerminationOfEarlierCommandDoesNotProveAcceptance`, `doesNotReportSuccessForCopyOfTermination` and `doesNotSendOperateAfterLateRefusalOfItsSelect`.
+Expected to fail: `doesNotReportSuccessForCopyOfSelectConfirmation` and `doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal`.

@@ -7,10 +7,13 @@ raised no alarm.
 
 **Cause.** Any tagged report that equalled an untagged one of the last 30 s was dropped, even if it changed the point.
 
-**Fix.** One that changes the point is dropped only if it has the same cause and follows within 2 s, as the copies of a pulse do.
-Otherwise it is a possible repeat. An outstation that, for one point and cause, sends two changes only without tags and a third
-only with one, all in 2 s, has the frames of a double transmission, and its third change raises no alarm.
+**Tried and failed.** Dropping it only if it had the same cause and followed within 2 s still lost the trip after a fast reclosure.
+Those frames are also the start of a pulse's double transmission.
 
-**Cost.** The second copies of a pulse are raised with the flag if they are over 2 s late.
+**Fix.** A tagged report that changes the point always raises an alarm. If it equals an untagged one, it is a possible repeat.
 
-**Test.** `AlarmDetectorTest.raisesTaggedReturnToValueOfEarlierUntaggedReport`.
+**Cost.** Where a pulse is sent twice as on, off, on, off, the second pair is raised with the flag, and causes an interrogation. A
+second transmission that precedes the point's next change still raises nothing.
+
+**Test.** `GatewayReplayTest.raisesTaggedChangeThatFollowsUntaggedPulse` and `flagsSecondTransmissionOfPulse`;
+`AlarmDetectorTest.raisesTaggedReturnToValueOfEarlierUntaggedReport`.

@@ -21,13 +21,9 @@ final class AlarmDetector {
   /** How long after the first notice of a change another notice of it may arrive. */
   static final long REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** How soon a second transmission must follow the first, if other changes lie between them. */
-  private static final long PROMPT_TRANSMISSION_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final int MAX_UNTAGGED_ALARMS = 16;
 
-  /** {@code cause} is that of a report, or 0 for an inferred alarm. */
-  private record RaisedAlarm(Reading reading, int cause, long raisedAtNanos) {
+  private record RaisedAlarm(Reading reading, long raisedAtNanos) {
     boolean isRepeatedBy(Reading other, long nowNanos) {
       return reading.equals(other) && nowNanos - raisedAtNanos <= REPORT_DELAY_NANOS;
     }
@@ -80,7 +76,7 @@ final class AlarmDetector {
     history.inferredAlarm =
         inferredValue == null
             ? null
-            : new RaisedAlarm(new Reading(inferredValue, reading.quality()), 0, nowNanos);
+            : new RaisedAlarm(new Reading(inferredValue, reading.quality()), nowNanos);
   }
 
   /** Records that change reports may have been missed. */
@@ -129,19 +125,15 @@ final class AlarmDetector {
     }
     Deque<RaisedAlarm> untaggedAlarms = history.untaggedAlarms;
     untaggedAlarms.removeIf(alarm -> nowNanos - alarm.raisedAtNanos() > REPORT_DELAY_NANOS);
-    RaisedAlarm first = untaggedAlarms.peek();
     if (!report.hasTimeTag()) {
       if (untaggedAlarms.size() < MAX_UNTAGGED_ALARMS) {
-        untaggedAlarms.add(new RaisedAlarm(reading, report.cause(), nowNanos));
+        untaggedAlarms.add(new RaisedAlarm(reading, nowNanos));
       } else {
         history.unpairedUntilNanos = nowNanos + REPORT_DELAY_NANOS;
       }
-    } else if (first != null && history.takeUntaggedAlarm(reading, nowNanos)) {
+    } else if (history.takeUntaggedAlarm(reading, nowNanos)) {
       // An outstation may also tag only some reports, so the point may have returned to this value.
-      boolean isPrompt =
-          first.cause() == report.cause()
-              && nowNanos - first.raisedAtNanos() <= PROMPT_TRANSMISSION_NANOS;
-      verdict = isPrompt || !isChange(report.update()) ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT;
+      verdict = isChange(report.update()) ? Verdict.POSSIBLE_REPEAT : Verdict.REPEAT;
     } else {
       if (verdict == Verdict.NEW
           && untaggedAlarms.stream().anyMatch(alarm -> alarm.isRepeatedBy(reading, nowNanos))) {
@@ -185,7 +177,7 @@ final class AlarmDetector {
     history.isPolled = true;
     history.mayBeReplayed = false;
     if (alarm) {
-      history.inferredAlarm = new RaisedAlarm(reading, 0, nowNanos);
+      history.inferredAlarm = new RaisedAlarm(reading, nowNanos);
       history.discardUntaggedAlarms();
     }
     return alarm;

@@ -9,7 +9,7 @@ import java.time.Instant;
  * @param fingerprint equal for a report and its replay
  * @param untaggedFingerprint that of the same report without a time tag
  */
-record ChangeReport(PointUpdate update, int cause, long fingerprint, long untaggedFingerprint) {
+record ChangeReport(PointUpdate update, long fingerprint, long untaggedFingerprint) {
   /** A clock that was never set starts in 1970 or 2000, and repeats its times after each boot. */
   private static final long MIN_UNIQUE_TIME_MICROS =
       Instant.parse("2010-01-01T00:00:00Z").toEpochMilli() * 1000;
@@ -23,10 +23,9 @@ record ChangeReport(PointUpdate update, int cause, long fingerprint, long untagg
     REPEAT
   }
 
-  static ChangeReport createReport(
-      PointUpdate update, int cause, long digest, long untaggedDigest) {
+  static ChangeReport createReport(PointUpdate update, long digest, long untaggedDigest) {
     long uniqueBit = update.sourceTimeMicros() >= MIN_UNIQUE_TIME_MICROS ? UNIQUE_BIT : 0;
-    return new ChangeReport(update, cause, digest << 1 | uniqueBit, untaggedDigest << 1);
+    return new ChangeReport(update, digest << 1 | uniqueBit, untaggedDigest << 1);
   }
 
   /** Returns whether a time tag normally makes the report differ from every other. */

@@ -38,6 +38,7 @@ final class CommandExchange {
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
   private final GatewaySettings settings;
+  private final BooleanSupplier hasQueuedCommand;
   private final BooleanSupplier isNextCommandOverdue;
   private final CompletableFuture<CommandResult> result = new CompletableFuture<>();
   private @Nullable Asdu sentRequest;
@@ -48,6 +49,10 @@ final class CommandExchange {
   private @Nullable Asdu repeatedConfirmation;
   private long repeatDeadlineNanos;
   private long repeatReceivedNanos;
+
+  /** Whether a termination, which may be a copy too, has followed {@code repeatedConfirmation}. */
+  private boolean isRepeatTerminated;
+
   private @Nullable Asdu lastTermination;
 
   private long polledAtNanos;
@@ -64,7 +69,9 @@ final class CommandExchange {
       GridEvent.CommandIssued issued,
       long expiryNanos,
       GatewaySettings settings,
+      BooleanSupplier hasQueuedCommand,
       BooleanSupplier isNextCommandOverdue) {
+    this.hasQueuedCommand = hasQueuedCommand;
     this.isNextCommandOverdue = isNextCommandOverdue;
     this.issued = issued;
     this.expiryNanos = expiryNanos;
@@ -77,6 +84,10 @@ final class CommandExchange {
 
   boolean isSent() {
     return sentRequest != null;
+  }
+
+  Asdu getSentRequest() {
+    return Objects.requireNonNull(sentRequest);
   }
 
   Command getCommand() {
@@ -165,8 +176,7 @@ final class CommandExchange {
 
   /** Handles a response that answers this command. */
   void handleResponse(Asdu response, ConfirmationHistory history) {
-    ConfirmationHistory.Match match =
-        history.findMatch(response, Objects.requireNonNull(sentRequest));
+    ConfirmationHistory.Match match = history.findMatch(response, getSentRequest());
     if (match == ConfirmationHistory.Match.COPY) {
       return;
     }
@@ -220,7 +230,12 @@ final class CommandExchange {
   /** The genuine response may follow a copy until the confirmation timeout. */
   private void awaitContradiction(long nowNanos) {
     long waitNanos = nowNanos - repeatReceivedNanos;
-    if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
+    if (isRepeatTerminated) {
+      // Every repeated command at a conforming outstation gets here, so it must not delay the next.
+      if (waitNanos >= REPEAT_TIMEOUT_NANOS || hasQueuedCommand.getAsBoolean()) {
+        completeWith(Status.SUCCEEDED, "");
+      }
+    } else if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
         || (isSelect() && waitNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
       acceptRepeatedConfirmation();
     } else if (!isSelect()
@@ -260,9 +275,10 @@ final class CommandExchange {
     boolean mayBeAccepted =
         repeatedConfirmation != null && repeatedConfirmation.describeRefusal() == null;
     boolean isNegative = response.describeRefusal() != null;
-    if (!isNegative
-        && (awaitsTermination()
-            || (mayBeAccepted && match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED))) {
+    if (!isNegative && mayBeAccepted) {
+      isRepeatTerminated |=
+          awaitsTermination() || match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED;
+    } else if (!isNegative && awaitsTermination()) {
       acceptRepeatedConfirmation();
     }
     if (isNegative && (confirmed || mayBeAccepted)) {

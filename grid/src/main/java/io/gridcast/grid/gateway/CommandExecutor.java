@@ -34,6 +34,7 @@ final class CommandExecutor {
   private final GatewayRole role;
   private final Consumer<String> log;
   private final ExpiredCommands expiredCommands;
+  private final BooleanSupplier hasQueuedCommand;
   private final BooleanSupplier isNextCommandOverdue;
 
   CommandExecutor(
@@ -41,11 +42,13 @@ final class CommandExecutor {
       GroupCalls group,
       GatewayRole role,
       Consumer<String> log,
+      BooleanSupplier hasQueuedCommand,
       BooleanSupplier isNextCommandOverdue) {
     this.settings = settings;
     this.group = group;
     this.role = role;
     this.log = log;
+    this.hasQueuedCommand = hasQueuedCommand;
     this.isNextCommandOverdue = isNextCommandOverdue;
     expiredCommands = new ExpiredCommands(group);
   }
@@ -186,7 +189,8 @@ final class CommandExecutor {
       case GRANTED -> {
         long expiryNanos = computeExpiry(issued, claim, leaseId, claimNanos);
         CommandExchange exchange =
-            new CommandExchange(issued, expiryNanos, settings, isNextCommandOverdue);
+            new CommandExchange(
+                issued, expiryNanos, settings, hasQueuedCommand, isNextCommandOverdue);
         OutstationConnection connection = role.getConnection();
         // Between two leases, another gateway may have reported this command and sent the next.
         if (connection == null || connection.getLeaseId() != leaseId) {

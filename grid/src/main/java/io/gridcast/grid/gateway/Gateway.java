@@ -165,7 +165,8 @@ public final class Gateway implements AutoCloseable {
 
   private void processEvents() throws InterruptedException {
     CommandExecutor executor =
-        new CommandExecutor(settings, group, role, log, this::isNextCommandOverdue);
+        new CommandExecutor(
+            settings, group, role, log, this::hasQueuedCommand, this::isNextCommandOverdue);
     long unacknowledgedSequence = 0;
     int unacknowledgedCount = 0;
     boolean reported = false;
@@ -197,6 +198,10 @@ public final class Gateway implements AutoCloseable {
         reported = false;
       }
     }
+  }
+
+  private boolean hasQueuedCommand() {
+    return events.stream().anyMatch(queued -> queued.event() instanceof GridEvent.CommandIssued);
   }
 
   /** Returns whether a queued command has waited for half of its lifetime. Thread-safe. */

@@ -280,6 +280,7 @@ final class OutstationConnection {
       exchange.handleResponse(asdu, confirmations);
       finishExchange();
     } else if (asdu.getCause() != Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      selections.removeRefusedSelect(asdu);
       log.accept(
           "ignoring a confirmation that matches no command in progress: typeId="
               + asdu.typeId()
@@ -330,7 +331,7 @@ final class OutstationConnection {
     exchange.recordConfirmation(confirmations);
     if (exchange.getCommand().action() == Command.Action.SELECT
         && exchange.getResult().join().status() == Status.SUCCEEDED) {
-      selections.addSelect(exchange.getIssued());
+      selections.addSelect(exchange.getIssued(), exchange.getSentRequest());
     }
     exchange = null;
   }

@@ -214,8 +214,7 @@ final class TelemetryPublisher {
       } else if (asdu.isChangeReport()) {
         commits.add(
             publishReport(
-                ChangeReport.createReport(
-                    update, asdu.getCause(), object.digest(), object.untaggedDigest())));
+                ChangeReport.createReport(update, object.digest(), object.untaggedDigest())));
       } else if (!asdu.isInterrogated()
           && alarms.isChange(update)
           && (!followsInterrogation || replayFilter.isAwaitingReplay(clock.getNanos()))) {

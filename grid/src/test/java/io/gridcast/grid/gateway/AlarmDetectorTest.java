@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AlarmDetectorTest {
   private static final PointId POINT = PointId.ofNumber(500);
@@ -70,26 +70,26 @@ class AlarmDetectorTest {
   @Test
   void flagsSecondTransmissionsThatCannotBePaired() {
     for (int index = 0; index < 20; index++) {
-      detector.evaluateChangeReport(new ChangeReport(index % 2 == 0 ? ON : OFF, 3, 2, 2), false, 0);
+      detector.evaluateChangeReport(new ChangeReport(index % 2 == 0 ? ON : OFF, 2, 2), false, 0);
     }
     for (int index = 0; index < 20; index++) {
-      assertThat(evaluateReport(index % 2 == 0 ? ON : OFF, 1))
-          .isEqualTo(index < 16 ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT);
+      assertThat(evaluateReport(index % 2 == 0 ? ON : OFF, 1)).isEqualTo(Verdict.POSSIBLE_REPEAT);
     }
     assertThat(evaluateReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isEqualTo(Verdict.NEW);
   }
 
   @ParameterizedTest
-  @CsvSource({"3, 1, REPEAT", "3, 16, POSSIBLE_REPEAT", "11, 1, POSSIBLE_REPEAT"})
-  void raisesTaggedReturnToValueOfEarlierUntaggedReport(int cause, int seconds, Verdict expected) {
-    detector.evaluateChangeReport(new ChangeReport(ON, cause, 2, 2), false, 0);
-    detector.evaluateChangeReport(new ChangeReport(OFF, cause, 4, 4), false, 0);
+  @ValueSource(ints = {0, 1, 16})
+  void raisesTaggedReturnToValueOfEarlierUntaggedReport(int seconds) {
+    detector.evaluateChangeReport(new ChangeReport(ON, 2, 2), false, 0);
+    detector.evaluateChangeReport(new ChangeReport(OFF, 4, 4), false, 0);
 
-    assertThat(evaluateReport(ON, TimeUnit.SECONDS.toNanos(seconds))).isEqualTo(expected);
+    assertThat(evaluateReport(ON, TimeUnit.SECONDS.toNanos(seconds)))
+        .isEqualTo(Verdict.POSSIBLE_REPEAT);
   }
 
   private Verdict evaluateReport(PointUpdate update, long nowNanos) {
-    return detector.evaluateChangeReport(new ChangeReport(update, 3, 1, 2), false, nowNanos);
+    return detector.evaluateChangeReport(new ChangeReport(update, 1, 2), false, nowNanos);
   }
 
   private boolean evaluateMeasurement(double value) {

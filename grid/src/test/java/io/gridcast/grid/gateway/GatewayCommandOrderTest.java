@@ -200,6 +200,7 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
             new GridEvent.CommandIssued(1, 0, 1, command),
             expiryNanos.get(),
             settings,
+            () -> false,
             () -> false);
     while (!exchange.isSent() && !exchange.getResult().isDone()) {
       exchange.advanceTime(link, lease, () -> isShutDown.complete(true));

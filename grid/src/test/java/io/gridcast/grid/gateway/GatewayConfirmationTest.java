@@ -151,6 +151,100 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void doesNotSendOperateAfterLateRefusalOfItsSelect() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.SELECT));
+    awaitStatus(issueCommand(7, Action.SELECT));
+    outstation.sendEvents(replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION));
+    waitUntilPublished();
+
+    assertThat(awaitStatus(issueCommand(7, Action.OPERATE))).isEqualTo(Status.FAILED);
+    assertThat(outstation.commands).hasSize(2);
+  }
+
+  @Test
+  void lateRefusalOfAnotherCommandKeepsSelection() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    awaitStatus(issueCommand(8, Action.SELECT));
+    awaitStatus(issueCommand(7, Action.SELECT));
+    outstation.sendEvents(
+        replaceCause(outstation.commands.get(0), NEGATIVE_CONFIRMATION),
+        replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION),
+        replaceCause(outstation.commands.get(2), CONFIRMATION),
+        replaceCause(outstation.commands.get(2), 0x49));
+    waitUntilPublished();
+
+    assertThat(awaitStatus(issueCommand(7, Action.OPERATE))).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void doesNotReportSuccessForCopyOfTermination() throws Exception {
+    startGatewayWithTerminatedCommand();
+    outstation.responder =
+        command ->
+            List.of(
+                replaceCause(command, CONFIRMATION),
+                replaceCause(command, TERMINATION),
+                replaceCause(command, NEGATIVE_CONFIRMATION));
+
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.UNKNOWN);
+  }
+
+  /** Until the refusal, the frames are those of a command that is carried out twice. */
+  @Test
+  @ExpectedFailure("b12-copy-of-confirmation")
+  void doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal() throws Exception {
+    startGatewayWithTerminatedCommand();
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    waitUntil(() -> outstation.commands.size() == 2);
+    long refusalNanos = System.nanoTime() + confirmationTimeout.toNanos() / 2;
+    waitUntil(() -> findResult(number) != null || System.nanoTime() - refusalNanos >= 0);
+    outstation.sendEvents(replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION));
+
+    assertThat(awaitStatus(number)).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void repeatedSelectBeforeOperateSucceedsWithDefaultTimeouts() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(10);
+    startGatewayWithTerminatedCommand();
+    for (int count = 0; count < 2; count++) {
+      long startNanos = System.nanoTime();
+      assertThat(awaitStatus(issueCommand(createCommand(Action.SELECT))))
+          .isEqualTo(Status.SUCCEEDED);
+      group.advanceTime((System.nanoTime() - startNanos) / 1000);
+      assertThat(awaitStatus(issueCommand(createCommand(Action.OPERATE))))
+          .isEqualTo(Status.SUCCEEDED);
+    }
+  }
+
+  @Test
+  void burstOfRepeatedCommandsSucceedsWithDefaultTimeouts() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(10);
+    startGatewayWithTerminatedCommand();
+    List<Long> numbers =
+        IntStream.range(0, 30)
+            .mapToObj(unused -> issueCommand(createCommand(Action.DIRECT_OPERATE)))
+            .toList();
+    awaitStatus(numbers.get(numbers.size() - 1));
+
+    assertThat(numbers.stream().map(number -> findResult(number).status()))
+        .containsOnly(Status.SUCCEEDED);
+  }
+
+  private static Command createCommand(Action action) {
+    return new Command(3, PointId.ofNumber(7), action, Command.Type.SINGLE, 1);
+  }
+
+  private void startGatewayWithTerminatedCommand() throws Exception {
+    startActiveGateway();
+    outstation.responder =
+        command -> List.of(replaceCause(command, CONFIRMATION), replaceCause(command, TERMINATION));
+    assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
   void possibleCopyDoesNotMakeNextCommandExpire() throws Exception {
     confirmationTimeout = Duration.ofMinutes(10);
     startActiveGateway();

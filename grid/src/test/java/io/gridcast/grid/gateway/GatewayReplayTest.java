@@ -209,12 +209,34 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   @Test
   void doubleTransmissionRaisesOneAlarmForEachChange() throws Exception {
     startActiveGateway();
+    outstation.sendEvents(PULSE[0]);
+    reportPosition(1, 0);
+    outstation.sendEvents(PULSE[1]);
+    reportPosition(0, 100);
+    reportPosition(1, 200);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0");
+  }
+
+  @Test
+  void raisesTaggedChangeThatFollowsUntaggedPulse() throws Exception {
+    startActiveGateway();
+    outstation.sendEvents(PULSE);
+    reportPosition(1, 200);
+    waitUntilPublished();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?");
+  }
+
+  @Test
+  void flagsSecondTransmissionOfPulse() throws Exception {
+    startActiveGateway();
     outstation.sendEvents(PULSE);
     reportPosition(1, 0);
     reportPosition(0, 100);
     reportPosition(1, 200);
     waitUntilPublished();
-    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0");
+    assertThat(listAlarms())
+        .containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?", "500=1.0");
   }
 
   @Test

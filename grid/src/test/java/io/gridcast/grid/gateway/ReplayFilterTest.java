@@ -88,6 +88,6 @@ class ReplayFilterTest {
     PointUpdate update = new PointUpdate(PointId.parse(Character.toString(letter)), 1);
     long sourceTimeMicros = Character.isUpperCase(letter) ? 1_800_000_000_000_000L : 0;
     return ChangeReport.createReport(
-        update.withSourceTime(sourceTimeMicros), 3, letter, Character.toLowerCase(letter));
+        update.withSourceTime(sourceTimeMicros), letter, Character.toLowerCase(letter));
   }
 }
