@@ -71,10 +71,13 @@ final class GroupRecoverer {
     for (Map.Entry<Integer, Integer> entry : new TreeMap<>(cellsByGroup).entrySet()) {
       try {
         AdminClient wormhole = OperatorCommand.selectWormhole(status, entry.getValue());
-        handleStep(
-            entry.getKey(),
-            wormhole.recoverGroup(entry.getKey(), acceptsDataLoss),
-            acceptsDataLoss);
+        int group = entry.getKey();
+        // A step is printed before it is ordered, since the order's answer can be lost.
+        GroupRecovery planned = wormhole.recoverGroup(group, false);
+        handleStep(group, planned, acceptsDataLoss);
+        if (acceptsDataLoss && needsOrder(planned)) {
+          handleStep(group, wormhole.recoverGroup(group, true), true);
+        }
       } catch (IOException | RefusedException e) {
         lastError = "; " + e.getMessage(); // An election or a restart ends before the timeout.
       }
@@ -91,7 +94,7 @@ final class GroupRecoverer {
     return recovery != null && recovery.step() == Step.IMPOSSIBLE;
   }
 
-  private void handleStep(int group, GroupRecovery recovery, boolean isOrdered) {
+  void handleStep(int group, GroupRecovery recovery, boolean isOrdered) {
     lastSteps.put(group, recovery);
     GroupRecovery printed = printedSteps.get(group);
     if (recovery.step() == Step.NONE) {
@@ -100,12 +103,17 @@ final class GroupRecoverer {
         output.accept("group=" + group + " serves clients again");
       }
     } else if (isOrdered
-        && (recovery.step() == Step.TRUNCATE_LOG
-            || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT)
-        && (printed == null || !printed.missingIndexes().equals(recovery.missingIndexes()))) {
+        && needsOrder(recovery)
+        && (printed == null
+            || printed.step() != recovery.step()
+            || printed.keptIndex() != recovery.keptIndex())) {
       printedSteps.put(group, recovery);
       output.accept(describeGroup(group));
     }
+  }
+
+  private static boolean needsOrder(GroupRecovery recovery) {
+    return recovery.step() == Step.TRUNCATE_LOG || recovery.step() == Step.RESTORE_OLDER_CHECKPOINT;
   }
 
   private String describeGroup(int group) {

@@ -1,0 +1,31 @@
+package io.gridcast.cli.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.deployment.status.DeploymentStatus;
+import io.gridcast.wormhole.admin.GroupRecovery;
+import io.gridcast.wormhole.admin.GroupRecovery.Step;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class GroupRecovererTest {
+  @Test
+  void printsTheLossOnceIfTheMissingBatchEndsTheMissingCheckpoint() {
+    List<String> lines = new ArrayList<>();
+    GroupRecoverer recoverer =
+        new GroupRecoverer(
+            List.of(), new DeploymentStatus(List.of(), new TreeMap<>(), List.of()), lines::add);
+    Map<Integer, Long> missingIndexes = Map.of(0, 20L);
+    GroupRecovery truncation = new GroupRecovery(Step.TRUNCATE_LOG, missingIndexes, 19, 49, 0);
+
+    recoverer.handleStep(
+        0, new GroupRecovery(Step.RESTORE_OLDER_CHECKPOINT, missingIndexes, 20, 42, 0), true);
+    recoverer.handleStep(0, truncation, true);
+    recoverer.handleStep(0, truncation, true);
+
+    assertThat(lines).hasSize(2).last().asString().contains("gives up indexes=20..49");
+  }
+}
