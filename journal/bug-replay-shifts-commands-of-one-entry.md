@@ -6,8 +6,7 @@ Found by the first run of `audit/run commands`.
 
 **Cause.** Commands of one log entry with one lifetime have the same expiry, so a shifted number and that expiry named another command.
 
-**Fix.** Claims and results also carry a checksum of the command's console and content, and `command --wait` compares the content. Cost: 4 bytes.
-A receipt has no checksum, so `GridClient.readCommand(substation, receipt)` can still return such a neighbour, whose content it shows.
+**Fix.** Claims and results also carry a checksum of the command's console and content, and so does [a receipt](bug-receipt-reads-other-command.md). Cost: 4 bytes.
 
 **Rejected.** Breaking ties between expiries: which command is the first of its entry changes in a replay too.
 

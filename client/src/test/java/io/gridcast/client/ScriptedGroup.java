@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** A model of a group's wormholes and replicated state. An applied operation echoes its payload. */
@@ -61,6 +62,10 @@ final class ScriptedGroup {
   int endpoint;
 
   LongSupplier commitNanos = () -> 2 * MILLI;
+
+  /** Computes the outcome of each operation that is added to {@link #appliedOperations}. */
+  Function<Operation, Outcome> application = operation -> new Outcome(true, operation.payload());
+
   boolean isCommitting = true;
   boolean isSigning = true;
   boolean isRevoked;
@@ -244,6 +249,6 @@ final class ScriptedGroup {
       return new Outcome(true, checksums.toBytes());
     }
     appliedOperations.add(operation);
-    return new Outcome(true, operation.payload());
+    return application.apply(operation);
   }
 }

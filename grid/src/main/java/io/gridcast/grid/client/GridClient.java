@@ -144,10 +144,15 @@ public final class GridClient {
 
   /**
    * Reads the command of {@code receipt}. It is absent if it is no longer retained, or was
-   * withdrawn.
+   * withdrawn. It fails with {@link IllegalArgumentException} if {@code receipt} has no checksum.
    */
   public CompletableFuture<Optional<CommandState>> readCommand(
       int substation, Command.Receipt receipt) {
+    if (receipt.checksum() == 0) {
+      return CompletableFuture.failedFuture(
+          new IllegalArgumentException(
+              "receipt has checksum=0: a replay can give its number and expiry to another command"));
+    }
     return readCommand(substation, receipt.commandNumber())
         .thenApply(state -> state.filter(receipt::matchesCommand));
   }
@@ -242,12 +247,15 @@ public final class GridClient {
     return entries.subList(firstIndex, entries.size());
   }
 
-  @SuppressWarnings("unchecked") // R is CommandClaim.Receipt where the cast is made.
+  @SuppressWarnings("unchecked") // R is the type of the receipt where a cast is made.
   private <R> Committed<R> decodeReceipt(GridUpdate<R> update, Result result) {
     R receipt = update.decodeResult(result.value());
-    return new Committed<>(
-        receipt instanceof CommandClaim.Receipt claim ? (R) revalidateClaim(claim) : receipt,
-        result.position());
+    if (receipt instanceof CommandClaim.Receipt claim) {
+      receipt = (R) revalidateClaim(claim);
+    } else if (receipt instanceof Command.Receipt issued && update instanceof Command command) {
+      receipt = (R) issued.withChecksumOf(group.getClientId().index(), command);
+    }
+    return new Committed<>(receipt, result.position());
   }
 
   private static <R> Committed<R> decodeFailure(GridUpdate<R> update, Throwable failure) {

@@ -56,15 +56,30 @@ public record Command(
    * Confirms that a command is in the substation's outbox.
    *
    * @param commandNumber counts the accepted commands to the substation, from 1
+   * @param checksum the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0. It is not
+   *     encoded: the sender adds it.
    */
-  public record Receipt(long commandNumber, long expiryMicros) implements Encodable {
+  public record Receipt(long commandNumber, long expiryMicros, long checksum) implements Encodable {
+    /** Creates a receipt without a checksum, as the group returns it. */
+    public Receipt(long commandNumber, long expiryMicros) {
+      this(commandNumber, expiryMicros, 0);
+    }
+
+    /** Returns this receipt with the checksum of {@code command}, which {@code console} sent. */
+    public Receipt withChecksumOf(int console, Command command) {
+      GridEvent.CommandIssued issued =
+          new GridEvent.CommandIssued(commandNumber, console, expiryMicros, command);
+      return new Receipt(commandNumber, expiryMicros, issued.computeChecksum());
+    }
+
     /**
-     * Returns whether {@code state} is of this command, and not of another history's with its
-     * number.
+     * Returns whether {@code state} is of this command, and not of another with its number. It is
+     * false for a receipt without a checksum.
      */
     public boolean matchesCommand(CommandState state) {
       return state.issued().commandNumber() == commandNumber
-          && state.issued().expiryMicros() == expiryMicros;
+          && state.issued().expiryMicros() == expiryMicros
+          && state.issued().computeChecksum() == checksum;
     }
 
     @Override
