@@ -38,11 +38,15 @@ class ForkTest {
   void powerFailuresInvalidateNoClientAndNoCursor() {
     subscribe(StreamStart.OLDEST);
     commitEvents(1);
-    StreamCursor firstCursor = cursor;
-    int failureCount = 16;
+    StreamCursor idleCursor = cursor;
+    int failureCount = 2 * Fork.MAX_COUNT;
+    int idleCount = Fork.MAX_COUNT - 1;
     for (int count = 0; count < failureCount; count++) {
       forkLog(group.logIndex);
       commitEvents(1);
+      if (count < failureCount - idleCount) {
+        idleCursor = cursor;
+      }
     }
     CoreFixture.Call bound = fixture.submit(SendOptions.DEFAULT.withHistoryNumber(1));
     fixture.runFor(SECOND);
@@ -50,7 +54,24 @@ class ForkTest {
     assertThat(recorder.calls).isEqualTo(EventRecorder.listCalls(1, failureCount + 1));
 
     assertThat(resumeAt(cursor)).containsExactly("start " + (failureCount + 2));
-    assertThat(resumeAt(firstCursor)).isEqualTo(EventRecorder.listCalls(2, failureCount + 1));
+    assertThat(resumeAt(idleCursor))
+        .isEqualTo(EventRecorder.listCalls(failureCount - idleCount + 2, failureCount + 1));
+  }
+
+  @Test
+  @ExpectedFailure("idle-cursor-outlasts-fork-list")
+  void powerFailuresInvalidateNoCursorThatIsIdleThroughAllListedForks() {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor firstCursor = cursor;
+    fixture.core.unsubscribe(StreamId.ROLE);
+    for (int count = 0; count < 2 * Fork.MAX_COUNT; count++) {
+      group.forkLog(group.logIndex);
+    }
+    forkLog(group.logIndex);
+    commitEvents(1);
+
+    assertThat(resumeAt(firstCursor)).isEqualTo(EventRecorder.listCalls(2, 2));
   }
 
   @Test
