@@ -2,6 +2,9 @@ package io.gridcast.client;
 
 /** The group ordered the message and refused it, so it changed no state. */
 public final class RejectedException extends GridcastException {
+  /** The reason of a refusal for the sender's work budget starts with this text. */
+  private static final String TEMPORARY_REASON_PREFIX = "not applied";
+
   private final MessagePosition position;
 
   RejectedException(String reason, MessagePosition position) {
@@ -12,6 +15,11 @@ public final class RejectedException extends GridcastException {
   /** Returns the application's or the replicas' text. */
   public String getReason() {
     return String.valueOf(getMessage());
+  }
+
+  /** Returns whether it was refused for the sender's work budget, and may be sent again later. */
+  public boolean isTemporary() {
+    return getReason().startsWith(TEMPORARY_REASON_PREFIX);
   }
 
   public MessagePosition getPosition() {

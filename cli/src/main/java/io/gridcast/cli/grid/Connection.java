@@ -51,7 +51,8 @@ final class Connection implements AutoCloseable {
             .thenApply(state -> true)
             .exceptionallyCompose(
                 failure ->
-                    failure.getCause() instanceof RejectedException
+                    failure.getCause() instanceof RejectedException rejection
+                            && !rejection.isTemporary()
                         ? CompletableFuture.completedFuture(false)
                         : CompletableFuture.failedFuture(failure)));
   }
@@ -67,7 +68,9 @@ final class Connection implements AutoCloseable {
 
   /** Returns whether a call that is idempotent can succeed when it is repeated. */
   static boolean isTransient(@Nullable Throwable failure) {
-    return failure instanceof ExpiredException || failure instanceof OutcomeUnknownException;
+    return failure instanceof ExpiredException
+        || failure instanceof OutcomeUnknownException
+        || (failure instanceof RejectedException rejection && rejection.isTemporary());
   }
 
   String describeFailure(Throwable failure) {

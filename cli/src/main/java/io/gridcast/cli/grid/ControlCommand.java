@@ -142,7 +142,7 @@ public final class ControlCommand extends GridSubcommand {
     return false;
   }
 
-  /** Returns null if the query has timed out or expired. */
+  /** Returns null if the query has timed out, expired or exceeded the work budget. */
   private static @Nullable Committed<Optional<CommandState>> pollCommand(
       Connection connection, GridQuery.ReadCommand query) throws IOException {
     try {
@@ -154,15 +154,6 @@ public final class ControlCommand extends GridSubcommand {
       }
       throw e;
     }
-  }
-
-  /** A replay can give the receipt's number to another command of the same log entry. */
-  private static boolean isSameCommand(CommandState state, Command.Receipt receipt, Command sent) {
-    Command stored = state.issued().command();
-    return receipt.matchesCommand(state)
-        && stored.point().equals(sent.point())
-        && stored.action() == sent.action()
-        && stored.value() == sent.value();
   }
 
   /** Polls instead of consuming the outbox, which another process of this console may own. */
@@ -179,6 +170,7 @@ public final class ControlCommand extends GridSubcommand {
       if (read == null) {
         // The command is committed, so a failed poll says nothing about it.
         if (BootClock.getNanos() < deadlineNanos) {
+          Thread.sleep(POLL_INTERVAL_MILLIS);
           continue;
         }
         return new CommandResult(
@@ -186,7 +178,7 @@ public final class ControlCommand extends GridSubcommand {
             CommandResult.Status.UNKNOWN,
             "timed out: it has expired and may have been carried out, but the group does not answer");
       }
-      if (read.value().filter(state -> isSameCommand(state, receipt, command)).isEmpty()) {
+      if (read.value().filter(receipt::matchesCommand).isEmpty()) {
         throw new IOException(
             "outcome unknown: the group no longer has command "
                 + receipt.commandNumber()

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class GroupCalls {
   static final long RETRY_DELAY_MILLIS = 200;
 
-  /** The reason of a refusal for the sender's work budget starts with this text. */
-  private static final String TEMPORARY_REFUSAL_PREFIX = "not applied";
-
   private final GroupPort port;
   private final Consumer<String> log;
 
@@ -47,7 +44,8 @@ final class GroupCalls {
 
   /** Returns whether the message was not applied, and may be if it is sent again later. */
   static boolean isTemporaryRefusal(Throwable failure) {
-    return failure instanceof OverloadedException || isRejection(failure, TEMPORARY_REFUSAL_PREFIX);
+    return failure instanceof OverloadedException
+        || (failure instanceof RejectedException rejection && rejection.isTemporary());
   }
 
   /** Returns whether the group has refused the message for its content. */

@@ -1,0 +1,69 @@
+package io.gridcast.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.cli.grid.CommandRun;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.CommandState;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridResults;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code command --wait} against a group that rejects its polls. */
+class CommandWaitTest extends LoopbackFixture {
+  private static final String OVER_BUDGET =
+      "not applied: the sender's earlier calls have used up its work budget; send it again later";
+
+  @TempDir Path directory;
+  private GridEvent.CommandIssued issued;
+  private int pollCount;
+
+  @Test
+  void repeatsPollThatIsRejectedForWorkBudget() throws Exception {
+    try (CommandRun command = startCommand(OVER_BUDGET, 3)) {
+      assertThat(command.expectExitCode(0).getLines())
+          .endsWith("command 1 (direct_operate) succeeded");
+    }
+  }
+
+  @Test
+  void failsOnPollThatIsRejectedForItsContent() throws Exception {
+    try (CommandRun command = startCommand("substation-3 is unknown", 1)) {
+      command.expectExitCode(2).waitForNotice("substation-3 is unknown");
+    }
+  }
+
+  private CommandRun startCommand(String reason, int rejectionCount) throws IOException {
+    runInGroup(
+        () -> group.application = operation -> applyOperation(operation, reason, rejectionCount));
+    Path file = directory.resolve("bundle");
+    bundle.write(file);
+    return new CommandRun(
+        "command --substation 3 breaker off --wait --expiry 50 --timeout 50 --bundle " + file);
+  }
+
+  private Outcome applyOperation(Operation operation, String reason, int rejectionCount) {
+    if (operation.kind() == Operation.Kind.UPDATE) {
+      Command command = (Command) GridUpdate.decode(operation.payload());
+      issued = new GridEvent.CommandIssued(1, 0, command.deadlineMicros(), command);
+      return new Outcome(true, new Command.Receipt(1, issued.expiryMicros()).encode());
+    }
+    if (issued == null) {
+      return new Outcome(true, GridResults.encodeOptional(null));
+    }
+    if (pollCount++ < rejectionCount) {
+      return new Outcome(false, reason.getBytes(UTF_8));
+    }
+    CommandResult result = new CommandResult(issued, CommandResult.Status.SUCCEEDED, "");
+    return new Outcome(
+        true, GridResults.encodeOptional(new CommandState(issued, true, result).encode()));
+  }
+}
