@@ -6,30 +6,19 @@ import static io.gridcast.deployment.instrument.Instructions.callProbe;
 import io.gridcast.replica.budget.FieldThreadLocal;
 import io.gridcast.replica.budget.MeteredStreams;
 import io.gridcast.replica.budget.OrderedCollections;
-import io.gridcast.replica.budget.OrderedIdentityMap;
-import io.gridcast.replica.budget.OrderedKeySet;
 import io.gridcast.replica.budget.StrongReferences;
 import io.gridcast.replica.budget.UnseededRandom;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.WeakHashMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.InflaterOutputStream;
 import java.util.zip.ZipInputStream;
-import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
@@ -40,17 +29,15 @@ import org.objectweb.asm.tree.TypeInsnNode;
 
 /**
  * Replaces the JDK's classes and methods whose order of work differs between JVMs, or whose work
- * cannot be counted from outside, with equivalent ones.
+ * cannot be counted from outside, with equivalent ones. {@code HashMap} and the other serializable
+ * tables stay, since stored data depends on their iteration order and their class names.
  */
 final class CallSubstitutions {
   private static final String FIELD_THREAD_LOCAL = Type.getInternalName(FieldThreadLocal.class);
 
   private static final Map<String, String> REPLACED_CLASSES =
       Map.ofEntries(
-          mapClass(HashMap.class, LinkedHashMap.class),
-          mapClass(HashSet.class, LinkedHashSet.class),
-          mapClass(IdentityHashMap.class, OrderedIdentityMap.class),
-          Map.entry(Type.getInternalName(ConcurrentHashMap.class), ConcurrentMapClass.NAME),
+          mapClass(WeakHashMap.class, StrongReferences.KeyMap.class),
           mapClass(ThreadLocal.class, FieldThreadLocal.class),
           mapClass(InheritableThreadLocal.class, FieldThreadLocal.class),
           mapClass(ClassValue.class, StrongReferences.ClassMap.class),
@@ -61,14 +48,6 @@ final class CallSubstitutions {
           mapClass(GZIPInputStream.class, MeteredStreams.GzipInput.class),
           mapClass(ZipInputStream.class, MeteredStreams.ZipInput.class));
 
-  /** These replacements are no subclasses, so each mention of the type changes. */
-  private static final SimpleRemapper RENAMED_CLASSES =
-      new SimpleRemapper(
-          Opcodes.ASM9,
-          Map.ofEntries(
-              mapClass(ConcurrentHashMap.KeySetView.class, OrderedKeySet.class),
-              mapClass(WeakHashMap.class, StrongReferences.KeyMap.class)));
-
   /** Values are methods of {@link OrderedCollections}. */
   private static final Map<String, String> ORDERED_FACTORIES =
       Map.of(
@@ -78,10 +57,8 @@ final class CallSubstitutions {
           "java.util.Map.ofEntries", "createMapOfEntries",
           "java.util.Map.copyOf", "copyMap");
 
-  /** The forms that take no factory for their map. */
   private static final Pattern UNORDERED_COLLECTORS =
-      compilePatterns(
-          "java/util/stream/Collectors#(to(Unmodifiable)?(Set|Map)|groupingBy)\\((?!.*Supplier)");
+      compilePatterns("java/util/stream/Collectors#toUnmodifiable(Set|Map)\\(");
 
   /** Values are probes that take the receiver as their first argument. */
   private static final Map<String, String> REGEX_METHODS =
@@ -107,14 +84,6 @@ final class CallSubstitutions {
 
   private CallSubstitutions() {}
 
-  static ClassVisitor renameClasses(ClassVisitor output) {
-    return new ClassRemapper(output, RENAMED_CLASSES);
-  }
-
-  static String renameDescriptor(String descriptor) {
-    return RENAMED_CLASSES.mapDesc(descriptor);
-  }
-
   static void replaceClasses(ClassNode type) {
     boolean extendsRandom = "java/util/Random".equals(type.superName);
     for (MethodNode method : type.methods) {
@@ -126,11 +95,9 @@ final class CallSubstitutions {
         if (instruction instanceof TypeInsnNode creation && creation.getOpcode() == Opcodes.NEW) {
           creation.desc = REPLACED_CLASSES.getOrDefault(creation.desc, creation.desc);
         } else if (instruction instanceof MethodInsnNode call
-            && (call.name.equals("<init>") || call.name.startsWith("newHash"))
+            && call.name.equals("<init>")
             && REPLACED_CLASSES.containsKey(call.owner)) {
           call.owner = REPLACED_CLASSES.get(call.owner);
-          call.name = call.name.replace("newHash", "newLinkedHash");
-          call.desc = call.desc.replace(")Ljava/util/Hash", ")Ljava/util/LinkedHash");
         }
       }
     }
@@ -187,13 +154,6 @@ final class CallSubstitutions {
       code.add(
           new MethodInsnNode(
               Opcodes.INVOKESTATIC, FIELD_THREAD_LOCAL, "createWithInitial", call.desc));
-    } else if (call.desc.endsWith(")Ljava/util/concurrent/ConcurrentHashMap$KeySetView;")) {
-      boolean isStatic = call.getOpcode() == Opcodes.INVOKESTATIC;
-      String viewDescriptor = call.desc.replace("(", "(L" + target.owner() + ";");
-      code.add(
-          isStatic
-              ? Instructions.callStatic(ConcurrentMapClass.NAME, call.name, call.desc)
-              : Instructions.callStatic(OrderedKeySet.class, "createView", viewDescriptor));
     } else if (regexProbe != null) {
       if (call.name.equals("split") && !operands.isInt(2)) {
         code.add(new InsnNode(Opcodes.ICONST_0));

@@ -30,7 +30,7 @@ final class JarClasses {
                 " ",
                 type.name.replace('/', '.'),
                 field.name,
-                CallSubstitutions.renameDescriptor(field.desc)));
+                field.desc));
       }
     }
     type.methods.forEach(

@@ -43,7 +43,6 @@ public final class JarInstrumenter {
         source,
         entries,
         entry -> entry.setValue(instrumentClass(entry.getValue(), classes, addsCounters)));
-    entries.put(ConcurrentMapClass.NAME + ".class", ConcurrentMapClass.createClassFile());
     entries.put(StaticFields.JAR_ENTRY, classes.encodeStaticFields());
     Jars.writeEntries(entries, target);
   }
@@ -81,7 +80,7 @@ public final class JarInstrumenter {
       }
       CallSubstitutions.replaceClasses(type);
       ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
-      type.accept(CallSubstitutions.renameClasses(writer));
+      type.accept(writer);
       try {
         return writer.toByteArray();
       } catch (MethodTooLargeException e) {

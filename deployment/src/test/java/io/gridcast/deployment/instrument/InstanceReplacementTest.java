@@ -19,7 +19,9 @@ import java.io.PrintStream;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
 import java.security.Security;
+import java.security.Signature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -156,6 +158,45 @@ public class InstanceReplacementTest {
     assertThat(Security.getProvider("Sample")).isNull();
   }
 
+  @Test
+  void selectsAnAddedProviderByTheKey() throws IOException {
+    StateMachine application =
+        loadApplication(
+            """
+            public static class Verifier extends SignatureSpi {
+              protected void engineInitVerify(PublicKey key) {}
+              protected void engineInitSign(PrivateKey key) {}
+              protected void engineUpdate(byte input) {}
+              protected void engineUpdate(byte[] input, int offset, int length) {}
+              protected byte[] engineSign() { return null; }
+              protected boolean engineVerify(byte[] signature) { return true; }
+              protected void engineSetParameter(String name, Object value) {}
+              protected Object engineGetParameter(String name) { return null; }
+            }
+            static class OwnKey implements PublicKey {
+              public String getAlgorithm() { return "Own"; }
+              public String getFormat() { return null; }
+              public byte[] getEncoded() { return null; }
+            }
+            static Provider provider = new Provider("Sample", "1", "") {{
+              put("Signature.Ed25519", Verifier.class.getName());
+              put("Signature.Own", Verifier.class.getName());
+            }};
+            static { Security.addProvider(provider); }
+            Object getValue() {
+              try {
+                Signature signature = Signature.getInstance("Ed25519");
+                signature.initVerify(new OwnKey());
+                return signature.getProvider() == provider ? this : null;
+              } catch (GeneralSecurityException e) { return e; }
+            }
+            """);
+
+    assertThat(runQuery(application, 0)).isEqualTo("true");
+    assertThatThrownBy(() -> Signature.getInstance("Own"))
+        .isInstanceOf(NoSuchAlgorithmException.class);
+  }
+
   /** Each {@code getValue} returns the instance only while its cache is empty. */
   @ParameterizedTest
   @CsvSource(
@@ -165,13 +206,16 @@ public class InstanceReplacementTest {
           static int count; | count++ == 0 | 1
           static class Absent {} static class Client { static Absent unused; static int count; } | Client.count++ == 0 | 1
           long[] counts = {0}; | counts[0]++ == 0 | 1
-          static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 1
-          Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 1
-          Map<Object, Object> map = new IdentityHashMap<>(Map.of(1, 1)); | map.remove(1) != null | 1
-          AtomicLong count = new AtomicLong(1000); | count.getAndIncrement() == 1000 | 1
+          static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 2
+          Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 2
+          Map<Object, Object> map = new IdentityHashMap<>(Map.of(1, 1)); | map.remove(1) != null | 2
+          AtomicLong count = new AtomicLong(1000); | count.getAndIncrement() == 1000 | 2
           ThreadLocal<int[]> local = ThreadLocal.withInitial(() -> new int[1]); | local.get()[0]++ == 0 | 1
-          Predicate<Object> isKnown = Predicate.not(new HashSet<>()::add); | !isKnown.test(1) | 1
+          Predicate<Object> isKnown = Predicate.not(new HashSet<>()::add); | !isKnown.test(1) | 2
           int first = System.identityHashCode(this); | System.identityHashCode(new Object()) == 0x1e3779b9 | 1
+          static Map<Object, int[]> counts = Map.of(1, new int[1], 2, new int[1]); | counts.get(1)[0]++ == 0 | 1
+          java.text.NumberFormat format = new java.text.DecimalFormat("0"); boolean isSet; boolean configure() { boolean isInitial = isSet ? false : !format.isParseIntegerOnly(); format.setParseIntegerOnly(isSet = true); return isInitial; } | configure() | 2
+          Set<Integer> keys = new HashSet<>(List.of(2)); String listKeys() { keys.add(17); String text = keys.toString(); for (int key = 3; key < 99; key++) { keys.add(key); } keys.retainAll(List.of(2)); return text; } | listKeys().equals("[17, 2]") | 2
           StringBuilder text = new StringBuilder(); | text.append(1).length() == 1 | 2
           java.nio.ByteBuffer bytes = java.nio.ByteBuffer.allocate(9); | bytes.put((byte) 1).position() == 1 | 2
           """)
@@ -192,6 +236,22 @@ public class InstanceReplacementTest {
     assertThat(runQuery(application, 0)).isEqualTo("true");
     assertThat(CALLED_LOADERS.get(0).refersTo(CALLED_LOADERS.get(2).get()))
         .isEqualTo(expectedLoaderCount == 1);
+  }
+
+  @Test
+  void keepsAConstantTableWhoseViewIsInAField() throws IOException {
+    StateMachine application =
+        loadApplication(
+            """
+            static Map<TimeUnit, Integer> limits = new EnumMap<>(Map.of(TimeUnit.DAYS, 1));
+            static Object entries = limits.entrySet();
+            Object getValue() { return limits.size() == 1 ? this : null; }
+            """);
+    assertThat(runQuery(application, 0)).isEqualTo("true");
+
+    Metered.getMeter(application).resetFields();
+
+    assertThat(runQuery(application, 0)).isEqualTo("true");
   }
 
   @Test

@@ -100,11 +100,9 @@ public final class MeteredApplication implements StateMachine, Metered {
       Instance instance = holder.instance;
       if (instance != null && holder.isModified) {
         holder.isModified = false;
-        instance.budget.startInitializer();
-        if (!instance.resetAction.getAsBoolean() || instance.budget.isRejected()) {
+        if (!instance.resetAction.getAsBoolean()) {
           holder.instance = null;
         }
-        instance.budget.throwFatalError();
       }
     }
   }

@@ -1,24 +1,100 @@
 package io.gridcast.replica.budget;
 
+import java.io.Serializable;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.Spliterator;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the JDK's factories of sets and maps, whose iteration order differs between JVMs, with
+ * Replaces the factories of immutable sets and maps, whose iteration order each JVM randomizes, with
  * ones that keep the insertion order. The order decides the steps of a search or a sort. Stored
  * jars refer to these methods by name and descriptor.
  */
 public final class OrderedCollections {
+  /** Is serialized as the JDK's immutable set. */
+  static final class OrderedSet<T> extends AbstractSet<T> implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final transient Set<T> elements;
+
+    private OrderedSet(Set<T> elements) {
+      this.elements = elements;
+    }
+
+    @Override
+    public Iterator<T> iterator() {
+      return Collections.unmodifiableSet(elements).iterator();
+    }
+
+    @Override
+    public Spliterator<T> spliterator() {
+      return elements.spliterator();
+    }
+
+    @Override
+    public boolean contains(Object element) {
+      return elements.contains(Objects.requireNonNull(element));
+    }
+
+    @Override
+    public int size() {
+      return elements.size();
+    }
+
+    private Object writeReplace() {
+      return Set.of(elements.toArray());
+    }
+  }
+
+  /** Is serialized as the JDK's immutable map. */
+  static final class OrderedMap extends AbstractMap<Object, Object> implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final transient Map<Object, Object> entries;
+
+    private OrderedMap(Map<Object, Object> entries) {
+      this.entries = entries;
+    }
+
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return Collections.unmodifiableMap(entries).entrySet();
+    }
+
+    @Override
+    public Set<Object> keySet() {
+      return Collections.unmodifiableSet(entries.keySet());
+    }
+
+    @Override
+    public @Nullable Object get(Object key) {
+      return entries.get(Objects.requireNonNull(key));
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return get(key) != null;
+    }
+
+    private Object writeReplace() {
+      return Map.copyOf(entries);
+    }
+  }
+
   private OrderedCollections() {}
 
   public static Set<Object> createSet(Object[] elements) {
@@ -28,11 +104,11 @@ public final class OrderedCollections {
         throw new IllegalArgumentException("duplicate element: " + element);
       }
     }
-    return Collections.unmodifiableSet(set);
+    return wrapSet(set);
   }
 
   public static <T> Set<T> copySet(Collection<T> elements) {
-    return Collections.unmodifiableSet(new LinkedHashSet<>(List.copyOf(elements)));
+    return wrapSet(new LinkedHashSet<>(List.copyOf(elements)));
   }
 
   public static Map<Object, Object> createMap(Object[] keysAndValues) {
@@ -40,7 +116,7 @@ public final class OrderedCollections {
     for (int index = 0; index < keysAndValues.length; index += 2) {
       putUnique(map, keysAndValues[index], keysAndValues[index + 1]);
     }
-    return Collections.unmodifiableMap(map);
+    return wrapMap(map);
   }
 
   public static Map<Object, Object> createMapOfEntries(Map.Entry<?, ?>[] entries) {
@@ -48,24 +124,20 @@ public final class OrderedCollections {
     for (Map.Entry<?, ?> entry : entries) {
       putUnique(map, entry.getKey(), entry.getValue());
     }
-    return Collections.unmodifiableMap(map);
+    return wrapMap(map);
   }
 
   public static Map<Object, Object> copyMap(Map<?, ?> source) {
     return createMapOfEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }
 
-  public static <T> Collector<T, ?, Set<T>> toSet() {
-    return Collectors.toCollection(LinkedHashSet::new);
-  }
-
   public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
     return Collectors.collectingAndThen(Collectors.<T>toList(), OrderedCollections::copySet);
   }
 
-  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+  public static <T, K, V> Collector<T, ?, Map<Object, Object>> toUnmodifiableMap(
       Function<T, K> keys, Function<T, V> values) {
-    return toMap(
+    return toUnmodifiableMap(
         keys,
         values,
         (first, second) -> {
@@ -74,28 +146,18 @@ public final class OrderedCollections {
         });
   }
 
-  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
-      Function<T, K> keys, Function<T, V> values, BinaryOperator<V> merger) {
-    return Collectors.toMap(keys, values, merger, LinkedHashMap::new);
-  }
-
-  public static <T, K, V> Collector<T, ?, Map<Object, Object>> toUnmodifiableMap(
-      Function<T, K> keys, Function<T, V> values) {
-    return Collectors.collectingAndThen(toMap(keys, values), OrderedCollections::copyMap);
-  }
-
   public static <T, K, V> Collector<T, ?, Map<Object, Object>> toUnmodifiableMap(
       Function<T, K> keys, Function<T, V> values, BinaryOperator<V> merger) {
-    return Collectors.collectingAndThen(toMap(keys, values, merger), OrderedCollections::copyMap);
+    return Collectors.collectingAndThen(
+        Collectors.toMap(keys, values, merger, LinkedHashMap::new), OrderedCollections::copyMap);
   }
 
-  public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> keys) {
-    return groupingBy(keys, Collectors.toList());
+  private static <T> Set<T> wrapSet(Set<T> elements) {
+    return elements.size() <= 1 ? Set.copyOf(elements) : new OrderedSet<>(elements);
   }
 
-  public static <T, K, V> Collector<T, ?, Map<K, V>> groupingBy(
-      Function<T, K> keys, Collector<T, ?, V> downstream) {
-    return Collectors.groupingBy(keys, LinkedHashMap::new, downstream);
+  private static Map<Object, Object> wrapMap(Map<Object, Object> entries) {
+    return entries.size() <= 1 ? Map.copyOf(entries) : new OrderedMap(entries);
   }
 
   private static void putUnique(Map<Object, Object> map, Object key, Object value) {

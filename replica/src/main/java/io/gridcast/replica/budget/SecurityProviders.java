@@ -6,6 +6,7 @@ import java.security.Provider;
 import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class SecurityProviders {
 
   /** The JVM's providers differ between hosts, so the result counts only the application's. */
   public static int insertProviderAt(Provider provider, int position) {
+    ForwardingProvider.registerProvider();
     if (findOwnProvider(provider.getName()) != null) {
       return -1;
     } else if (position < 1 || position > PREFERRED.size() + 1) {
@@ -50,6 +52,7 @@ public final class SecurityProviders {
   public static Provider[] getProviders() {
     return Stream.of(PREFERRED, List.of(Security.getProviders()), APPENDED)
         .flatMap(List::stream)
+        .filter(provider -> !(provider instanceof ForwardingProvider))
         .toArray(Provider[]::new);
   }
 
@@ -64,16 +67,17 @@ public final class SecurityProviders {
 
   /** Replaces {@code type.getInstance(algorithm)}. */
   public static Object createService(String algorithm, String type) throws Throwable {
-    Object service = findService(PREFERRED, algorithm, type);
-    try {
-      return service != null ? service : callFactory(type, List.of(String.class), algorithm);
-    } catch (GeneralSecurityException e) {
-      service = findService(APPENDED, algorithm, type);
-      if (service == null) {
-        throw e;
-      }
-      return service;
-    }
+    Object service = findPreferredService(algorithm, type);
+    return service != null ? service : callFactory(type, List.of(String.class), algorithm);
+  }
+
+  /** {@link ForwardingProvider} calls this by its name. */
+  public static Provider.@Nullable Service findOwnService(String type, String algorithm) {
+    return Stream.concat(PREFERRED.stream(), APPENDED.stream())
+        .map(provider -> provider.getService(type, algorithm))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static @Nullable Provider findOwnProvider(String name) {
@@ -83,9 +87,8 @@ public final class SecurityProviders {
         .orElse(null);
   }
 
-  private static @Nullable Object findService(
-      List<Provider> providers, String algorithm, String type) throws Throwable {
-    for (Provider provider : providers) {
+  private static @Nullable Object findPreferredService(String algorithm, String type) throws Throwable {
+    for (Provider provider : PREFERRED) {
       try {
         return callFactory(type, List.of(String.class, Provider.class), algorithm, provider);
       } catch (GeneralSecurityException ignored) {

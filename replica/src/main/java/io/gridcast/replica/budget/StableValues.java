@@ -31,9 +31,12 @@ public final class StableValues {
   /** The jar's objects in the JDK's composed functions, where a snapshot cannot reach them. */
   private static final List<Object> COMPOSED_FUNCTIONS = new ArrayList<>();
 
-  private static final ReferenceQueue<Object> COLLECTED_KEYS = new ReferenceQueue<>();
-  private static final Map<IdentityKey, Integer> CALL_HASHES = new HashMap<>();
+  /** Null until a call needs it, so that a reset discards it. */
+  private static @Nullable CallHashes callHashes;
+
   private static int hashCount;
+
+  private record CallHashes(Map<IdentityKey, Integer> hashes, ReferenceQueue<Object> collectedKeys) {}
 
   private static final class IdentityKey extends WeakReference<Object> {
     private final int hash;
@@ -66,11 +69,14 @@ public final class StableValues {
     if (BUDGET.isInitializing() || INITIALIZER_HASHES.containsKey(value)) {
       return INITIALIZER_HASHES.computeIfAbsent(value, unused -> createHash());
     }
-    for (Reference<?> key; (key = COLLECTED_KEYS.poll()) != null; ) {
-      CALL_HASHES.remove(key);
+    if (callHashes == null) {
+      callHashes = new CallHashes(new HashMap<>(), new ReferenceQueue<>());
     }
-    return CALL_HASHES.computeIfAbsent(
-        new IdentityKey(value, COLLECTED_KEYS), unused -> createHash());
+    for (Reference<?> key; (key = callHashes.collectedKeys.poll()) != null; ) {
+      callHashes.hashes.remove(key);
+    }
+    return callHashes.hashes.computeIfAbsent(
+        new IdentityKey(value, callHashes.collectedKeys), unused -> createHash());
   }
 
   /** Otherwise the result is {@code text} itself only if this JVM has never interned its like. */

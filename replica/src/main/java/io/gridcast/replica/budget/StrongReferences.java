@@ -3,8 +3,11 @@ package io.gridcast.replica.budget;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,9 +59,10 @@ public final class StrongReferences {
     }
   }
 
-  /** Replaces {@link java.util.WeakHashMap}. */
-  public static class KeyMap<K, V> extends LinkedHashMap<K, V> {
-    private static final long serialVersionUID = 1;
+  /** Replaces {@link WeakHashMap}, whose other methods insert through {@code put}. */
+  public static class KeyMap<K, V> extends WeakHashMap<K, V> {
+    /** Null until its first use, which may be in the superclass's constructor. */
+    private @Nullable List<K> retainedKeys;
 
     public KeyMap() {}
 
@@ -71,11 +75,20 @@ public final class StrongReferences {
     }
 
     public KeyMap(Map<? extends K, ? extends V> source) {
-      putAll(source);
+      super(source);
     }
 
-    public static <K, V> KeyMap<K, V> newWeakHashMap(int entryCount) {
-      return new KeyMap<>(entryCount);
+    @Override
+    public V put(K key, V value) {
+      int previousSize = super.size();
+      V previousValue = super.put(key, value);
+      if (retainedKeys == null || retainedKeys.size() > 2 * previousSize) {
+        retainedKeys = new ArrayList<>(super.keySet()); // Releases the removed keys.
+      }
+      if (super.size() > previousSize) {
+        retainedKeys.add(key);
+      }
+      return previousValue;
     }
   }
 

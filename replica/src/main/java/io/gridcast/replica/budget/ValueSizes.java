@@ -96,7 +96,7 @@ public final class ValueSizes {
   public static boolean isIdentityTable(@Nullable Object table) {
     return table instanceof IdentityHashMap
         || (table instanceof Set<?> set
-            && (set.getClass().getClassLoader() == null || set instanceof InsertionOrder.View)
+            && set.getClass().getClassLoader() == null
             && IdentityHashMap.class.isAssignableFrom(set.spliterator().getClass().getNestHost()));
   }
 
@@ -140,8 +140,8 @@ public final class ValueSizes {
         || value instanceof LinkedList
         || value instanceof HashMap
         || value instanceof HashSet
-        || value instanceof OrderedConcurrentMap
-        || value instanceof OrderedIdentityMap
-        || value instanceof InsertionOrder.View;
+        || value instanceof StrongReferences.KeyMap
+        || value instanceof OrderedCollections.OrderedSet
+        || value instanceof OrderedCollections.OrderedMap;
   }
 }

@@ -87,10 +87,8 @@ public final class ApplicationLoader {
       CallBudget budget = loader.get();
       budget.startInitializer();
       StateMachine application = candidates.get(0).get();
-      budget.startInitializer();
-      InstanceSnapshot snapshot = new InstanceSnapshot(classes, application);
-      snapshot.restoreContent(); // Reading the jar's collections may have changed fields.
       budget.throwFatalError();
+      InstanceSnapshot snapshot = new InstanceSnapshot(classes, application);
       if (!isSpare && snapshot.getObstacle() != null) {
         System.err.println(
             "the application is loaded again after each checkpoint: " + snapshot.getObstacle());
