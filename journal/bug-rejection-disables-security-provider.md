@@ -12,7 +12,7 @@ provider's methods threw the old rejection.
 only removed a rejected instance's providers from the JVM. The replica's handshakes then still ran the provider's lookup, and two versions in one image
 shared the provider that was registered first.
 
-**Cost.** The JDK's own lookups, as in the validation of a certificate path, no longer find the application's provider.
+**Cost.** In the JDK's own lookups the application's provider [comes last](bug-added-provider-not-selected-by-key.md).
 
 **Test.** `InstanceReplacementTest.replacesTheSecurityProviderOfARejectedInstance` and `keepsASecurityProviderWithinItsInstance`.
 

@@ -16,7 +16,7 @@ it depends on iteration order and on caches.
   120 ms, an entry past 200 ms or a call past its budget.
 - Caches are equal. At each checkpoint, from which a joiner starts, every member restores the application's fields from a snapshot that it took
   after loading (`InstanceSnapshot`), or else loads it again. Predictions and subscription checks go to a second instance.
-- The order is equal. The JDK's hash tables, apart from `Hashtable`, keep the insertion order, reflection sorts its results, and parallel streams are sequential.
+- The order is equal. `Set.of` and `Map.of` keep the insertion order, reflection sorts its results, and parallel streams are sequential.
 - The JVM shows less. Weak and soft references are strong, and seeds, `System.identityHashCode` and `String.intern` give equal results.
 - The first run does not count. A call above its share of 2,000,000 steps is run again, and only the second count is replicated or compared with the
   call's limit. That covers what the JDK itself caches, and reflection on its classes: a first call of Jackson 2.18 took 107,336 steps on JDK 17 and
@@ -26,8 +26,8 @@ it depends on iteration order and on caches.
   the group gets another version of the application. Before, each of the 3 hosts had a warning for 5 minutes, and the others said `healthy`.
 
 **Cost.** An expensive call takes twice the time, so a burst of them gets half as far before `not applied`. A call that ends within a tenth above its limit
-takes twice its price. A sender's debt for steps is forgiven at each checkpoint. Hash tables iterate in another order than before, and take more memory.
-Caches fill again after each checkpoint. On a machine with a load of 180, a reset took about 10 ms with Jackson, and 0.2 ms with the example. A replica
+takes twice its price. A sender's debt for steps is forgiven at each checkpoint.
+Caches fill again after each checkpoint, and an application with a library such as Jackson is loaded again. A replica
 that predicts reads or serves the group stream holds one more copy of the application.
 
 **Test.** In `WorkLimitsTest`: `storesNoStepCountInACheckpoint`, `refusesTheSameCallsWithAnEmptyAndAFullCache`, `decidesACallAtItsLimitWithoutTheStepsThatFillACache`
@@ -37,16 +37,20 @@ and `callsOneInstanceForTheLogAloneAndResetsItAtEachCheckpoint`. In `CallBudgetT
 
 ## What is still open
 
-A count still differs if the application breaks the manual's rule on identity hashes. The likely way is a library's own table with enum keys: a call that
+A count still differs if the application breaks the manual's rule on identity hashes. One likely way is to search a `HashSet`, `HashMap` or
+`ConcurrentHashMap` of enums or lambdas by iteration. Another is a library's own table with enum keys: a call that
 built one Guava `ImmutableSet` of 5 enum constants took 1,631 to 1,659 steps. Keys that collide and are not `Comparable` are another, since the JDK orders
 them by identity. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
-at one of the three limits, and raises the alarm. `CallBudgetTest.takesEqualStepsInALibraryTableWithEnumKeys` is expected to fail.
+at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder` and
+`takesEqualStepsInALibraryTableWithEnumKeys` are expected to fail.
 
 ## Attempts that failed
 
 | what was built | result |
 | --- | --- |
 | Each `hashCode` call in Guava was replaced with one that hashes an enum by its name. | `Enum.hashCode` is final, so the JDK's sets keep the real hash, and equal sets got different hashes. A `HashSet` with `Set.of(X, Y)` no longer contained `ImmutableSet.of(X, Y)`. That is a wrong answer in every call. |
+| The JDK's mutable hash tables were replaced with ones in insertion order. | Counts were equal, but [stored keys changed](bug-upgrade-reorders-stored-keys.md), and so did [serialized class names](bug-substituted-map-makes-record-unreadable.md). A table that keeps the JDK's order for value hashes alone would still be another class. |
+| The reset wrote to the JDK's collections, and ignored its formats and calendars. | It [emptied a constant table](bug-load-empties-constant-table.md), and [left objects half reset](bug-partial-reset-gives-wrong-answer.md). |
 | A new class loader after each checkpoint | Counts were equal. With checkpoints in quick succession the next call waited 0.6 to 6.7 s for Jackson, at a load of 180. It remains for applications that cannot be restored. |
 
 No agreement on a rejection can replace equal counts. A member that ends a call within the limit answers at once, and with 2 hostile members that

@@ -25,12 +25,7 @@ final class JarClasses {
     superclasses.put(type.name, type.superName);
     for (FieldNode field : type.fields) {
       if ((field.access & Opcodes.ACC_STATIC) != 0) {
-        staticFields.add(
-            String.join(
-                " ",
-                type.name.replace('/', '.'),
-                field.name,
-                field.desc));
+        staticFields.add(String.join(" ", type.name.replace('/', '.'), field.name, field.desc));
       }
     }
     type.methods.forEach(

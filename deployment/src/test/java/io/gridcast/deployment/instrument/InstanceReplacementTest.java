@@ -67,6 +67,7 @@ public class InstanceReplacementTest {
   @AfterEach
   void resetGlobalState() {
     CALLED_LOADERS.clear();
+    ApplicationLoader.setReloadingEnabled(true);
   }
 
   @ParameterizedTest
@@ -252,6 +253,19 @@ public class InstanceReplacementTest {
     Metered.getMeter(application).resetFields();
 
     assertThat(runQuery(application, 0)).isEqualTo("true");
+  }
+
+  @Test
+  void loadsOneInstanceInATrainingRun() throws IOException {
+    ApplicationLoader.setReloadingEnabled(false);
+    StateMachine application =
+        loadApplication("Scanner scanner = new Scanner(\"\"); Object getValue() { return this; }");
+    runQuery(application, 0);
+
+    Metered.getMeter(application).resetFields();
+    runQuery(application, 0);
+
+    assertThat(CALLED_LOADERS.get(1).get()).isNotNull().isSameAs(CALLED_LOADERS.get(0).get());
   }
 
   @Test

@@ -20,9 +20,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the factories of immutable sets and maps, whose iteration order each JVM randomizes, with
- * ones that keep the insertion order. The order decides the steps of a search or a sort. Stored
- * jars refer to these methods by name and descriptor.
+ * Replaces the factories of immutable sets and maps, whose iteration order each JVM randomizes,
+ * with ones that keep the insertion order. The order decides the steps of a search or a sort.
+ * Stored jars refer to these methods by name and descriptor.
  */
 public final class OrderedCollections {
   /** Is serialized as the JDK's immutable set. */

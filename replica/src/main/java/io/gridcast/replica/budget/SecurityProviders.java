@@ -87,7 +87,8 @@ public final class SecurityProviders {
         .orElse(null);
   }
 
-  private static @Nullable Object findPreferredService(String algorithm, String type) throws Throwable {
+  private static @Nullable Object findPreferredService(String algorithm, String type)
+      throws Throwable {
     for (Provider provider : PREFERRED) {
       try {
         return callFactory(type, List.of(String.class, Provider.class), algorithm, provider);

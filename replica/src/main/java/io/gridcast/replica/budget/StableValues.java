@@ -36,7 +36,8 @@ public final class StableValues {
 
   private static int hashCount;
 
-  private record CallHashes(Map<IdentityKey, Integer> hashes, ReferenceQueue<Object> collectedKeys) {}
+  private record CallHashes(
+      Map<IdentityKey, Integer> hashes, ReferenceQueue<Object> collectedKeys) {}
 
   private static final class IdentityKey extends WeakReference<Object> {
     private final int hash;

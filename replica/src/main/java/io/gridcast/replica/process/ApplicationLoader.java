@@ -27,7 +27,14 @@ public final class ApplicationLoader {
       new ThreadPoolExecutor(
           0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), ApplicationLoader::createThread);
 
+  private static volatile boolean isReloadingEnabled = true;
+
   private ApplicationLoader() {}
+
+  /** The training run disables it: its one JVM has no memory for further copies in 5 replicas. */
+  public static void setReloadingEnabled(boolean isEnabled) {
+    isReloadingEnabled = isEnabled;
+  }
 
   /**
    * Returns an instance of the only state machine that {@code jar} registers, with a budget on each
@@ -35,8 +42,10 @@ public final class ApplicationLoader {
    */
   public static StateMachine load(Path jar) throws IOException {
     XmlCosts.applyParserLimits();
+    MeteredApplication.Instance first = loadInstance(jar, false);
     return new MeteredApplication(
-        loadInstance(jar, false), () -> startTask(() -> loadInstance(jar, true)));
+        first,
+        isReloadingEnabled ? () -> startTask(() -> loadInstance(jar, true)) : () -> () -> first);
   }
 
   /** Runs {@code loading} in the background, or in the thread that needs its result before then. */

@@ -5,6 +5,7 @@ import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.process.ApplicationLoader;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.wormhole.api.ImageManifest;
@@ -56,6 +57,7 @@ public final class TrainingRun {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
+    ApplicationLoader.setReloadingEnabled(false);
     new TrainingRun(Path.of(arguments[0]), arguments[1], updates).runWorkload();
     loadProjectClasses();
   }
