@@ -1,7 +1,7 @@
 # A refused command was reported as succeeded after a copy of a confirmation
 
-**Status.** Fixed for a copy of an execute's or a cancel's confirmation. It is open for a select whose refusal follows the copy by over 0.5 s. It is
-also open for an outstation that repeats the earlier termination too, if the refusal takes that long or another command is waiting.
+**Status.** Fixed for a copy of an execute's or a cancel's confirmation while no other command is waiting. It is open if one is, and if the refusal
+comes over 0.5 s after the copy of a select's confirmation or of a termination.
 
 **Found by.** A review of the code (by a model); an independent tester (a model) then reproduced it.
 
@@ -11,14 +11,15 @@ result was `succeeded`.
 **Cause.** A possible copy was accepted after 100 ms without a contradiction, although the outstation has the confirmation timeout to answer.
 
 **Fix.** A possible copy, positive or negative, waits for the whole confirmation timeout, or for a termination that no earlier command is
-owed. If a later command has waited for half of its lifetime, the result is `unknown`. With such a termination it still waits 0.5 s, unless a
-command is queued. A refusal that follows a select's result discards the selection, so its operate is not sent.
+owed. With such a termination it still waits 0.5 s. A queued command shortens the first wait to 0.1 s, and ends the second.
+A refusal that follows a select's result discards the selection, so its operate is not sent.
 
-**Cost.** A repeated refusal, a repeated cancel, and a repeated execute at an outstation without terminations take 10 s instead of 0.5 s, or are
-`unknown` if commands wait behind them. Any other repeated execute gets its result after 0.5 s, and is `unknown` if the connection ends before.
+**Cost.** A repeated refusal, a repeated cancel, and a repeated execute at an outstation without terminations have their result after 10 s
+instead of 0.5 s. Any other repeated execute gets its result after 0.5 s, and is `unknown` if the connection ends before.
 Time-tagged commands avoid all that, and a lower `--confirmation-timeout` shortens the 10 s.
 
-**Tried and failed.** A wait of 0.5 s for every possible copy only moved the limit.
+**Tried and failed.** A wait of 0.5 s for every possible copy only moved the limit. Keeping the long wait while commands are queued, and then
+reporting `unknown`, delayed or expired a trip: see [repeated-commands-expire](bug-repeated-commands-expire.md).
 
 The whole timeout for every possible copy, also a select's and a terminated one, was built and run with the default timeouts. It removed the
 wrong result after a copied termination, and broke these cases at an outstation that sends no copies:

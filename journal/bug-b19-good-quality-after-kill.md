@@ -17,8 +17,19 @@ publishes the points as `not_topical`, also if it cannot reach the outstation.
 often sends none. Points read as `not_topical` while a message is delayed by over 2 s. An idle gateway now ends its connection 8 to 10 s into an
 outage, not 8 to 18 s.
 
-**Why the rest is open.** The stream has only messages that clients have sent, and a substation that has lost its power or its link sends none.
-An entry would need timers in the application interface, which were not built. A line that `watch` makes up would differ between followers.
+**Why the rest is open.** The missing entry is an update of the substation, since a point's update names no other owner than its sender. The group stream
+holds the updates that clients have sent, each under its authenticated sender, the multicasts and the views; `OperationRunner` appends nothing else. After
+the kill no process has the substation's key, so that entry would come from no call of its sender, which the stream's contract forbids. Without a timer,
+each trigger fails as well:
+
+| trigger | why it cannot work |
+| --- | --- |
+| the next applied update | a group whose only gateway is dead may apply none. A `Transaction` can also write only to outboxes and to the roles' streams |
+| a console's read | a query cannot write, and a follower need not read |
+| a console's update | its sender is the console, so followers would file the point under the console. An entry for the whole lease tells no more than `topical_for_ms` |
+| a line that `watch` makes up | it has no position in the stream, differs between followers, and reaches no Java follower |
+
+None of these was built.
 
 **Test.** `GatewayLeaseTest.onlyTheGatewaysPointsAreNotTopicalAfterExpiry`, `GridJsonTest`,
 `GatewayTakeoverTest.idleGatewayRenewsBeforeItsPointsBecomeNotTopical` and `successorPublishesPointsOfKilledGatewayAsNotTopical`. Expected to fail:

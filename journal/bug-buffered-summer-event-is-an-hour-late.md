@@ -12,7 +12,7 @@ unless the result was over 30 minutes in the future.
 outstation that changes its offset late, so no rule gets both right.
 
 **Fix.** That rule only chooses the likelier reading. Whenever both are possible, the update has the new quality flag `ambiguous_time`, and its
-time is not compared with that of other reports.
+earlier reading is compared with the time of other reports.
 
 **Cost.** The flag takes a reserved bit of the quality. With a zone that has summer time, it is also set in the repeated hour of autumn for
 an outstation that uses the bit correctly.

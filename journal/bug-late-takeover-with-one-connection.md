@@ -1,17 +1,19 @@
-# With an outstation that accepts one connection, a takeover took 20 s
+# With an outstation that accepts one connection, a takeover is late
+
+**Status.** The standby connects within about 10 s of the outage. It is open that a waiting command does not shorten that to 4 s.
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell with a scripted outstation.
 
 **How it showed.** The active gateway lost the cell. The standby connected 20 s after a command, which expired.
 
-**Cause.** The old gateway kept its connection until a renewal had timed out, and the standby's delay doubled to 8 s.
+**Cause.** The old gateway kept its connection until a renewal had timed out, after up to 18 s, and the standby's delay doubled to 8 s.
 
-**Tried and failed.** Closing the connection when the client's lease lapses took up to 10.5 s.
+**Fix.** Renewals every 2 s end the connection within 10 s. For 20 s after a takeover, the standby's delay is at most 0.5 s.
 
-**Fix.** A gateway that has seen a standby renews its lease every second. After 3 s without an answer, it tests whether the outstation answers on a
-second connection, and closes its own if not. For 20 s after a takeover, the standby's delay is at most 0.5 s.
+**Tried and failed.** A gateway that had seen a standby closed an only connection after 3 s without an answer, and any connection when its client's
+lease lapsed, after 5 to 10 s. The takeover took 3.8 s, but [short outages lost alarms](bug-short-outage-drops-only-connection.md). Both were removed.
 
-**Cost.** One message a second from an idle gateway with a standby. With a standby and one connection, any outage of 3 s ends the connection, and
-an outstation without an event buffer loses the events until the next one. The test spares other outstations that.
+**Why the rest is open.** The active gateway sees the same silence whether only its own link is cut or the standby's too. In the first case it must close
+after 3 s. In the second it must not, since an outstation without an event buffer loses the events between two connections.
 
-**Test.** `GatewayTakeoverTest.standbyGetsOnlyConnectionWhileClientLeaseLasts` and `shortOutageKeepsConnectionOfOutstationThatAcceptsTwo`.
+**Test.** `GatewayTakeoverTest.gatewayWithoutGroupLeavesOnlyConnectionToStandby`. Expected to fail: `standbyGetsOnlyConnectionAsSoonAsItHasLease`.

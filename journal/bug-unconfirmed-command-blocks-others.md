@@ -7,8 +7,8 @@ expired unsent.
 
 **Cause.** The confirmation timeout excludes the time with a full window, since the response may be queued behind an interrogation.
 
-**Fix.** That extension ends with `unknown` once a later command has waited for half of its lifetime. The connection stays, and the missing
-response counts as a possible copy for a later equal command.
+**Fix.** That extension ends with `unknown` once a later command has waited for half of its lifetime. The connection stays, and the next matching
+confirmation is taken for the missing one.
 
 **Cost.** On a slow link, a command whose confirmation waits over 10 s is `unknown` if others wait behind it.
 

@@ -39,11 +39,6 @@ public final class ClientGroupPort implements GroupPort {
   }
 
   @Override
-  public boolean hasClientLease() {
-    return group.getStatus().leased();
-  }
-
-  @Override
   public <R> CompletableFuture<R> submitQuery(GridQuery<R> query) {
     return grid.submitQuery(query).thenApply(Committed::value);
   }

@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One claimed command on its way to the outstation, and the outstation's responses to it. */
 final class CommandExchange {
-  /** The shortest wait of a response that may be a copy of an earlier one for a contradiction. */
+  /** The wait of a response that may be a copy of an earlier one for a contradiction. */
   private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The wait for a contradiction while another command is queued. */
+  private static final long QUEUED_REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Bounds a select's wait under a full receive window, since its selection expires. */
   private static final long MAX_REPEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -34,6 +37,9 @@ final class CommandExchange {
 
   private static final String CONTRADICTION_DETAIL =
       "the outstation both confirmed and refused the command";
+
+  private static final String BACKLOG_DETAIL =
+      "no response during a backlog, and further commands are waiting";
 
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
@@ -100,12 +106,11 @@ final class CommandExchange {
 
   /** Adds the last confirmation of a completed command to {@code history}, or the missing one. */
   void recordConfirmation(ConfirmationHistory history) {
-    if (sentRequest != null) {
+    if (sentRequest != null && lastConfirmation == null) {
+      history.addMissingConfirmation(sentRequest.withCause(getConfirmationCause()));
+    } else if (lastConfirmation != null) {
       history.addConfirmation(
-          Objects.requireNonNullElse(
-              lastConfirmation, sentRequest.withCause(getConfirmationCause())),
-          sentRequest,
-          result.join().status() == Status.UNKNOWN);
+          lastConfirmation, getSentRequest(), result.join().status() == Status.UNKNOWN);
     }
     if (lastTermination != null) {
       history.recordTermination(lastTermination);
@@ -128,7 +133,7 @@ final class CommandExchange {
     }
     polledAtNanos = nowNanos;
     if (repeatedConfirmation != null) {
-      awaitContradiction(nowNanos);
+      awaitContradiction(nowNanos, repeatedConfirmation);
       return;
     }
     if (!link.isDelivered(frameNumber) && !lease.isExclusiveUntil(nowNanos)) {
@@ -154,8 +159,7 @@ final class CommandExchange {
         && link.isAcknowledged(frameNumber)
         && isNextCommandOverdue.getAsBoolean()) {
       // A reset would restart the interrogation that may be the cause of the backlog.
-      completeWith(
-          Status.UNKNOWN, "no response during a backlog, and further commands are waiting");
+      completeWith(Status.UNKNOWN, BACKLOG_DETAIL);
     }
   }
 
@@ -228,22 +232,25 @@ final class CommandExchange {
   }
 
   /** The genuine response may follow a copy until the confirmation timeout. */
-  private void awaitContradiction(long nowNanos) {
+  private void awaitContradiction(long nowNanos, Asdu confirmation) {
     long waitNanos = nowNanos - repeatReceivedNanos;
+    // Each repeated command at a conforming outstation gets here, and must not delay the next.
     if (isRepeatTerminated) {
-      // Every repeated command at a conforming outstation gets here, so it must not delay the next.
       if (waitNanos >= REPEAT_TIMEOUT_NANOS || hasQueuedCommand.getAsBoolean()) {
         completeWith(Status.SUCCEEDED, "");
       }
     } else if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
         || (isSelect() && waitNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
       acceptRepeatedConfirmation();
+    } else if (awaitsTermination() && confirmation.describeRefusal() == null) {
+      if (nowNanos - sendNanos >= settings.confirmationTimeout().toNanos()
+          && isNextCommandOverdue.getAsBoolean()) {
+        completeWith(Status.UNKNOWN, BACKLOG_DETAIL);
+      }
     } else if (!isSelect()
-        && waitNanos >= REPEAT_TIMEOUT_NANOS
-        && isNextCommandOverdue.getAsBoolean()) {
-      completeWith(
-          Status.UNKNOWN,
-          "the response may be a copy of an earlier one, and further commands are waiting");
+        && waitNanos >= QUEUED_REPEAT_TIMEOUT_NANOS
+        && hasQueuedCommand.getAsBoolean()) {
+      acceptRepeatedConfirmation();
     }
   }
 
@@ -276,8 +283,7 @@ final class CommandExchange {
         repeatedConfirmation != null && repeatedConfirmation.describeRefusal() == null;
     boolean isNegative = response.describeRefusal() != null;
     if (!isNegative && mayBeAccepted) {
-      isRepeatTerminated |=
-          awaitsTermination() || match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED;
+      isRepeatTerminated |= match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED;
     } else if (!isNegative && awaitsTermination()) {
       acceptRepeatedConfirmation();
     }

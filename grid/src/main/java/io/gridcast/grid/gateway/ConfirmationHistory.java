@@ -27,6 +27,9 @@ final class ConfirmationHistory {
 
     boolean isTerminated;
 
+    /** Whether {@code confirmation} has not arrived yet. */
+    boolean isMissing;
+
     Entry(Asdu confirmation, boolean mirrorsRequest, boolean isUnresolved) {
       this.confirmation = confirmation;
       this.mirrorsRequest = mirrorsRequest;
@@ -60,6 +63,30 @@ final class ConfirmationHistory {
     if (entries.size() > RETAINED_CONFIRMATIONS) {
       entries.removeLast();
     }
+  }
+
+  /** Records the {@code expected} confirmation of a command that was given up without one. */
+  void addMissingConfirmation(Asdu expected) {
+    addConfirmation(expected, expected, true);
+    entries.getFirst().isMissing = true;
+  }
+
+  /**
+   * Returns, once for each such command, whether {@code response} is its missing confirmation. The
+   * outstation answers equal commands in order.
+   */
+  boolean takeMissingConfirmation(Asdu response) {
+    for (Entry entry : entries) {
+      if (entry.isMissing
+          && response.isResponseTo(entry.confirmation)
+          && (response.getCause() == entry.confirmation.getCause()
+              || response.hasUnknownFieldCause())) {
+        entry.isMissing = false;
+        entry.isTerminated |= response.describeRefusal() != null;
+        return true;
+      }
+    }
+    return false;
   }
 
   void recordTermination(Asdu termination) {

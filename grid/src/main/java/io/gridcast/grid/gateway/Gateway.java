@@ -97,7 +97,7 @@ public final class Gateway implements AutoCloseable {
           new GridEvent.CommandIssued(
               issued.commandNumber(), issued.console(), issued.expiryMicros(), command);
     } else if (event instanceof GridEvent.GatewayNotice) {
-      role.handleNotice();
+      role.requestLeaseCheck();
     }
     if (!events.offer(new QueuedEvent(outboxSequence, queued, BootClock.getNanos()))) {
       log.accept(

@@ -62,14 +62,6 @@ final class GatewayRole {
     }
   }
 
-  /** Handles a {@link io.gridcast.grid.message.GridEvent.GatewayNotice}. */
-  synchronized void handleNotice() {
-    if (lease != null) {
-      lease.recordStandby();
-    }
-    requestLeaseCheck();
-  }
-
   /** Makes a holder renew its lease, and a standby read it again. */
   synchronized void requestLeaseCheck() {
     if (lease != null) {

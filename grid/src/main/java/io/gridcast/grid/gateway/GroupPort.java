@@ -8,9 +8,6 @@ import java.util.concurrent.CompletableFuture;
 public interface GroupPort {
   int getSubstation();
 
-  /** Returns whether the client has a valid lease on the group's view. */
-  boolean hasClientLease();
-
   <R> CompletableFuture<R> submitQuery(GridQuery<R> query);
 
   <R> CompletableFuture<R> submitUpdate(GridUpdate<R> update);

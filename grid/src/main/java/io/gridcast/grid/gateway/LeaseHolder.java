@@ -1,6 +1,5 @@
 package io.gridcast.grid.gateway;
 
-import io.gridcast.client.RejectedException;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridUpdate;
@@ -19,14 +18,8 @@ final class LeaseHolder {
   private static final long RENEWAL_INTERVAL_NANOS =
       TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.TOPICAL_DURATION_MICROS) / 2;
 
-  /**
-   * While a command waits, a probe's notice may not fit into the outbox. With a standby, the
-   * renewals reveal an outage.
-   */
-  private static final long SHORT_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** With the short renewal interval, it is the timeout of a probe. */
-  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** While a command waits, a probe's notice may not fit into the outbox. */
+  private static final long COMMAND_RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The margin covers the time until the connection is reset. */
   private static final long EXCLUSION_NANOS =
@@ -41,9 +34,6 @@ final class LeaseHolder {
 
   private CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
   private long acknowledgedReportCount;
-  private long renewalSubmittedAtNanos;
-  private volatile long answeredAtNanos = BootClock.getNanos();
-  private volatile boolean hasStandby;
   private volatile long commandWaitingSinceNanos = Long.MAX_VALUE;
 
   private LeaseHolder(GroupCalls group, GatewayLeaseState initialState, long submittedAtNanos) {
@@ -90,11 +80,6 @@ final class LeaseHolder {
   }
 
   /** Thread-safe. */
-  void recordStandby() {
-    hasStandby = true;
-  }
-
-  /** Thread-safe. */
   void setWaitingCommand(boolean isWaiting) {
     commandWaitingSinceNanos = isWaiting ? BootClock.getNanos() : Long.MAX_VALUE;
   }
@@ -115,15 +100,6 @@ final class LeaseHolder {
     return extendedAtNanos.get() + EXCLUSION_NANOS;
   }
 
-  /** Returns whether the group has been silent for so long that a standby may have the lease. */
-  boolean mayBeReplaced(long nowNanos) {
-    return hasStandby
-        && !renewal.isDone()
-        && nowNanos - renewalSubmittedAtNanos >= ANSWER_TIMEOUT_NANOS
-        && nowNanos - answeredAtNanos
-            >= TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.PROBE_TIMEOUT_MICROS);
-  }
-
   /** An update extends the lease, so only an idle gateway sends periodic renewals. */
   CompletableFuture<PointUpdate.Receipt> submitPointUpdate(PointUpdate update) {
     return submitExtension(update);
@@ -131,22 +107,17 @@ final class LeaseHolder {
 
   /** Sends a renewal that is due, without blocking. Throws if the lease cannot be kept. */
   void renewLease(long nowNanos) throws IOException {
-    // The outstation may keep the unacknowledged events from the standby until this one is closed.
-    if (hasStandby && !group.getPort().hasClientLease()) {
-      throw new IOException("the group is unreachable, so the connection is left to the standby");
-    }
     if (!renewal.isDone()) {
       return;
     }
     GroupCalls.getAnswer(renewal);
-    boolean isCommandDelayed = commandWaitingSinceNanos <= nowNanos - SHORT_RENEWAL_INTERVAL_NANOS;
+    boolean isCommandDelayed = commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
     long intervalNanos =
-        isCommandDelayed || hasStandby ? SHORT_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
+        isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
     if (renewalRequested.getAndSet(false) || nowNanos - extendedAtNanos.get() >= intervalNanos) {
       GatewayLeaseUpdate update =
           new GatewayLeaseUpdate(
               GatewayLeaseUpdate.Action.RENEW, getLeaseId(), acknowledgedReportCount);
-      renewalSubmittedAtNanos = nowNanos;
       renewal = GroupCalls.submitUntilAdmitted(() -> submitExtension(update));
     }
   }
@@ -166,13 +137,6 @@ final class LeaseHolder {
     return group
         .getPort()
         .submitUpdate(update)
-        .whenComplete(
-            (receipt, failure) -> {
-              if (failure == null
-                  || GroupCalls.unwrapFailure(failure) instanceof RejectedException) {
-                answeredAtNanos = BootClock.getNanos();
-              }
-            })
         .thenApply(
             receipt -> {
               recordExtension(submittedAtNanos);

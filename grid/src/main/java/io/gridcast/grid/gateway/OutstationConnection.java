@@ -46,7 +46,6 @@ final class OutstationConnection {
   private final LinkLayer link;
   private final ByteBuffer input = ByteBuffer.allocate(16 * LinkLayer.MAX_FRAME_BYTES).flip();
   private final FrameAcknowledger acknowledger;
-  private final ConnectionHandover handover;
   private final InterrogationSchedule interrogations;
   private final ConfirmationHistory confirmations = new ConfirmationHistory();
   private final ConfirmedSelections selections = new ConfirmedSelections();
@@ -77,7 +76,6 @@ final class OutstationConnection {
     publisher =
         new TelemetryPublisher(settings, group, lease, interrogations, log, selector::wakeup);
     acknowledger = new FrameAcknowledger(link, publisher);
-    handover = new ConnectionHandover(channel.socket().getRemoteSocketAddress());
   }
 
   long getLeaseId() {
@@ -212,7 +210,6 @@ final class OutstationConnection {
     // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
     if (link.isStarted()) {
       lease.renewLease(nowNanos);
-      handover.checkConnection(lease.mayBeReplaced(nowNanos));
       if (link.canSendAsdu() && interrogations.pollInterrogation(nowNanos)) {
         link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
         publisher.recordInterrogationRequest();
@@ -276,6 +273,8 @@ final class OutstationConnection {
       handleInterrogationResponse(asdu);
     } else if (!asdu.isProcessCommand()) {
       logIgnoredAsdu(asdu);
+    } else if (confirmations.takeMissingConfirmation(asdu)) {
+      log.accept("ignoring the late confirmation of a command whose result is unknown");
     } else if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
       exchange.handleResponse(asdu, confirmations);
       finishExchange();

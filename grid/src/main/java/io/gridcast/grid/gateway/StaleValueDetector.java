@@ -1,9 +1,10 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.application.Quotas;
+import io.gridcast.grid.iec104.TimeTag;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.grid.message.Quality;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ final class StaleValueDetector {
 
   private static final long MIN_CLOCK_OBSERVATION_MICROS = 2 * MAX_JITTER_MICROS;
 
+  private final ZoneId zone;
   private final Map<PointId, PointUpdate> publishedUpdates = new HashMap<>();
   private final Map<PointId, Long> lastReportMicros = new HashMap<>();
 
@@ -35,13 +37,17 @@ final class StaleValueDetector {
 
   private long offsetObservedAtMicros;
 
+  StaleValueDetector(ZoneId zone) {
+    this.zone = zone;
+  }
+
   /**
    * Records a report's time tag, and returns whether it precedes that of an earlier report, other
    * than by a step of the outstation's clock.
    */
   boolean recordReportTime(PointUpdate update, long nowNanos) {
-    long timeMicros = update.sourceTimeMicros();
-    if (timeMicros == 0 || update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)) {
+    long timeMicros = TimeTag.computeEarliestMicros(update, zone);
+    if (timeMicros == 0) {
       return false;
     }
     long lagMicros = lastReportMicros.getOrDefault(update.point(), 0L) - timeMicros;
@@ -49,7 +55,6 @@ final class StaleValueDetector {
         lagMicros > MIN_CLOCK_OBSERVATION_MICROS
             && detectClockStep(timeMicros, TimeUnit.NANOSECONDS.toMicros(nowNanos));
     if (lagMicros > 0 && !followsClockStep) {
-
       return true;
     }
     putBounded(lastReportMicros, update.point(), timeMicros);

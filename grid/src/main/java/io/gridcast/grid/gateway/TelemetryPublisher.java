@@ -39,7 +39,7 @@ final class TelemetryPublisher {
   private final ReadingLoader loader;
   private final UpdateQueue queue;
   private final AlarmDetector alarms = new AlarmDetector();
-  private final StaleValueDetector staleValues = new StaleValueDetector();
+  private final StaleValueDetector staleValues;
   private final BacklogClock clock = new BacklogClock();
   private final long startNanos = BootClock.getNanos();
 
@@ -61,6 +61,7 @@ final class TelemetryPublisher {
     this.lease = lease;
     this.interrogations = interrogations;
     mapper = new PointMapper(log);
+    staleValues = new StaleValueDetector(settings.encoder().zone());
     loader = new ReadingLoader(group, this::addStoredReading, wakeup);
     queue = new UpdateQueue(lease, log, wakeup);
     publishedState = PublishedState.loadState(group, lease.getInitialState());

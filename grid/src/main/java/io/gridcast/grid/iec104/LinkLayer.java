@@ -74,11 +74,6 @@ public final class LinkLayer {
     this.writer = writer;
   }
 
-  /** Returns a test frame, which an outstation confirms also before data transfer has started. */
-  public static byte[] encodeTestFrame() {
-    return new byte[] {START_BYTE, CONTROL_BYTES, TESTFR_ACT, 0, 0, 0};
-  }
-
   /** Asks the outstation to start data transfer. */
   public void startDataTransfer(long nowNanos) throws IOException {
     lastReceiveNanos = nowNanos;

@@ -12,9 +12,10 @@ import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
 
 /** The CP56Time2a format: a local time from 1969 to 2068, in milliseconds. */
-final class TimeTag {
+public final class TimeTag {
   static final int BYTES = 7;
 
   /** CP24Time2a, which has no hour or date and thus gives no source time. */
@@ -93,11 +94,28 @@ final class TimeTag {
     if (standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD))) {
       return setSourceTime(update, zoned);
     }
-    ZoneOffsetTransition transition = zone.getRules().previousTransition(standard.plusNanos(1));
-    boolean followsTransition =
-        transition != null && transition.getInstant().plus(MAX_TRANSITION_DELAY).isAfter(standard);
+    boolean followsTransition = findRecentTransition(standard, zone) != null;
     return setSourceTime(update, followsTransition ? standard : zoned)
         .withQuality(update.quality().withFlag(Quality.Flag.AMBIGUOUS_TIME));
+  }
+
+  /** Returns the source time of {@code update}, or the earlier reading of an ambiguous one. */
+  public static long computeEarliestMicros(PointUpdate update, ZoneId zone) {
+    long timeMicros = update.sourceTimeMicros();
+    ZoneOffsetTransition transition =
+        update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
+            ? findRecentTransition(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS), zone)
+            : null;
+    return transition == null
+        ? timeMicros
+        : timeMicros - transition.getDuration().abs().toMillis() * 1000;
+  }
+
+  private static @Nullable ZoneOffsetTransition findRecentTransition(Instant instant, ZoneId zone) {
+    ZoneOffsetTransition transition = zone.getRules().previousTransition(instant.plusNanos(1));
+    return transition != null && transition.getInstant().plus(MAX_TRANSITION_DELAY).isAfter(instant)
+        ? transition
+        : null;
   }
 
   private static PointUpdate setSourceTime(PointUpdate update, Instant instant) {

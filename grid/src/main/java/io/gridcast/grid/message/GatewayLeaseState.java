@@ -38,7 +38,11 @@ public record GatewayLeaseState(
   /** The reason of the rejection of a report that is out of sequence starts with this text. */
   public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
 
-  /** Returns whether {@code update}, from the group stream, has extended its sender's lease. */
+  /**
+   * Returns whether {@code update}, from the group stream, has extended its sender's lease. A
+   * lease's points are no longer topical after the sender's next {@code ACQUIRE} or {@code
+   * RELEASE}.
+   */
   public static boolean extendsLease(GridUpdate<?> update) {
     long leaseId = 0;
     if (update instanceof GatewayLeaseUpdate lease) {

@@ -244,13 +244,43 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(awaitStatus(issueCommand(7, Action.DIRECT_OPERATE))).isEqualTo(Status.SUCCEEDED);
   }
 
-  @Test
-  void possibleCopyDoesNotMakeNextCommandExpire() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"0x07, SUCCEEDED", "0x47, FAILED"})
+  void possibleCopyDoesNotDelayNextCommand(int causeOctet, Status expected) throws Exception {
     confirmationTimeout = Duration.ofMinutes(10);
     startActiveGateway();
+    outstation.responder = command -> List.of(replaceCause(command, causeOctet));
     awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    long repeatedNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    long nextNumber = issueCommand(8, Action.DIRECT_OPERATE);
 
-    assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
+    assertWithinTimeout("the next command has a result", () -> findResult(nextNumber) != null);
+    assertThat(findResult(repeatedNumber).status()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0x47, FAILED", "true, 0x47, FAILED", "true, 0x07, UNKNOWN"})
+  void lateResponsesToAbandonedCommandDoNotDecideEqualCommand(
+      boolean awaits, int causeOctet, Status expected) throws Exception {
+    awaitTermination = awaits;
+    confirmationTimeout = Duration.ofSeconds(4);
+    GatewayProcess process = startActiveGateway();
+    String report = ScriptedOutstation.createAsdu(1, 3, 7, "00");
+    outstation.responder = command -> outstation.commands.size() == 1 ? List.of(report) : List.of();
+    fillReceiveWindow(process);
+    long abandonedNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    long number = issueCommand(createCommand(Action.DIRECT_OPERATE).withLifetime(8_000));
+    waitUntil(() -> outstation.commands.size() == 2);
+    issueCommand(8, Action.DIRECT_OPERATE);
+    String request = outstation.commands.get(0);
+    process.pointResultGate.complete(null);
+    outstation.sendEvents(replaceCause(request, CONFIRMATION), replaceCause(request, TERMINATION));
+    Thread.sleep(700);
+    outstation.sendEvents(
+        replaceCause(request, causeOctet), replaceCause(request, TERMINATION | 0x40));
+
+    assertThat(awaitStatus(abandonedNumber)).isEqualTo(Status.UNKNOWN);
+    assertThat(awaitStatus(number)).isEqualTo(expected);
   }
 
   @Test

@@ -90,11 +90,6 @@ abstract class GatewayFixture implements GroupPort {
   }
 
   @Override
-  public boolean hasClientLease() {
-    return true;
-  }
-
-  @Override
   public <R> CompletableFuture<R> submitQuery(GridQuery<R> query) {
     return CompletableFuture.completedFuture(group.answerQuery(SUBSTATION, query));
   }

@@ -112,28 +112,31 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
 
   @Test
   void gatewayWithoutGroupLeavesOnlyConnectionToStandby() throws Exception {
-    GatewayProcess active = cutOffActiveGateway();
-    active.hasClientLease = false;
+    outstation.acceptsOneConnection = true;
+    GatewayProcess active = startGatewayWithStandby();
+    active.failingUpdates = update -> true;
+    expireLeaseForWaitingCommand();
     assertWithinTimeout("the standby connects", () -> outstation.connectionCount.get() == 2);
   }
 
-  /** The client's lease lasts for up to 10 s after the link fails. */
+  /** The active gateway cannot tell this outage from that of the next test. */
   @Test
-  void standbyGetsOnlyConnectionWhileClientLeaseLasts() throws Exception {
-    cutOffActiveGateway();
-    long cutNanos = System.nanoTime();
-
-    assertWithinTimeout("the standby connects", () -> outstation.connectionCount.get() == 2);
-    assertThat(Duration.ofNanos(System.nanoTime() - cutNanos)).isLessThan(Duration.ofSeconds(8));
+  @ExpectedFailure("late-takeover-with-one-connection")
+  void standbyGetsOnlyConnectionAsSoonAsItHasLease() throws Exception {
+    outstation.acceptsOneConnection = true;
+    startGatewayWithStandby().uplink.isCut = true;
+    expireLeaseForWaitingCommand();
+    waitUntil(() -> outstation.acceptedCount.get() >= 3 || outstation.connectionCount.get() == 2);
+    assertThat(outstation.connectionCount).hasValue(2);
   }
 
-  @Test
-  void shortOutageKeepsConnectionOfOutstationThatAcceptsTwo() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortOutageKeepsConnection(boolean acceptsOneConnection) throws Exception {
+    outstation.acceptsOneConnection = acceptsOneConnection;
     GatewayProcess active = startGatewayWithStandby();
     active.uplink.isCut = true;
-    assertWithinTimeout(
-        "the gateway tests a second connection", () -> outstation.acceptedCount.get() == 2);
-    Thread.sleep(1_000);
+    Thread.sleep(4_500);
     active.uplink.isCut = false;
     waitUntilPublished();
 
@@ -222,13 +225,8 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
   }
 
   /** Returns once the standby may take the lease for a waiting command. */
-  private GatewayProcess cutOffActiveGateway() throws Exception {
-    outstation.acceptsOneConnection = true;
-    GatewayProcess active = startGatewayWithStandby();
-    active.uplink.isCut = true;
+  private void expireLeaseForWaitingCommand() throws InterruptedException {
     issueCommand(1, Action.DIRECT_OPERATE);
-    waitUntil(() -> readLease().remainingMicros() <= 3_000_000);
-    group.advanceTime(3_000_000);
-    return active;
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
   }
 }

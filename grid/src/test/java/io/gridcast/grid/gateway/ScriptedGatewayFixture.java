@@ -48,6 +48,7 @@ abstract class ScriptedGatewayFixture {
   ScriptedOutstation outstation;
   Duration confirmationTimeout = Duration.ofSeconds(30);
   boolean timeTaggedCommands;
+  boolean awaitTermination;
   private final List<GatewayProcess> processes = new CopyOnWriteArrayList<>();
   private int barrierCount;
 
@@ -105,7 +106,7 @@ abstract class ScriptedGatewayFixture {
         alarmAddresses,
         Duration.ZERO,
         confirmationTimeout,
-        false);
+        awaitTermination);
   }
 
   /** Returns the port of a gateway that has stopped without taking the lease. */
@@ -220,7 +221,6 @@ abstract class ScriptedGatewayFixture {
     /** While it is incomplete, queries for points wait. */
     volatile CompletableFuture<Void> pointQueryGate = CompletableFuture.completedFuture(null);
 
-    volatile boolean hasClientLease = true;
     volatile CompletableFuture<?> acknowledgementResult = CompletableFuture.completedFuture(null);
     final SimulatedUplink uplink = new SimulatedUplink();
     final AtomicInteger readPointCount = new AtomicInteger();
@@ -255,11 +255,6 @@ abstract class ScriptedGatewayFixture {
     @Override
     public int getSubstation() {
       return SUBSTATION.index();
-    }
-
-    @Override
-    public boolean hasClientLease() {
-      return hasClientLease;
     }
 
     @Override
