@@ -37,6 +37,7 @@ final class GatewayRole {
    */
   boolean waitUntilLeaseIsVacant() throws InterruptedException {
     long probedLeaseId = 0;
+    boolean isStandby = false;
     while (true) {
       boolean probeDue = takeSignals();
       GatewayLeaseState state = group.callQuery(GridQuery.ReadGatewayLease::new);
@@ -46,9 +47,10 @@ final class GatewayRole {
       }
       if (state.remainingMicros() == 0) {
         markDisconnected();
-        return hasExpired || probedLeaseId != 0;
+        return hasExpired || isStandby;
       }
-      if (probedLeaseId == 0) {
+      if (!isStandby) {
+        isStandby = true;
         log.accept("standing by: another gateway holds the substation's lease");
         setLease(null);
       }

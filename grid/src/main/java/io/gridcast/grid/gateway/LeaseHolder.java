@@ -111,9 +111,9 @@ final class LeaseHolder {
       return;
     }
     GroupCalls.getAnswer(renewal);
-    boolean isCommandDelayed = commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
-    long intervalNanos =
-        isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
+    boolean isCommandDelayed =
+        commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
+    long intervalNanos = isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
     if (renewalRequested.getAndSet(false) || nowNanos - extendedAtNanos.get() >= intervalNanos) {
       GatewayLeaseUpdate update =
           new GatewayLeaseUpdate(

@@ -175,6 +175,27 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void standbyWhoseProbeEndsLeasePublishesPointsAsNotTopical() throws Exception {
+    GatewayProcess active = startActiveGateway();
+    outstation.sendEvents(createAsdu(1, 3, 7, "01"));
+    waitUntil(() -> readPoint("7") != null && outstation.isAcknowledged());
+    GatewayProcess standby = new GatewayProcess(outstation.getPort());
+    waitUntil(() -> !group.getOutbox(SUBSTATION).isEmpty());
+    active.killProcess();
+    standby.failingUpdates =
+        update -> {
+          if (update instanceof GatewayLeaseUpdate lease
+              && lease.action() == GatewayLeaseUpdate.Action.PROBE) {
+            group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+          }
+          return false;
+        };
+    issueCommand(1, Action.DIRECT_OPERATE);
+
+    assertWithinTimeout("the point is invalidated", () -> isInvalidatedInStream(7));
+  }
+
+  @Test
   void updateInFlightDoesNotStarveInvalidation() throws Exception {
     GatewayProcess first = startActiveGateway();
     sendPoints(1000);
