@@ -5,6 +5,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,7 @@ final class EventDispatcher implements Subscription, EventListener {
   /** Returns the history's number. */
   private int beginHistory(StreamCursor cursor) {
     if (isAcknowledging) {
-      acknowledger = new OutboxAcknowledger(driver.getCore());
+      acknowledger = new OutboxAcknowledger(driver.getCore(), Objects.requireNonNull(binding));
       acknowledger.acknowledgeEarlier(cursor);
     }
     return driver.getCore().getHistoryCount();

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -173,8 +174,11 @@ public final class GroupClient implements AutoCloseable {
    * @throws IllegalArgumentException unless there are 1 to 256
    */
   public CompletableFuture<Result> acknowledge(List<Event> events) {
-    return submit(
-        Operations.createAcknowledge(Acknowledgement.createExact(events)), SendOptions.DEFAULT);
+    List<Event> copy = List.copyOf(events);
+    return observeResult(
+        submit(
+            Operations.createAcknowledge(Acknowledgement.createExact(copy)), SendOptions.DEFAULT),
+        result -> outbox.confirmEvents(copy, result));
   }
 
   /**
@@ -182,9 +186,11 @@ public final class GroupClient implements AutoCloseable {
    * listener's {@code onStart}, since the process that saved it may have ended before it could.
    */
   public CompletableFuture<Result> acknowledge(StreamCursor cursor) {
-    return submitRange(
-        RangeAcknowledger.Range.createHandled(cursor),
-        bindToOutbox(SendOptions.DEFAULT).withHistoryId(cursor.historyId()));
+    return observeResult(
+        submitRange(
+            RangeAcknowledger.Range.createHandled(cursor),
+            bindToOutbox(SendOptions.DEFAULT).withHistoryId(cursor.historyId())),
+        result -> outbox.confirmCursor(cursor, result));
   }
 
   /**
@@ -278,6 +284,23 @@ public final class GroupClient implements AutoCloseable {
       dispatcher.endSubscription(new ClientClosedException());
     }
     return dispatcher;
+  }
+
+  /** Unlike a dependent stage, the returned future has the unwrapped failure of {@code call}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The returned future gets the outcome.
+  private static CompletableFuture<Result> observeResult(
+      CompletableFuture<Result> call, Consumer<Result> observer) {
+    CompletableFuture<Result> future = new CompletableFuture<>();
+    call.whenComplete(
+        (result, failure) -> {
+          if (failure == null) {
+            observer.accept(result);
+            future.complete(result);
+          } else {
+            future.completeExceptionally(failure);
+          }
+        });
+    return future;
   }
 
   private CompletableFuture<Result> submitRange(

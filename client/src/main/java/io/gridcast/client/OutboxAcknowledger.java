@@ -16,14 +16,16 @@ final class OutboxAcknowledger {
   private static final int MAX_DEFERRED_EVENTS = 16;
 
   private final ClientCore core;
+  private final OutboxBinding binding;
   private final SendOptions options;
   private final List<Event> unsentEvents = new ArrayList<>();
   private long firstUnsentAtNanos;
   private int inFlightCount;
   private boolean isDeferred;
 
-  OutboxAcknowledger(ClientCore core) {
+  OutboxAcknowledger(ClientCore core, OutboxBinding binding) {
     this.core = core;
+    this.binding = binding;
     this.options = SendOptions.DEFAULT.withHistoryNumber(core.getHistoryCount());
   }
 
@@ -34,7 +36,8 @@ final class OutboxAcknowledger {
       Operation read = range.createRead();
       core.getBudget().reserve(read);
       core.addAcknowledgement(
-          range, createMessage(read, BootClock.getNanos(), () -> acknowledgeEarlier(cursor)));
+          range,
+          createMessage(read, List.of(), BootClock.getNanos(), () -> acknowledgeEarlier(cursor)));
     }
   }
 
@@ -51,28 +54,31 @@ final class OutboxAcknowledger {
     if (!unsentEvents.isEmpty() && (inFlightCount == 0 || (isDeferred && isBusy))) {
       List<Event> events =
           unsentEvents.subList(0, Math.min(unsentEvents.size(), Acknowledgement.MAX_EVENTS));
-      Operation operation = Operations.createAcknowledge(Acknowledgement.createExact(events));
+      List<Event> copy = List.copyOf(events);
       events.clear();
-      submitOperation(operation, !isBusy, firstUnsentAtNanos); // Its deferral counts from the call.
+      submitOperation(copy, !isBusy, firstUnsentAtNanos); // Its deferral counts from the call.
     }
   }
 
-  private void submitOperation(Operation operation, boolean isDeferrable, long submittedAtNanos) {
+  private void submitOperation(List<Event> events, boolean isDeferrable, long submittedAtNanos) {
     PendingMessage message =
         createMessage(
-            operation,
+            Operations.createAcknowledge(Acknowledgement.createExact(events)),
+            events,
             submittedAtNanos,
-            () -> submitOperation(operation, false, BootClock.getNanos()));
+            () -> submitOperation(events, false, BootClock.getNanos()));
     message.isDeferrable = isDeferrable;
     isDeferred = isDeferrable;
     core.addInternalMessage(message);
   }
 
-  private PendingMessage createMessage(Operation operation, long submittedAtNanos, Runnable retry) {
+  private PendingMessage createMessage(
+      Operation operation, List<Event> events, long submittedAtNanos, Runnable retry) {
     ResultListener listener =
         new ResultListener() {
           @Override
           public void onResult(Result result) {
+            binding.confirmEvents(events, result);
             inFlightCount--;
             sendIfDue();
           }

@@ -27,12 +27,12 @@ final class OutboxBinding {
   private final OutboxObservers observers;
   private volatile @Nullable Position position;
 
-  // Guarded by this. Listeners were given the numbers in (min, max] in earlier histories, and no
+  // Guarded by this. Listeners were given these numbers in earlier histories, and no
   // acknowledgement of them has succeeded.
-  private long minStaleSequence;
-  private long maxStaleSequence;
+  private final SequenceSet staleSequences = new SequenceSet();
 
   // Guarded by this, and for the current history.
+  private final SequenceSet unacknowledgedSequences = new SequenceSet();
   private long confirmedSequence;
   private long requestedSequence;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
@@ -58,14 +58,7 @@ final class OutboxBinding {
   synchronized void startAt(StreamCursor cursor, int historyNumber) {
     Position previous = position;
     if (previous != null && previous.historyNumber != historyNumber) {
-      long lastSequence = previous.cursor.nextSequence() - 1;
-      if (minStaleSequence >= maxStaleSequence) {
-        minStaleSequence = confirmedSequence;
-        maxStaleSequence = lastSequence;
-      } else {
-        minStaleSequence = Math.min(minStaleSequence, confirmedSequence);
-        maxStaleSequence = Math.max(maxStaleSequence, lastSequence);
-      }
+      unacknowledgedSequences.moveSequencesTo(staleSequences);
       confirmedSequence = 0;
     }
     requestedSequence = 0;
@@ -86,7 +79,7 @@ final class OutboxBinding {
         current == null
             ? SendOptions.DEFAULT.withHistoryNumber(1)
             : current.bindOptions(SendOptions.DEFAULT);
-    if (!observers.isInCall() && sequence > minStaleSequence && sequence <= maxStaleSequence) {
+    if (!observers.isInCall() && staleSequences.containsSequence(sequence)) {
       return submitter.apply(
           Range.createUnverified(sequence, "the listener was given it before the change"), options);
     }
@@ -119,12 +112,15 @@ final class OutboxBinding {
                       completePrevious(previous, result, () -> submitter.apply(whole, options)));
     }
     unsent.clear();
+    boolean isHighest = sequence >= requestedSequence;
     requestedSequence = Math.max(requestedSequence, sequence);
     unknownSequence = Math.max(unknownSequence, sequence);
     CompletableFuture<Result> recorded =
         request.whenComplete(
             (result, failure) -> recordOutcome(current, sequence, failure == null));
-    lastRequest = recorded;
+    if (isHighest) { // The next call depends on all events through requestedSequence.
+      lastRequest = recorded;
+    }
     return recorded;
   }
 
@@ -153,9 +149,37 @@ final class OutboxBinding {
     }
     if (hasSucceeded) {
       confirmedSequence = Math.max(confirmedSequence, sequence);
+      unacknowledgedSequences.removeRange(1, sequence);
     } else {
       requestedSequence = confirmedSequence;
     }
+  }
+
+  /** Records that the acknowledgement of {@code events} has committed with {@code result}. */
+  synchronized void confirmEvents(List<Event> events, Result result) {
+    if (isCurrentHistory(result)) {
+      for (Event event : events) {
+        // An event of an earlier history has another checksum.
+        if (Objects.equals(
+            checksums.get(event.sequence()), Acknowledgement.computeChecksum(event))) {
+          unacknowledgedSequences.removeRange(event.sequence(), event.sequence());
+        }
+      }
+    }
+  }
+
+  /** Records that the acknowledgement of {@code cursor} has committed with {@code result}. */
+  synchronized void confirmCursor(StreamCursor cursor, Result result) {
+    if (isCurrentHistory(result)
+        && cursor.lastEntry().branchMicros()
+            == Objects.requireNonNull(position).cursor.lastEntry().branchMicros()) {
+      unacknowledgedSequences.removeRange(cursor.firstSequence(), cursor.nextSequence() - 1);
+    }
+  }
+
+  private boolean isCurrentHistory(Result result) {
+    Position current = position;
+    return current != null && current.historyNumber == result.position().historyNumber();
   }
 
   /** Runs the listener's {@code call} for {@code event}. */
@@ -163,6 +187,7 @@ final class OutboxBinding {
     synchronized (this) {
       Position previous = Objects.requireNonNull(position);
       position = new Position(previous.cursor.advancePast(event), previous.historyNumber);
+      unacknowledgedSequences.addRange(event.sequence(), event.sequence());
       checksums.put(event.sequence(), Acknowledgement.computeChecksum(event));
       if (checksums.size() > Acknowledgement.MAX_EVENTS) {
         unknownSequence = checksums.pollFirstEntry().getKey();

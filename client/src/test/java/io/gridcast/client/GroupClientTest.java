@@ -312,6 +312,48 @@ class GroupClientTest extends LoopbackFixture {
     client.acknowledge(2).join();
   }
 
+  /** Event 1 precedes the listener's start, and event 2 is acknowledged as {@code form} says. */
+  @ParameterizedTest
+  @ValueSource(strings = {"sequence", "events", "cursor", "consumer"})
+  void acknowledgesNumberThatNoThreadCanHoldFromEarlierHistory(String form) throws Exception {
+    GroupClient client = runtime.connect(bundle, 0);
+    CompletableFuture<StreamCursor> start = new CompletableFuture<>();
+    BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    EventListener listener =
+        new EventRecorder() {
+          @Override
+          public void onStart(StreamCursor cursor) {
+            start.complete(cursor);
+          }
+
+          @Override
+          public void onEvent(Event event) {
+            events.add(event);
+          }
+        };
+    runInGroup(() -> group.emitEvents(2));
+    Subscription first =
+        form.equals("consumer")
+            ? client.consumeOutbox(StreamStart.at(2), listener)
+            : client.subscribe(StreamId.OUTBOX, StreamStart.at(2), listener);
+    Event event = events.take();
+    switch (form) {
+      case "sequence" -> client.acknowledge(2).join();
+      case "events" -> client.acknowledge(List.of(event)).join();
+      case "cursor" -> client.acknowledge(start.join().advancePast(event)).join();
+      default -> waitForAcknowledged();
+    }
+    client.query(new byte[4]).join();
+    first.close();
+    changeHistory(client);
+    client.subscribe(StreamId.OUTBOX, StreamStart.OLDEST, listener);
+    events.take();
+    events.take();
+
+    assertThat(client.acknowledge(1)).succeedsWithin(Duration.ofSeconds(20));
+    assertThat(client.acknowledge(2)).succeedsWithin(Duration.ofSeconds(20));
+  }
+
   @Test
   void acknowledgementsOfABacklogNameEachEventOnce() throws InterruptedException {
     int eventCount = 250;

@@ -1,0 +1,106 @@
+package io.gridcast.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.protocol.Acknowledgement;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OutboxBindingTest {
+  private record Request(Acknowledgement events, CompletableFuture<Result> outcome) {}
+
+  private final CoreFixture fixture = CoreFixture.createConnected();
+  private final List<Request> requests = new ArrayList<>();
+  private OutboxBinding binding = new OutboxBinding(new OutboxObservers());
+
+  @Test
+  void successRemovesAllEarlierEventsInAnyOrderOfCallsAndFailures() {
+    Result result = createResult();
+    for (long seed = 0; seed < 500; seed++) {
+      Random random = new Random(seed);
+      binding = new OutboxBinding(new OutboxObservers());
+      requests.clear();
+      List<Event> events = deliverEvents(1, 1, 8);
+      Set<Long> retained = new TreeSet<>(events.stream().map(Event::sequence).toList());
+      List<Long> remainingAfterSuccess = new ArrayList<>();
+      for (int step = 0; step < 30; step++) {
+        if (requests.isEmpty() || random.nextBoolean()) {
+          long sequence = 1 + random.nextInt(events.size());
+          CompletableFuture<?> unused =
+              acknowledgeSequence(sequence)
+                  .thenRun(
+                      () ->
+                          retained.stream()
+                              .filter(other -> other <= sequence)
+                              .forEach(remainingAfterSuccess::add));
+        } else if (random.nextBoolean()) {
+          requests.remove(0).outcome.completeExceptionally(new OutcomeUnknownException("timeout"));
+        } else {
+          Request request = requests.remove(0);
+          events.stream()
+              .filter(request.events::coversEvent)
+              .forEach(event -> retained.remove(event.sequence()));
+          request.outcome.complete(result);
+        }
+      }
+      assertThat(remainingAfterSuccess).as("seed=%d", seed).isEmpty();
+    }
+  }
+
+  @Test
+  void verifiesOnlyNumbersThatWereDeliveredInEarlierHistories() {
+    deliverEvents(1, 2, 1);
+    deliverEvents(2, 6, 2);
+    deliverEvents(3, 1, 8);
+
+    List<Long> refused = new ArrayList<>();
+    for (long sequence = 1; sequence <= 8; sequence++) {
+      CompletableFuture<?> unused = acknowledgeSequence(sequence);
+      if (requests
+          .get(requests.size() - 1)
+          .events
+          .equals(Acknowledgement.createCumulative(sequence))) {
+        refused.add(sequence);
+      }
+    }
+
+    assertThat(refused).containsExactly(2L, 6L, 7L);
+  }
+
+  private List<Event> deliverEvents(int historyNumber, long firstSequence, int count) {
+    binding.startAt(
+        StreamCursor.create(
+            fixture.access, fixture.group.historyId, StreamId.OUTBOX, firstSequence),
+        historyNumber);
+    List<Event> events = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      Event event =
+          fixture.group.createEvent(firstSequence + index, Event.Kind.APPLICATION, 0, new byte[1]);
+      binding.runCall(event, () -> events.add(event));
+    }
+    return events;
+  }
+
+  private CompletableFuture<Result> acknowledgeSequence(long sequence) {
+    return binding.resolveSequence(
+        sequence,
+        (range, options) -> {
+          Request request = new Request(range.events(), new CompletableFuture<>());
+          requests.add(request);
+          return request.outcome;
+        });
+  }
+
+  private Result createResult() {
+    CoreFixture.Call call = fixture.submit();
+    fixture.runFor(ScriptedGroup.SECOND);
+    return call.result;
+  }
+}
