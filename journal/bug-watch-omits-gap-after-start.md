@@ -6,7 +6,6 @@ Found by an independent tester (a model).
 
 **Cause.** It hid every gap below the outbox's end at its start.
 
-**Fix.** It also reads how many events the outbox holds, and hides only as many as were already missing. The total is exact, but a
-`gap` line's `sequence` can be later than the removed events. Cost: one more read at the start.
+**Fix.** It also reads which events the outbox holds, and hides only those that were already missing. Cost: one more read at the start.
 
 **Test.** `EventPrinterTest.reportsOnlyEventsThatWereRemovedAfterTheStartAsGap`.

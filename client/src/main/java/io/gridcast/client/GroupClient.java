@@ -5,10 +5,12 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Signer;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -211,11 +213,11 @@ public final class GroupClient implements AutoCloseable {
         .thenApply(result -> ByteBuffer.wrap(result.value()).getLong(Long.BYTES));
   }
 
-  /** Returns how many events through {@code lastSequence} this client's outbox holds. */
-  public CompletableFuture<Integer> readOutboxCount(long lastSequence, SendOptions options) {
-    return submit(
-            Operations.createChecksumRead(Acknowledgement.createCumulative(lastSequence)), options)
-        .thenApply(result -> result.value().length / Integer.BYTES);
+  /** Returns the numbers of this client's outbox events through {@code lastSequence}. */
+  public CompletableFuture<List<Long>> readOutboxSequences(long lastSequence, SendOptions options) {
+    byte[] range = Acknowledgement.createCumulative(lastSequence).encode();
+    return submit(new Operation(Operation.Kind.READ_SEQUENCES, range), options)
+        .thenApply(result -> Decoder.decode(result.value(), OutboxSequences::readFrom).sequences());
   }
 
   /**

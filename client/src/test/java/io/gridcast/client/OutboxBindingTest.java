@@ -13,6 +13,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("FutureReturnValueIgnored") // The tests inspect the submitted requests.
 class OutboxBindingTest {
   private record Request(Acknowledgement events, CompletableFuture<Result> outcome) {}
 
@@ -32,14 +33,13 @@ class OutboxBindingTest {
       List<Long> remainingAfterSuccess = new ArrayList<>();
       for (int step = 0; step < 30; step++) {
         if (requests.isEmpty() || random.nextBoolean()) {
-          long sequence = 1 + random.nextInt(events.size());
-          CompletableFuture<?> unused =
-              acknowledgeSequence(sequence)
-                  .thenRun(
-                      () ->
-                          retained.stream()
-                              .filter(other -> other <= sequence)
-                              .forEach(remainingAfterSuccess::add));
+          long sequence = 1L + random.nextInt(events.size());
+          acknowledgeSequence(sequence)
+              .thenRun(
+                  () ->
+                      retained.stream()
+                          .filter(other -> other <= sequence)
+                          .forEach(remainingAfterSuccess::add));
         } else if (random.nextBoolean()) {
           requests.remove(0).outcome.completeExceptionally(new OutcomeUnknownException("timeout"));
         } else {
@@ -62,7 +62,7 @@ class OutboxBindingTest {
 
     List<Long> refused = new ArrayList<>();
     for (long sequence = 1; sequence <= 8; sequence++) {
-      CompletableFuture<?> unused = acknowledgeSequence(sequence);
+      acknowledgeSequence(sequence);
       if (requests
           .get(requests.size() - 1)
           .events

@@ -7,6 +7,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -247,6 +248,14 @@ final class ScriptedGroup {
           .filter(Decoder.decode(operation.payload(), Acknowledgement::readFrom)::coversEvent)
           .forEach(event -> checksums.putInt(Acknowledgement.computeChecksum(event)));
       return new Outcome(true, checksums.toBytes());
+    }
+    if (operation.kind() == Operation.Kind.READ_SEQUENCES) {
+      List<Long> sequences =
+          events.stream()
+              .filter(Decoder.decode(operation.payload(), Acknowledgement::readFrom)::coversEvent)
+              .map(Event::sequence)
+              .toList();
+      return new Outcome(true, new OutboxSequences(sequences).encode());
     }
     appliedOperations.add(operation);
     return application.apply(operation);

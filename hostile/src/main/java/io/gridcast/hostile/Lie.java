@@ -8,6 +8,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
@@ -130,6 +131,7 @@ final class Lie implements Behaviour {
       case QUERY -> GridResults.encodeList(List.of());
       case LOCATE_STREAM -> new Encoder(16).putLong(1).putLong(falseNumber).toBytes();
       case READ_CHECKSUMS -> new Encoder(4).putInt((int) falseNumber).toBytes();
+      case READ_SEQUENCES -> new OutboxSequences(List.of(falseNumber)).encode();
       case MULTICAST, ACKNOWLEDGE, REVOKE, PROVISION, UPDATE_ROSTER, READ_ROSTER -> new byte[0];
     };
   }

@@ -38,7 +38,9 @@ public record Operation(Kind kind, byte[] payload) implements Encodable {
      * Returns the checksums (ints) of the sender's outbox events that an {@link Acknowledgement}
      * names, and is refused like it.
      */
-    READ_CHECKSUMS
+    READ_CHECKSUMS,
+    /** Like {@code READ_CHECKSUMS}, but returns their {@link OutboxSequences}. */
+    READ_SEQUENCES
   }
 
   public static Operation readFrom(Decoder decoder) {

@@ -33,10 +33,7 @@ final class EventPrinter implements EventListener {
   private final @Nullable String topic;
   private final boolean keepsEvents;
   private final long firstGapSequence;
-  private final int pendingCount;
-
-  /** How many more missing events were removed before the start. Listener's calls only. */
-  private long removedCount;
+  private final List<Long> pendingSequences;
 
   // Guarded by this.
   private long remainingCount;
@@ -52,7 +49,8 @@ final class EventPrinter implements EventListener {
    * Prints only the events of {@code topic}, or all if it is null.
    *
    * @param firstGapSequence earlier events that were removed before the start are no gap
-   * @param pendingCount how many of the earlier events the stream held at the start
+   * @param pendingSequences the earlier events that the stream held at the start, in ascending
+   *     order
    */
   EventPrinter(
       JsonOutput output,
@@ -60,8 +58,8 @@ final class EventPrinter implements EventListener {
       long maxLineCount,
       boolean keepsEvents,
       long firstGapSequence,
-      int pendingCount) {
-    this.pendingCount = pendingCount;
+      List<Long> pendingSequences) {
+    this.pendingSequences = pendingSequences;
     this.firstGapSequence = firstGapSequence;
     this.keepsEvents = keepsEvents;
     this.output = output;
@@ -71,7 +69,6 @@ final class EventPrinter implements EventListener {
 
   @Override
   public synchronized void onStart(StreamCursor cursor) {
-    removedCount = Math.max(0, firstGapSequence - cursor.nextSequence() - pendingCount);
     start = cursor;
     position = cursor;
     notifyAll();
@@ -88,21 +85,39 @@ final class EventPrinter implements EventListener {
     printEvent(describeHeader(event).put("type", "expired"), event);
   }
 
+  /** Prints a line for each run of missing events that were not removed before the start. */
   @Override
   public void onGap(long gapStart, long resumeSequence) {
+    long firstMissing = gapStart;
+    long endSequence = gapStart;
+    for (long sequence : pendingSequences) {
+      if (sequence >= gapStart && sequence < resumeSequence) {
+        if (sequence != endSequence) {
+          printGap(firstMissing, endSequence);
+          firstMissing = sequence;
+        }
+        endSequence = sequence + 1;
+      }
+    }
+    long firstLater = Math.min(resumeSequence, Math.max(gapStart, firstGapSequence));
+    if (firstLater != endSequence) {
+      printGap(firstMissing, endSequence);
+      firstMissing = firstLater;
+    }
+    printGap(firstMissing, resumeSequence);
+  }
+
+  /** Advances to {@code endSequence}, with a line unless the run is empty. */
+  private void printGap(long firstMissing, long endSequence) {
     // The timestamp stays, so that a retained event with one of the missing numbers shows a
     // restore.
-    StreamCursor next =
-        getPosition().withPosition(resumeSequence, getPosition().maxPreviousMicros());
-    long earlierCount = Math.max(0, Math.min(resumeSequence, firstGapSequence) - gapStart);
-    long firstMissing = gapStart + Math.min(earlierCount, removedCount);
-    removedCount -= firstMissing - gapStart;
-    if (firstMissing >= resumeSequence) {
+    StreamCursor next = getPosition().withPosition(endSequence, getPosition().maxPreviousMicros());
+    if (firstMissing >= endSequence) {
       skipEvent(next);
       return;
     }
     ObjectNode json = JsonOutput.createObject().put("sequence", firstMissing).put("type", "gap");
-    printLine(json.put("missing_count", resumeSequence - firstMissing), next, null);
+    printLine(json.put("missing_count", endSequence - firstMissing), next, null);
   }
 
   @Override

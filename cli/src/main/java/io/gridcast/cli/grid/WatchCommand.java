@@ -96,11 +96,11 @@ public final class WatchCommand extends GridSubcommand {
           stream == StreamId.OUTBOX && position == StreamStart.OLDEST
               ? connection.awaitResult(group.readNextSequence(stream, connection.getSendOptions()))
               : 1;
-      int pendingCount =
+      List<Long> pendingSequences =
           firstGapSequence == 1
-              ? 0
+              ? List.of()
               : connection.awaitResult(
-                  group.readOutboxCount(firstGapSequence - 1, connection.getSendOptions()));
+                  group.readOutboxSequences(firstGapSequence - 1, connection.getSendOptions()));
       EventPrinter printer =
           new EventPrinter(
               new JsonOutput(getOutput()),
@@ -108,7 +108,7 @@ public final class WatchCommand extends GridSubcommand {
               maxLineCount == null ? Long.MAX_VALUE : maxLineCount,
               acknowledge,
               firstGapSequence,
-              pendingCount);
+              pendingSequences);
       Subscription subscription = group.subscribe(stream, position, printer);
       CompletableFuture<Void> termination =
           subscription.getTermination().whenComplete((result, failure) -> printer.stopPrinting());

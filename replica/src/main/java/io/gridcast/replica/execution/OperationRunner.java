@@ -11,6 +11,7 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
@@ -78,12 +79,11 @@ final class OperationRunner {
             StreamKey.GROUP, origin, Event.Kind.MULTICAST, payload, Transaction.NO_EXPIRY);
         yield new Outcome(true, NO_VALUE);
       }
-      case ACKNOWLEDGE ->
+      case ACKNOWLEDGE, READ_CHECKSUMS, READ_SEQUENCES ->
           runBuiltIn(
-              payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named, false));
-      case READ_CHECKSUMS ->
-          runBuiltIn(
-              payload, Acknowledgement::readFrom, named -> acknowledgeEvents(sender, named, true));
+              payload,
+              Acknowledgement::readFrom,
+              named -> acknowledgeEvents(sender, named, operation.kind()));
       case LOCATE_STREAM ->
           runBuiltIn(
               payload,
@@ -226,7 +226,7 @@ final class OperationRunner {
 
   /** A dry run removes nothing, and returns the checksums of the events that it would remove. */
   private Outcome acknowledgeEvents(
-      ClientId sender, Acknowledgement acknowledgement, boolean isDryRun) {
+      ClientId sender, Acknowledgement acknowledgement, Operation.Kind kind) {
     long sequence = acknowledgement.lastSequence();
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, sender);
     long nextSequence = streams.getExtent(outbox).nextSequence();
@@ -238,15 +238,22 @@ final class OperationRunner {
               + nextSequence);
     }
     Encoder checksums = new Encoder(0);
+    List<Long> sequences = new ArrayList<>();
     Predicate<Event> isRemoved =
         event -> {
-          if (isDryRun) {
+          if (kind == Operation.Kind.READ_CHECKSUMS) {
             checksums.putInt(Acknowledgement.computeChecksum(event));
+          } else if (kind == Operation.Kind.READ_SEQUENCES) {
+            sequences.add(event.sequence());
           }
-          return !isDryRun;
+          return kind == Operation.Kind.ACKNOWLEDGE;
         };
     return streams.acknowledgeEvents(sender, acknowledgement, isRemoved)
-        ? new Outcome(true, checksums.toBytes())
+        ? new Outcome(
+            true,
+            kind == Operation.Kind.READ_SEQUENCES
+                ? new OutboxSequences(sequences).encode()
+                : checksums.toBytes())
         : createFailure(
             "sequence="
                 + sequence

@@ -9,6 +9,7 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation.Kind;
+import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
@@ -214,6 +215,19 @@ class StreamsTest {
                 .putInt(Acknowledgement.computeChecksum(events.get(1)))
                 .putInt(Acknowledgement.computeChecksum(events.get(2)))
                 .toBytes());
+    assertThat(readOutbox()).hasSize(4);
+  }
+
+  @Test
+  void sequenceReadOmitsRemovedEventsAndRemovesNone() {
+    List<Event> events = sendEvents(5);
+    acknowledgeEvents(Acknowledgement.createExact(List.of(events.get(1))));
+    byte[] range = Acknowledgement.createCumulative(4).encode();
+
+    byte[] value = fixture.commitOperations(QUIET, Kind.READ_SEQUENCES, 1, range).get(0).value();
+
+    assertThat(Decoder.decode(value, OutboxSequences::readFrom).sequences())
+        .containsExactly(1L, 3L, 4L);
     assertThat(readOutbox()).hasSize(4);
   }
 
