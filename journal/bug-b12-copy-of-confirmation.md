@@ -11,7 +11,7 @@ result was `succeeded`.
 **Cause.** A possible copy was accepted after 100 ms without a contradiction, although the outstation has the confirmation timeout to answer.
 
 **Fix.** A possible copy, positive or negative, waits for the whole confirmation timeout, or for a termination that no earlier command is
-owed. With such a termination it still waits 0.5 s. A queued command shortens the first wait to 0.1 s, and ends the second.
+owed. With such a termination it still waits 0.5 s. A queued command shortens the first wait and a select's to 0.1 s, and ends the second.
 A refusal that follows a select's result discards the selection, so its operate is not sent.
 
 **Cost.** A repeated refusal, a repeated cancel, and a repeated execute at an outstation without terminations have their result after 10 s

@@ -13,7 +13,7 @@ flag while no gateway runs.
 `watch` prints `topical_for_ms` with each such message, so a follower can compute what a read would return. A standby or a restarted gateway
 publishes the points as `not_topical`, also if it cannot reach the outstation.
 
-**Cost.** An idle gateway sends a message every 2 s instead of every 10: 2,000 a second from 4,000 idle gateways. One that publishes at least that
+**Cost.** An idle gateway sends a message every 2 s instead of every 10: 2,000 a second from 4,000 idle gateways, and about 15 kbit/s each instead of 5 to 8. One that publishes at least that
 often sends none. Points read as `not_topical` while a message is delayed by over 2 s. An idle gateway now ends its connection 8 to 10 s into an
 outage, not 8 to 18 s.
 

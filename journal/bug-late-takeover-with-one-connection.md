@@ -9,6 +9,7 @@
 **Cause.** The old gateway kept its connection until a renewal had timed out, after up to 18 s, and the standby's delay doubled to 8 s.
 
 **Fix.** Renewals every 2 s end the connection within 10 s. For 20 s after a takeover, the standby's delay is at most 0.5 s.
+The same case then took 10.1 s from the outage, and the command succeeded.
 
 **Tried and failed.** A gateway that had seen a standby closed an only connection after 3 s without an answer, and any connection when its client's
 lease lapsed, after 5 to 10 s. The takeover took 3.8 s, but [short outages lost alarms](bug-short-outage-drops-only-connection.md). Both were removed.

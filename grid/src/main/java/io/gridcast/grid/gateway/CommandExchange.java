@@ -247,9 +247,7 @@ final class CommandExchange {
           && isNextCommandOverdue.getAsBoolean()) {
         completeWith(Status.UNKNOWN, BACKLOG_DETAIL);
       }
-    } else if (!isSelect()
-        && waitNanos >= QUEUED_REPEAT_TIMEOUT_NANOS
-        && hasQueuedCommand.getAsBoolean()) {
+    } else if (waitNanos >= QUEUED_REPEAT_TIMEOUT_NANOS && hasQueuedCommand.getAsBoolean()) {
       acceptRepeatedConfirmation();
     }
   }

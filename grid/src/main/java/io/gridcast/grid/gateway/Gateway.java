@@ -4,13 +4,16 @@ import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +58,7 @@ public final class Gateway implements AutoCloseable {
   private final String address;
   private final BlockingQueue<QueuedEvent> events =
       new ArrayBlockingQueue<>(Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
+  private final Set<PointId> interrogatedAlarmPoints = new LinkedHashSet<>();
   private final PointInvalidator invalidator;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread outstationThread =
@@ -260,7 +264,9 @@ public final class Gateway implements AutoCloseable {
       lease = stopping ? null : LeaseHolder.acquireLease(group);
       role.setLease(lease);
       if (lease != null) {
-        connection = new OutstationConnection(settings, group, lease, log, channel, selector);
+        connection =
+            new OutstationConnection(
+                settings, group, lease, interrogatedAlarmPoints, log, channel, selector);
         serveConnection(connection);
       }
     } catch (IOException e) {

@@ -9,6 +9,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.EOFException;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.nio.channels.SocketChannel;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -63,6 +65,7 @@ final class OutstationConnection {
       GatewaySettings settings,
       GroupCalls group,
       LeaseHolder lease,
+      Set<PointId> interrogatedAlarmPoints,
       Consumer<String> log,
       SocketChannel channel,
       Selector selector) {
@@ -74,7 +77,8 @@ final class OutstationConnection {
     this.link = new LinkLayer(settings.link(), frame -> writeFrame(channel, frame));
     interrogations = new InterrogationSchedule(settings.interrogationInterval(), Long.MAX_VALUE);
     publisher =
-        new TelemetryPublisher(settings, group, lease, interrogations, log, selector::wakeup);
+        new TelemetryPublisher(
+            settings, group, lease, interrogations, interrogatedAlarmPoints, log, selector::wakeup);
     acknowledger = new FrameAcknowledger(link, publisher);
   }
 
@@ -210,7 +214,9 @@ final class OutstationConnection {
     // Before that, the lease is not renewed, so a probe moves it to a gateway that gets answers.
     if (link.isStarted()) {
       lease.renewLease(nowNanos);
-      if (link.canSendAsdu() && interrogations.pollInterrogation(nowNanos)) {
+      if (publisher.prefetchReadings()
+          && link.canSendAsdu()
+          && interrogations.pollInterrogation(nowNanos)) {
         link.sendAsdu(Asdu.createInterrogation(settings.encoder().commonAddress()), nowNanos);
         publisher.recordInterrogationRequest();
       }

@@ -52,6 +52,10 @@ final class ReadingLoader {
     tasks.add(new Task(loadedCount + unloadedPoints.size(), action));
   }
 
+  boolean hasUnloadedPoints() {
+    return !unloadedPoints.isEmpty();
+  }
+
   boolean hasTasks() {
     return !tasks.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.gridcast.grid.gateway;
 
+import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.gateway.ChangeReport.Verdict;
 import io.gridcast.grid.iec104.Asdu;
 import io.gridcast.grid.iec104.InterrogationSchedule;
@@ -16,7 +17,9 @@ import io.gridcast.grid.message.StoredReading;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +40,8 @@ final class TelemetryPublisher {
   private final CompletableFuture<PublishedState> publishedState;
   private final PointMapper mapper;
   private final ReadingLoader loader;
+  private final Set<PointId> interrogatedAlarmPoints;
+  private final Iterator<PointId> prefetchedPoints;
   private final UpdateQueue queue;
   private final AlarmDetector alarms = new AlarmDetector();
   private final StaleValueDetector staleValues;
@@ -48,18 +53,25 @@ final class TelemetryPublisher {
   private boolean hasReceivedAsdu;
   private boolean hasSentInterrogation;
 
-  /** {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress. */
+  /**
+   * {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress.
+   *
+   * @param interrogatedAlarmPoints those of earlier connections, to which this one adds its own
+   */
   TelemetryPublisher(
       GatewaySettings settings,
       GroupCalls group,
       LeaseHolder lease,
       InterrogationSchedule interrogations,
+      Set<PointId> interrogatedAlarmPoints,
       Consumer<String> log,
       Runnable wakeup) {
     this.settings = settings;
     this.group = group;
     this.lease = lease;
     this.interrogations = interrogations;
+    this.interrogatedAlarmPoints = interrogatedAlarmPoints;
+    prefetchedPoints = List.copyOf(interrogatedAlarmPoints).iterator();
     mapper = new PointMapper(log);
     staleValues = new StaleValueDetector(settings.encoder().zone());
     loader = new ReadingLoader(group, this::addStoredReading, wakeup);
@@ -91,6 +103,11 @@ final class TelemetryPublisher {
       if (name != null) {
         loader.addPoint(name, true);
       }
+      if (asdu.isInterrogated()
+          && isAlarm(object)
+          && interrogatedAlarmPoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
+        interrogatedAlarmPoints.add(object.update().point());
+      }
     }
     hasReceivedAsdu = true;
     boolean followsInterrogation = hasSentInterrogation;
@@ -110,6 +127,26 @@ final class TelemetryPublisher {
       queue.addUpdate(markNotTopical(update.withAlarm(false)), Kind.VALUE, 0);
     }
     queue.submitUpdates(nowNanos, isPaused);
+  }
+
+  /**
+   * Reads the stored values that the first interrogation will need, and returns whether the last
+   * page is requested. On a slow link, reads during the interrogation delay its frames beyond the
+   * outstation's t1.
+   */
+  boolean prefetchReadings() {
+    if (!prefetchedPoints.hasNext()) {
+      return true;
+    }
+    // One page at a time, so that a reported change waits for no more.
+    if (!loader.hasUnloadedPoints()) {
+      for (int count = 0;
+          count < GridQuery.ReadStoredReadings.MAX_COUNT && prefetchedPoints.hasNext();
+          count++) {
+        loader.addPoint(prefetchedPoints.next(), true);
+      }
+    }
+    return false;
   }
 
   /** Advances the timeouts. */

@@ -110,6 +110,30 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("999=1.0");
   }
 
+  /** On a slow link, reads during the interrogation delay its frames beyond t1. */
+  @Test
+  void readsStoredAlarmPointsBeforeInterrogatingAfterReconnection() throws Exception {
+    outstation.interrogatedAsdus =
+        IntStream.range(500, 800).mapToObj(address -> createAsdu(1, 20, address, "01")).toList();
+    GatewayProcess process = startActiveGateway();
+    waitUntil(() -> readPoint("799") != null);
+    outstation.interrogatedAsdus = List.of();
+    process.readPointCount.set(0);
+    outstation.closeConnection();
+    waitUntil(() -> outstation.interrogationCount.get() == 2);
+
+    assertThat(process.readPointCount).hasValueGreaterThanOrEqualTo(300);
+  }
+
+  @Test
+  @ExpectedFailure("reconnection-exceeds-t1")
+  void readsStoredAlarmPointsBeforeInterrogatingAfterRestart() throws Exception {
+    for (int address = 500; address < 800; address++) {
+      group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(address), 0));
+    }
+    assertThat(startActiveGateway().readPointCount).hasValueGreaterThanOrEqualTo(300);
+  }
+
   @Test
   void gatewayWithoutGroupLeavesOnlyConnectionToStandby() throws Exception {
     outstation.acceptsOneConnection = true;
