@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one group's log from the traffic between replicas and their wormholes: all wormholes
@@ -31,14 +32,14 @@ public final class LogChecker {
   private static final int REQUIRED_VOTES = 4;
 
   private final List<LogEntry> entries = new ArrayList<>();
-  private final Map<WormholeCall, Integer> voterMasks = new HashMap<>();
+  private final Map<WormholeCall, Integer> voterMasks;
   private final Map<Long, Digest> checkpointRoots = new HashMap<>();
   private final Map<Long, Digest> historyDigests = new HashMap<>();
   private final Map<Digest, Long> viewNumbersAtRequest = new HashMap<>();
   private final NavigableMap<Long, ViewCertificate> certificates = new TreeMap<>();
   private final Set<WormholeCall.Vote> committedVotes = new HashSet<>();
   private final List<View> views = new ArrayList<>(List.of(View.INITIAL));
-  private final Map<VerificationKey, Long> syncedIndexes = new HashMap<>();
+  private final Map<VerificationKey, Long> syncedIndexes;
 
   /** For each joiner, the view that named it or that removed its predecessor. */
   private final Map<VerificationKey, Long> requiredIndexes = new HashMap<>();
@@ -53,9 +54,30 @@ public final class LogChecker {
 
   private long truncatedViewNumber = -1;
 
+  /** The log before the last truncation, which a wormhole that lags still delivers. */
+  private @Nullable LogChecker withdrawnBranch;
+
   /** {@code commitListener} gets each entry once, when the first replica is told of it. */
   public LogChecker(Consumer<LogEntry> commitListener) {
     this.commitListener = commitListener;
+    voterMasks = new HashMap<>();
+    syncedIndexes = new HashMap<>();
+  }
+
+  /** Copies the log of {@code source}, and shares its record of the replicas' calls. */
+  private LogChecker(LogChecker source) {
+    commitListener = entry -> {};
+    voterMasks = source.voterMasks;
+    syncedIndexes = source.syncedIndexes;
+    entries.addAll(source.entries);
+    committedVotes.addAll(source.committedVotes);
+    views.addAll(source.views.subList(1, source.views.size()));
+    requiredIndexes.putAll(source.requiredIndexes);
+    checkpoint = source.checkpoint;
+    committedCheckpoints.addAll(source.committedCheckpoints);
+    keptIndex = source.keptIndex;
+    truncatedViewNumber = source.truncatedViewNumber;
+    withdrawnBranch = source.withdrawnBranch;
   }
 
   /** Returns the newest view that any replica has been told. */
@@ -104,6 +126,7 @@ public final class LogChecker {
 
   /** Withdraws the entries after {@code index}, which an operator gave up in {@code viewNumber}. */
   public void truncateLog(long index, long viewNumber) {
+    withdrawnBranch = new LogChecker(this);
     keptIndex = index;
     truncatedViewNumber = viewNumber;
     entries.subList((int) index, entries.size()).clear();
@@ -112,7 +135,7 @@ public final class LogChecker {
   }
 
   /** Returns whether a truncation has ended the incarnations of that view. */
-  public boolean precedesTruncation(long viewNumber) {
+  private boolean precedesTruncation(long viewNumber) {
     return viewNumber <= truncatedViewNumber;
   }
 
@@ -120,13 +143,19 @@ public final class LogChecker {
     syncedIndexes.merge(key, index, Math::max);
   }
 
-  /** Checks a notice as the wormhole of {@code slot} sends it. */
-  public void checkNotice(int slot, WormholeNotice notice) {
+  /** Checks a notice as the wormhole of {@code slot} sends it to the joiner of {@code joinViewNumber}. */
+  public void checkNotice(int slot, long joinViewNumber, WormholeNotice notice) {
     if (notice instanceof LogEntry entry) {
-      checkEntry(slot, entry);
+      selectBranch(joinViewNumber).checkEntry(slot, entry);
     } else if (notice instanceof WormholeNotice.Certificate answer) {
       checkCertificate(answer.certificate());
     }
+  }
+
+  private LogChecker selectBranch(long joinViewNumber) {
+    return withdrawnBranch != null && precedesTruncation(joinViewNumber)
+        ? withdrawnBranch.selectBranch(joinViewNumber)
+        : this;
   }
 
   private void checkEntry(int slot, LogEntry entry) {

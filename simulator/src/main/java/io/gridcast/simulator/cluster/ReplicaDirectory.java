@@ -10,6 +10,8 @@ public final class ReplicaDirectory {
   private SimulatedDirectory files;
   private SimulatedDirectory backup;
   private boolean wasDamaged;
+  private boolean exists;
+  private boolean existsInBackup;
 
   ReplicaDirectory(DiskDevice device) {
     this.device = device;
@@ -19,6 +21,15 @@ public final class ReplicaDirectory {
 
   public SimulatedDirectory getFiles() {
     return files;
+  }
+
+  /** Returns whether a replica has started here since the last erasure. */
+  boolean exists() {
+    return exists;
+  }
+
+  void createDirectory() {
+    exists = true;
   }
 
   /** Returns whether the directory may hold flipped bits. */
@@ -34,17 +45,20 @@ public final class ReplicaDirectory {
 
   public void saveBackup() {
     backup = files.copySyncedContent();
+    existsInBackup = exists;
   }
 
   /** Rolls the disk back to the last backup. The replica must not be running. */
   public void restoreBackup() {
     eraseAll();
     files = backup.copySyncedContent();
+    exists = existsInBackup;
   }
 
   /** Loses all files, also for a successor that reads them. The replica must not be running. */
   public void eraseAll() {
     files.loseFiles();
+    exists = false;
     files = new SimulatedDirectory(device);
   }
 

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.wormhole.api.View;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -57,7 +58,12 @@ public final class SimulatedGroup {
   private final Consumer<SimulatedReplica> startListener;
   private final Set<Long> announcedKeptIndexes = new HashSet<>();
   private final List<Long> truncationIndexes = new ArrayList<>();
-  private boolean isOlderCheckpointOrdered;
+
+  /** The views in which the last order for an older checkpoint holds. The start is exclusive. */
+  private long fallbackStartViewNumber;
+
+  private long fallbackEndViewNumber;
+  private boolean hasQuorum;
   private Function<SimulatedReplica, ReplicaWrapper> wrapperFactory =
       replica -> ReplicaWrapper.NONE;
 
@@ -171,7 +177,11 @@ public final class SimulatedGroup {
 
   /** Records what a wormhole has told an operator who accepts data loss. No other loss is legal. */
   public void recordRecoveryOrder(GroupRecovery recovery) {
-    isOlderCheckpointOrdered |= recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT;
+    if (recovery.step() == GroupRecovery.Step.RESTORE_OLDER_CHECKPOINT
+        && fallbackEndViewNumber != Long.MAX_VALUE) {
+      fallbackStartViewNumber = log.getView().number();
+      fallbackEndViewNumber = Long.MAX_VALUE;
+    }
     if (recovery.step() == GroupRecovery.Step.TRUNCATE_LOG) {
       announcedKeptIndexes.add(recovery.keptIndex());
     }
@@ -182,8 +192,9 @@ public final class SimulatedGroup {
     return Collections.unmodifiableList(truncationIndexes);
   }
 
-  boolean isOlderCheckpointOrdered() {
-    return isOlderCheckpointOrdered;
+  /** An order ends with a truncation, or when the group regains a quorum. */
+  boolean isOlderCheckpointOrdered(long viewNumber) {
+    return viewNumber > fallbackStartViewNumber && viewNumber <= fallbackEndViewNumber;
   }
 
   public Credential issueCredential(ClientId client, VerificationKey key) {
@@ -292,9 +303,19 @@ public final class SimulatedGroup {
       throw Invariant.DURABILITY.createViolation("%s, but no order announced it", event);
     }
     truncationIndexes.add(keptIndex);
+    fallbackEndViewNumber = Math.min(fallbackEndViewNumber, event.viewNumber());
     log.truncateLog(keptIndex, event.viewNumber());
     history.truncateHistory(keptIndex);
     commitNanos.subList((int) keptIndex, commitNanos.size()).clear();
+  }
+
+  private void trackQuorum(View view) {
+    boolean hadQuorum = hasQuorum;
+    hasQuorum =
+        IntStream.range(0, Thresholds.SLOT_COUNT).filter(view::isMember).count() >= Thresholds.QUORUM;
+    if (hasQuorum && !hadQuorum) {
+      fallbackEndViewNumber = Math.min(fallbackEndViewNumber, view.number());
+    }
   }
 
   private void handleCommit(LogEntry entry) {
@@ -306,6 +327,7 @@ public final class SimulatedGroup {
       environment.addCoverage("APPLICATION_ACTIVATED", 1);
     }
     if (entry instanceof LogEntry.ViewCommitted view) {
+      trackQuorum(view.view());
       environment
           .getTrace()
           .recordMessage(this, "view=" + view.view().number() + " at index=" + view.index());

@@ -235,10 +235,9 @@ public final class SimulatedReplica {
   private void startCores(WormholePort wormhole) {
     ReplicaWrapper wrapper = group.createWrapper(this);
     Disk disk = getDirectory().getFiles();
-    Disk keptDisk =
-        launch.readsKeptDirectory()
-            ? host.getReplicaDirectories(group.getId()).get(1 - launch.endpoint()).getFiles()
-            : null;
+    getDirectory().createDirectory();
+    ReplicaDirectory kept = host.getReplicaDirectories(group.getId()).get(1 - launch.endpoint());
+    Disk keptDisk = launch.readsKeptDirectory() && kept.exists() ? kept.getFiles() : null;
     int addressIndex = Member.getAddressIndex(getSlot(), launch.endpoint());
     StatePorts statePorts =
         new StatePorts(

@@ -93,10 +93,7 @@ final class WormholeSocket implements WormholePort {
     } else if (notice instanceof LogEntry entry) {
       checkIndex(entry);
     }
-    // A wormhole that has not applied a truncation yet still delivers the withdrawn entries.
-    if (!group.getLog().precedesTruncation(Objects.requireNonNull(welcome).view().number())) {
-      group.getLog().checkNotice(replica.getSlot(), notice);
-    }
+    group.getLog().checkNotice(replica.getSlot(), Objects.requireNonNull(welcome).view().number(), notice);
     unreadCount++;
     wormhole.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     wormhole.getProcess().sendEvent(replica.getProcess(), DELAY_NANOS, () -> receiveNotice(notice));
@@ -108,7 +105,7 @@ final class WormholeSocket implements WormholePort {
     boolean isPermittedGap =
         nextIndex == first.checkpoint().index() + 1
             && entry.index() <= first.viewIndex()
-            && group.isOlderCheckpointOrdered();
+            && group.isOlderCheckpointOrdered(first.view().number());
     if (entry.index() != nextIndex && !isPermittedGap) {
       throw Invariant.AGREEMENT.createViolation(
           "%s was sent %s, expected index=%d", replica, entry, nextIndex);
