@@ -25,6 +25,7 @@ The rejected options were rejected by argument, unless a test is named.
   tally above every new vote. The number of a void now adds the count of truncated entries.
 - A replica learns from a log entry which checkpoint its votes name. If that entry is discarded, it is committed again.
 - A restore frees all other nodes. A host that returns during the search may hold the last checkpoint, so any host's start ends the search.
+- A kept command may have lost its claim, so a truncation [begins an epoch](bug-truncation-grants-claim-twice.md).
 - A replay changes the application at the last checkpoint without an entry, so the checkpoint before it cannot be replayed through that point. It counts as one without entries.
 
 ## Cost
@@ -33,6 +34,10 @@ The rejected options were rejected by argument, unless a test is named.
 
 ## The simulator
 
-The checkers accept a truncation only at an index that an order was told, and then withdraw exactly the later executions. The fault is not among the
+The checkers accept a truncation only at an index that an order was told, and then withdraw exactly the later executions. An incarnation from before it is checked against a copy of the
+withdrawn log, and a gap after an older checkpoint is legal only from the order to the next truncation or quorum. A tester (a model) found that the first
+version skipped those incarnations, allowed the gap for ever, and had raised the tests' 60 s for a quorum. The system passed the restored checks unchanged.
+
+The fault is not among the
 random run's kinds: together with those it can destroy every copy, and the run could then require nothing. It has its own seeded test,
 `faultsDuringTheRecoveryLoseNothingElse`. Seeds 1 to 120 passed.

@@ -30,7 +30,10 @@ class MissingBatchScenarioTest {
   private static final List<Integer> INTACT_HOSTS = List.of(0, 1, 2);
   private static final List<Integer> HOSTILE_SLOTS = List.of(5, 6);
   private static final long POLL_INTERVAL_NANOS = 250 * Nanos.MILLISECOND;
-  private static final long TIMEOUT_NANOS = 600 * Nanos.SECOND;
+  private static final long START_NANOS = Nanos.SECOND;
+
+  /** With {@code START_NANOS}, a group has 60 s from its cell's start to a quorum. */
+  private static final long TIMEOUT_NANOS = 60 * Nanos.SECOND - START_NANOS;
 
   private final List<GroupRecovery> answers = new ArrayList<>();
   private Scenario scenario = new Scenario();
@@ -41,9 +44,8 @@ class MissingBatchScenarioTest {
     scenario.waitForConvergence();
 
     forceStartFromThreeDisks();
-    recoverGroup();
 
-    assertThat(scenario.group.getTruncationIndexes()).isEmpty();
+    assertQuorumWithoutOrder();
     assertGroupServes();
   }
 
@@ -67,7 +69,7 @@ class MissingBatchScenarioTest {
 
     restoreAllBackups();
 
-    scenario.waitUntil("a quorum", () -> countMembers() >= Thresholds.QUORUM);
+    assertQuorumWithoutOrder();
     assertGroupServes();
   }
 
@@ -96,6 +98,50 @@ class MissingBatchScenarioTest {
     recoverGroup();
 
     assertThat(scenario.group.getTruncationIndexes()).containsExactly(checkpointIndex);
+    assertGroupServes();
+  }
+
+  /** The log names the other directory of each rebuilt slot, and only slot 6 has the checkpoint. */
+  @ParameterizedTest
+  @ValueSource(ints = {6, 0})
+  void restoresFromTheDirectoryThatARebuildHasReplaced(int firstRebuiltSlot) {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    commitCheckpoints(3);
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
+    Faults.ALL_HOSTS
+        .subList(firstRebuiltSlot, Thresholds.SLOT_COUNT)
+        .forEach(scenario::rebuildSlot);
+    restoreWithCurrentLogs();
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertGroupServes();
+  }
+
+  /** No machine reboots, so the agreed time runs on. A kept command may have lost its claim. */
+  @Test
+  void truncationBeginsAnEpoch() {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    scenario.sendMessages(10);
+    long epochMicros = getEpochMicros();
+    List<Fault> outages = Faults.ALL_HOSTS.stream().map(scenario.faults::killWormhole).toList();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    outages.forEach(Fault::end);
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    assertThat(getEpochMicros()).isEqualTo(epochMicros);
+
+    recoverGroup();
+
+    int keptIndex = scenario.group.getTruncationIndexes().get(0).intValue();
+    long keptMicros = scenario.group.getLog().getEntries().get(keptIndex - 1).timestampMicros();
+    assertThat(getEpochMicros()).isGreaterThan(keptMicros);
+    scenario.runTraffic(30, 10 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getCertificates().iterator().next().epochMicros())
+        .isEqualTo(getEpochMicros());
     assertGroupServes();
   }
 
@@ -314,6 +360,13 @@ class MissingBatchScenarioTest {
         - 1;
   }
 
+  private long getEpochMicros() {
+    return scenario.group.getLog().getEntries().stream()
+        .mapToLong(entry -> entry instanceof LogEntry.ViewCommitted view ? view.epochMicros() : 0)
+        .max()
+        .orElseThrow();
+  }
+
   private void commitCheckpoints(int checkpointCount) {
     for (int count = 0; count < checkpointCount; count++) {
       long index = scenario.group.getLog().getCheckpoint().index();
@@ -343,14 +396,14 @@ class MissingBatchScenarioTest {
     outages.forEach(Fault::end);
     scenario.cell.runFor(5 * Nanos.SECOND);
     scenario.faults.forceColdStart(0);
-    scenario.cell.runFor(Nanos.SECOND);
+    scenario.cell.runFor(START_NANOS);
   }
 
   private void restoreAllBackups() {
     List<Fault> outages = cutPowerOfAllHosts();
     Faults.ALL_HOSTS.forEach(host -> scenario.faults.loseHostDisk(host, true));
     outages.forEach(Fault::end);
-    scenario.cell.runFor(Nanos.SECOND);
+    scenario.cell.runFor(START_NANOS);
   }
 
   private List<Fault> cutPowerOfAllHosts() {
@@ -400,6 +453,14 @@ class MissingBatchScenarioTest {
   private long countMembers() {
     List<SimulatedReplica> replicas = scenario.group.getReplicas();
     return replicas.stream().filter(scenario.group::isMember).count();
+  }
+
+  private void assertQuorumWithoutOrder() {
+    scenario.cell.runFor(TIMEOUT_NANOS);
+    assertThat(scenario.cell.findCoordinator()).isPresent();
+    assertThat(countMembers())
+        .as(() -> "memberCount after 60 s" + scenario.cell.describeState())
+        .isGreaterThanOrEqualTo(Thresholds.QUORUM);
   }
 
   /** The group commits and checkpoints, and restarts by itself after a power failure. */

@@ -7,8 +7,8 @@ import io.gridcast.wormhole.api.Digest;
  * endpoint.
  *
  * @param wipesDirectory whether the endpoint's directory is first replaced by an empty one
- * @param readsKeptDirectory whether the replica gets the other endpoint's directory, read-only. Its
- *     predecessor may still run there.
+ * @param readsKeptDirectory whether the replica gets the other endpoint's directory, read-only, if
+ *     it exists. Its predecessor may still run there.
  * @param image the digest of the image to verify and run
  */
 public record ReplicaLaunch(

@@ -14,6 +14,11 @@ public interface Storage {
   /** Syncs the file and returns its content, which is empty if the file does not exist. */
   byte[] read(String name);
 
+  /** Returns whether the file, which must exist, may have been copied since its last write. */
+  default boolean isCopy(String name) {
+    return false;
+  }
+
   /**
    * Writes and syncs in the background, creating or extending the file as needed, then runs {@code
    * onDurable} as a separate event of the core. A write begins when all earlier ones are durable,

@@ -143,7 +143,10 @@ public final class LogChecker {
     syncedIndexes.merge(key, index, Math::max);
   }
 
-  /** Checks a notice as the wormhole of {@code slot} sends it to the joiner of {@code joinViewNumber}. */
+  /**
+   * Checks a notice as the wormhole of {@code slot} sends it to the joiner of {@code
+   * joinViewNumber}.
+   */
   public void checkNotice(int slot, long joinViewNumber, WormholeNotice notice) {
     if (notice instanceof LogEntry entry) {
       selectBranch(joinViewNumber).checkEntry(slot, entry);

@@ -1,6 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.wormhole.api.View;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -20,6 +19,7 @@ import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -312,7 +312,8 @@ public final class SimulatedGroup {
   private void trackQuorum(View view) {
     boolean hadQuorum = hasQuorum;
     hasQuorum =
-        IntStream.range(0, Thresholds.SLOT_COUNT).filter(view::isMember).count() >= Thresholds.QUORUM;
+        IntStream.range(0, Thresholds.SLOT_COUNT).filter(view::isMember).count()
+            >= Thresholds.QUORUM;
     if (hasQuorum && !hadQuorum) {
       fallbackEndViewNumber = Math.min(fallbackEndViewNumber, view.number());
     }

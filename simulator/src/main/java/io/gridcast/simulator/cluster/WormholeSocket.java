@@ -93,7 +93,9 @@ final class WormholeSocket implements WormholePort {
     } else if (notice instanceof LogEntry entry) {
       checkIndex(entry);
     }
-    group.getLog().checkNotice(replica.getSlot(), Objects.requireNonNull(welcome).view().number(), notice);
+    group
+        .getLog()
+        .checkNotice(replica.getSlot(), Objects.requireNonNull(welcome).view().number(), notice);
     unreadCount++;
     wormhole.getProcess().chargeCpu(CpuCost.LOCAL_MESSAGE, 0);
     wormhole.getProcess().sendEvent(replica.getProcess(), DELAY_NANOS, () -> receiveNotice(notice));

@@ -9,8 +9,8 @@ import java.util.List;
  *
  * @param logIndex the group's last committed entry when the round ended
  * @param timestampMicros the cell's agreed time of the round
- * @param epochMicros when the cell last started after an outage of unknown length; whatever was
- *     given an expiry before then has expired
+ * @param epochMicros when the cell last started after an outage of unknown length, or the group
+ *     lost data; whatever was given an expiry before then has expired
  * @param forks the group's most recent forks, oldest first
  */
 public record ViewCertificate(

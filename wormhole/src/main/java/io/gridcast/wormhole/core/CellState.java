@@ -60,6 +60,10 @@ final class CellState {
     return group != null ? group : new GroupState(id, nowMicros);
   }
 
+  long getEpochMicros(GroupState group) {
+    return Math.max(epochMicros, group.truncatedAtMicros);
+  }
+
   void beginRecord(LogRecord record) {
     cellIndex = record.index();
     boots = record.boots();
@@ -219,6 +223,7 @@ final class CellState {
   private void replayGroup(GroupState group, Digest version) {
     group.applications.tailMap(group.checkpoint.index()).clear();
     group.applications.put(group.checkpoint.index(), version);
+    group.replayIndex = group.checkpoint.index();
     group.addFork(group.checkpoint.index(), nowMicros);
     group.divergence = "";
     for (int index = 0; index < group.slots.length; index++) {
@@ -253,7 +258,7 @@ final class CellState {
 
     group.history.appendEntry(
         new LogEntry.ViewCommitted(
-            group.getNextIndex(), nowMicros, epochMicros, group.view, joinerSettings));
+            group.getNextIndex(), nowMicros, getEpochMicros(group), group.view, joinerSettings));
   }
 
   void recordAudit(

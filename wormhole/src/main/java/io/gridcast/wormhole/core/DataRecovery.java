@@ -168,7 +168,10 @@ final class DataRecovery {
         discardedEntries.stream().anyMatch(LogEntry.CheckpointCommitted.class::isInstance);
     group.history = history.copyThrough(keptIndex);
     group.applications.tailMap(keptIndex, false).clear();
+    group.replayIndex = group.replayIndex > keptIndex ? -1 : group.replayIndex;
     group.addFork(keptIndex, cell.nowMicros);
+    // A kept command must expire, since its claim may be among the discarded entries.
+    group.truncatedAtMicros = cell.nowMicros;
     cell.recordAudit(
         AuditEvent.Type.LOG_TRUNCATED,
         group,

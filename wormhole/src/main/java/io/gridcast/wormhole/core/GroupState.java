@@ -11,7 +11,6 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Fork;
-import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
@@ -49,6 +48,12 @@ final class GroupState implements Encodable {
 
   /** How the votes for the next checkpoint differ, or empty. */
   String divergence = "";
+
+  /** When the log was last truncated, or 0. That begins an epoch for this group alone. */
+  long truncatedAtMicros;
+
+  /** The index of the checkpoint at which the last replay began, or -1. */
+  long replayIndex = -1;
 
   long lastBatchMicros;
 
@@ -90,11 +95,9 @@ final class GroupState implements Encodable {
 
   /** Returns whether the retained entries lead from {@code start} to the present state. */
   boolean canReplayFrom(Checkpoint start) {
-    // A replay changes the application at the last checkpoint without an entry.
+    // A replay changes the version at its checkpoint, whose root covers the replaced activation.
     return start.equals(checkpoint)
-        || (start.index() + 1 >= history.getFirstIndex()
-            && (!applications.containsKey(checkpoint.index())
-                || history.getEntry(checkpoint.index()) instanceof LogEntry.ApplicationActivated));
+        || (start.index() + 1 >= history.getFirstIndex() && replayIndex != checkpoint.index());
   }
 
   /** Returns the first entry that {@code joiner} is sent after its welcome. */
@@ -223,7 +226,11 @@ final class GroupState implements Encodable {
 
   /** Writes the state that concerns missing data, which the snapshots of earlier releases lack. */
   void writeRecoveryState(Encoder encoder) {
-    encoder.put(olderCheckpoints).putLong(history.truncatedCount);
+    encoder
+        .put(olderCheckpoints)
+        .putLong(history.truncatedCount)
+        .putLong(truncatedAtMicros)
+        .putLong(replayIndex);
     for (SlotState slot : slots) {
       slot.listOccupants()
           .forEach(
@@ -235,6 +242,8 @@ final class GroupState implements Encodable {
   void restoreRecoveryState(Decoder decoder) {
     olderCheckpoints.restoreFrom(decoder);
     history.truncatedCount = decoder.getCounter();
+    truncatedAtMicros = decoder.getCounter();
+    replayIndex = decoder.getLong();
     for (SlotState slot : slots) {
       for (Occupant occupant : slot.listOccupants()) {
         occupant.missingIndex = decoder.getCounter();

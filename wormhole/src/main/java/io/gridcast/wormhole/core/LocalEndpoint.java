@@ -77,7 +77,8 @@ final class LocalEndpoint {
       startedIncarnation = occupant.incarnation;
       startedAtNanos = nowNanos;
       session = new ReplicaSession(context, occupant.incarnation, nowNanos);
-      boolean isRebuild = slot.isVacated() || occupant.equals(slot.successor);
+      // After a restore, the other directory may hold the data although no rebuild is under way.
+      boolean readsKeptDirectory = occupant.equals(slot.getNewest());
       context
           .ports()
           .startReplica(
@@ -86,7 +87,7 @@ final class LocalEndpoint {
                   occupant.incarnation,
                   endpoint,
                   occupant.wipePending,
-                  isRebuild,
+                  readsKeptDirectory,
                   occupant.image.digest()));
     }
     return session != null

@@ -292,7 +292,7 @@ final class ReplicaSession {
                   group.view,
                   group.history.getLastIndex(),
                   context.state().nowMicros,
-                  context.state().epochMicros,
+                  context.state().getEpochMicros(group),
                   group.forks,
                   certificates.removeFirst().nonceRoot(),
                   context.host(),

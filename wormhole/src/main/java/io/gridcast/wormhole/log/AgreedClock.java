@@ -28,7 +28,10 @@ final class AgreedClock {
   private long savedEpochMicros;
   private long savedOffsetMicros;
 
-  /** A saved offset holds until the machine reboots. */
+  /**
+   * A saved offset holds until the machine reboots, or until a backup is restored. The backup may
+   * hold a command without its claim, so it needs an epoch.
+   */
   AgreedClock(WormholePorts ports, Storage storage) {
     this.ports = ports;
     this.storage = storage;
@@ -36,7 +39,7 @@ final class AgreedClock {
     Decoder decoder = new Decoder(saved);
     epochMicros = decoder.getLong();
     offsetMicros = decoder.getLong();
-    if (!Arrays.equals(saved, encodeFile())) {
+    if (!Arrays.equals(saved, encodeFile()) || storage.isCopy(FILE_NAME)) {
       epochMicros = 0;
     }
   }

@@ -69,7 +69,7 @@ final class Coordinator {
     }
     syncedIndex = termStartIndex - 1;
     if (!coldBoots.isEmpty() || !node.clock.isKnown()) {
-      node.beginEpochIfNeeded();
+      node.beginEpochIfNeeded(kind);
     }
     // Every term repeats the epoch, since the record that began it may not have committed.
     appendRecord(kind, coldBoots, node.application.encodeEpoch(node.clock.getEpochMicros()));

@@ -236,13 +236,17 @@ final class LogNode {
 
   /**
    * At a cold start, begins an epoch if no participant knows how long the outage was, or if the
-   * cell's time lags the wall clocks. An epoch expires everything, so a step is safe then.
+   * cell's time lags the wall clocks. An epoch expires everything, so a step is safe then. A new
+   * history begins one too: it may have kept a command and lost its claim.
    */
-  void beginEpochIfNeeded() {
+  void beginEpochIfNeeded(LogRecord.Kind kind) {
     long startMicros = Math.max(store.getLast().timestampMicros() + 1, getMedianWallMicros());
     if (!clock.isKnown()
         || startMicros - clock.getMicros() > settings.maxClockSkew().toMillis() * 1000) {
       clock.adoptReading(startMicros, startMicros);
+    } else if (kind == LogRecord.Kind.NEW_HISTORY) {
+      long agreedMicros = Math.max(store.getLast().timestampMicros() + 1, clock.getMicros());
+      clock.adoptReading(agreedMicros, agreedMicros);
     }
   }
 

@@ -71,6 +71,17 @@ final class FileStorage implements Storage, AutoCloseable {
     }
   }
 
+  /** A write sets both times. A copy that preserves the mtime cannot preserve the ctime. */
+  @Override
+  public boolean isCopy(String name) {
+    Path path = directory.resolve(name);
+    try {
+      return !Files.getLastModifiedTime(path).equals(Files.getAttribute(path, "unix:ctime"));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the times of file=" + path + ": " + e, e);
+    }
+  }
+
   @Override
   public void write(String name, int offset, byte[] bytes, Runnable onDurable) {
     logWriter.accept(() -> writeFile(name, offset, bytes), onDurable);

@@ -2,7 +2,9 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
 import java.nio.ByteBuffer;
@@ -82,6 +84,49 @@ class AgreedTimeTest {
 
     assertThat(getEpochMicros()).isEqualTo(epochMicros);
     assertThat(getLeadMicros()).isBetween(-100_000L, 100_000L);
+  }
+
+  /** A command may have survived its claim, so it must not be valid any longer. */
+  @Test
+  void forcedStartWithoutRebootBeginsAnEpoch() {
+    long lastMicros = cell.entries.get(0).lastEntry().getValue().timestampMicros();
+    cell.restartOnly(0, 4);
+    cell.runFor(500);
+
+    cell.hosts.get(1).core.forceColdStart();
+    cell.runFor(5000);
+
+    assertThat(cell.countEvents(LogStatus.Event.COLD_START_FORCED)).isOne();
+    assertThat(getEpochMicros()).isGreaterThan(lastMicros);
+  }
+
+  @Test
+  void restoreOfCopiedFilesWithoutRebootBeginsAnEpoch() {
+    assertRestoreBeginsAnEpoch(true);
+  }
+
+  @Test
+  @ExpectedFailure("snapshot-rollback-grants-claim-twice")
+  void rollbackOfSnapshotsWithoutRebootBeginsAnEpoch() {
+    assertRestoreBeginsAnEpoch(false);
+  }
+
+  private void assertRestoreBeginsAnEpoch(boolean isCopy) {
+    long epochMicros = getEpochMicros();
+    cell.hosts.forEach(SimulatedHost::crash);
+    List<MemoryStorage> backups =
+        cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
+    restartCellAfter(1000);
+    cell.hosts.forEach(SimulatedHost::crash);
+    for (int host = 0; host < backups.size(); host++) {
+      cell.hosts.get(host).storage = backups.get(host);
+      backups.get(host).isCopy = isCopy;
+    }
+    cell.entries.get(0).clear();
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros);
   }
 
   @ParameterizedTest

@@ -36,7 +36,7 @@ class RebuildTest {
     assertThat(cell.hosts.get(3).launches)
         .last()
         .isEqualTo(
-            new ReplicaLaunch(0, 2, 0, false, false, SimulatedHost.CONFIGURED_IMAGE.digest()));
+            new ReplicaLaunch(0, 2, 0, false, true, SimulatedHost.CONFIGURED_IMAGE.digest()));
     assertThat(cell.getGroup(0).view().isMember(3)).isTrue();
     assertThat(cell.getGroup(0).slots().get(3).ageMillis()).isGreaterThan(6000);
   }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RolloutStatus;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +160,26 @@ class RolloutTest {
         .hasFieldOrPropertyWithValue("version", correctedVersion);
     assertThatThrownBy(() -> cell.getCoordinator().core.orderReplay(0))
         .hasMessageContaining("pin a corrected image");
+  }
+
+  /** The checkpoint's history digest covers the replaced version, which no joiner is sent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayAtAnActivationsCheckpointPreventsItsRecomputation(boolean isReplayed) {
+    Digest correctedVersion = new Digest(3, 0, 0, 0);
+    CellState state = new CellState(event -> {});
+    state.rollout.pinnedImage = createImage(1, correctedVersion, NEW_VERSION, OLD_VERSION);
+    GroupState group = state.getGroup(0);
+    state.groups.put(0, group);
+    group.applications.putAll(Map.of(0L, OLD_VERSION, 1L, NEW_VERSION));
+    group.history.appendEntry(new LogEntry.ApplicationActivated(1, 0, NEW_VERSION));
+    state.applyCommand(new Command.CommitCheckpoint(0, 0, new Checkpoint(1, Digest.ZERO)));
+
+    if (isReplayed) {
+      state.applyCommand(new Command.Replay(0, 1, correctedVersion));
+    }
+
+    assertThat(group.canReplayFrom(Checkpoint.INITIAL)).isEqualTo(!isReplayed);
   }
 
   @ParameterizedTest

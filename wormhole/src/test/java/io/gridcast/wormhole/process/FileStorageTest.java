@@ -32,6 +32,22 @@ class FileStorageTest {
     }
   }
 
+  @Test
+  void recognizesACopyThatPreservesTheModificationTime() throws Exception {
+    try (FileStorage storage = openStorage(directory)) {
+      storage.write("original", 0, new byte[1], () -> {});
+      Thread.sleep(50); // File times advance by the kernel's tick.
+      Process copier =
+          new ProcessBuilder("cp", "-a", "original", "copy").directory(directory.toFile()).start();
+      assertThat(copier.waitFor()).isZero();
+
+      assertThat(storage.isCopy("original")).isFalse();
+      assertThat(storage.isCopy("copy")).isTrue();
+      storage.write("copy", 0, new byte[1], () -> {});
+      assertThat(storage.isCopy("copy")).isFalse();
+    }
+  }
+
   /** At its file size limit a process gets a short or failed write, as on a full disk. */
   @ParameterizedTest
   @ValueSource(ints = {8192, 10_000})
