@@ -10,8 +10,9 @@ equal in every JVM, and the manual of 0.2.0 allowed its use. A rollout of the sa
 **Fix.** These substitutions are removed, with that of `IdentityHashMap`. The substitute of `WeakHashMap` is a subclass with the JDK's order. Only the immutable
 sets and maps, whose order each JVM randomizes, keep the insertion order.
 
-That also removes two further finds. `substituted-concurrent-map-rejects-calls`: the substitute refused a removal during a stream. `concurrent-collector-diverges`:
-the manual called enum keys safe in all collectors, but `groupingByConcurrent` was not replaced. The manual again has the rule of 0.2.0 for such keys.
+In a further find, `concurrent-collector-diverges`,
+the manual called enum keys safe in all collectors, but `groupingByConcurrent` was not replaced. The manual again has the rule of 0.2.0 for such keys,
+so that application still diverges.
 
 **Cost.** Iterating over a table with identity-hashed keys differs between replicas, as in 0.2.0. That is part of the
 [open bug](bug-step-count-loses-confirmed-writes.md#what-is-still-open).

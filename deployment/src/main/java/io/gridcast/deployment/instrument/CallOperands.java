@@ -63,7 +63,8 @@ final class CallOperands {
 
   /** Replaces an operand with the value that {@code code} pushes. */
   InsnList replaceOperand(int index, InsnList code) {
-    code.add(new VarInsnNode(Opcodes.ASTORE, variableIndexes.get(index)));
+    code.add(
+        new VarInsnNode(types.get(index).getOpcode(Opcodes.ISTORE), variableIndexes.get(index)));
     return code;
   }
 

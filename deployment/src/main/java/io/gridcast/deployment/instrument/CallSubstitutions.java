@@ -23,6 +23,7 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
@@ -73,6 +74,10 @@ final class CallSubstitutions {
   /** The second operand is the input of a regular expression. */
   private static final Pattern REGEX_INPUTS =
       compilePatterns("java/util/regex/(Pattern#(matcher|matches|split)|Matcher#reset\\(L)");
+
+  /** The second operand is the number of entries from which the method uses other threads. */
+  private static final Pattern BULK_OPERATIONS =
+      compilePatterns("java/util/concurrent/ConcurrentHashMap#(forEach|search|reduce)\\w*\\(J");
 
   private static final Pattern PARALLEL_STREAMS =
       compilePatterns(
@@ -127,6 +132,11 @@ final class CallSubstitutions {
 
   /** Returns what precedes the call while its operands are spilled. */
   static InsnList replaceOperands(ExternalMethod target, CallOperands operands) {
+    if (target.matchesPattern(BULK_OPERATIONS)) {
+      InsnList threshold = new InsnList();
+      threshold.add(new LdcInsnNode(Long.MAX_VALUE));
+      return operands.replaceOperand(1, threshold);
+    }
     return target.matchesPattern(REGEX_INPUTS)
         ? operands.replaceOperand(1, operands.callProbe("meterText", 0, 1))
         : new InsnList();

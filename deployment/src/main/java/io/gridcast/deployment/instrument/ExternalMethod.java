@@ -46,7 +46,7 @@ record ExternalMethod(String owner, String name, String descriptor) {
           "java/util/concurrent/(TimeUnit#(sleep|timed)|locks/LockSupport#park)",
           "java/io/(File(Input|Output)Stream|FileReader|FileWriter|RandomAccessFile)#<init>",
           "java/util/concurrent/(\\w*Task|RecursiveAction|CountedCompleter)#(fork|invokeAll)",
-          "java/util/concurrent/(SubmissionPublisher#|ConcurrentHashMap#(forEach|search|reduce)\\w*\\(J)",
+          "java/util/concurrent/SubmissionPublisher#",
           "java/util/Arrays#parallelPrefix",
           "java/lang/ref/Cleaner#",
           "java/(io/Print(Stream|Writer)|util/Formatter)#<init>\\(Ljava/(lang/String|io/File);",

@@ -224,6 +224,7 @@ class CallBudgetTest {
     "nested initializer, 120000000",
     "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
+    "bulk operation, true 19999",
     "collected references, true",
     "method order, '[apply, bay, get, size, zone]'",
     "inflated text, inflated text",
