@@ -1,7 +1,14 @@
 # Leads that nobody has reproduced
 
-Independent testers (models) found these by reading. Each still needs a run.
+Independent testers (models) found these by reading, or saw them once. Each still needs a run.
 
 | where | suspicion |
 | --- | --- |
-| `client add` | From a backup during one group's outage it may skip a revocation. Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
+| `client add` | Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
+| `init` | From a backup it once issued, in silence, a revoked bundle for a console that had been added since. |
+| `init`, `format`, `image`, `client` | No tester has killed them part of the way. |
+| `upgrade` | A symbolic link at `state/wormhole` in a copy. A 0.1.0 installation with a patched `gridcast-grid.jar` counts as bundled. |
+| `SharedStream.trimBefore` | It may scan without a bound at a `stream_mib` of 640. |
+| checkpoints | With a host down, a checkpoint at every view may stall the group. |
+| quotas | A client's usage may drift when clients evict each other's rows. |
+| the client | On a shared slow link, updates timed out with "6 members answered and 3 must match". |
