@@ -209,7 +209,7 @@ final class LogNode {
     if (store.isDiskEmpty()) {
       store.writePromise(store.getTerm(), false);
     }
-    runWhenSynced(() -> voter = true);
+    runWhenSynced(() -> voter = forkEvidence.isEmpty()); // A halted voter would block a cold start.
   }
 
   void commitThrough(long index) {

@@ -6,6 +6,7 @@ import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.Ballot;
@@ -14,8 +15,10 @@ import io.gridcast.wormhole.log.ControlMessage.VoteRequest;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,6 +127,22 @@ class PeerAckTest {
 
     assertThat(log.getStatus().term()).isEqualTo(2);
     assertThat(collectAcksAfterSilence()).isEmpty();
+  }
+
+  @Test
+  void hostThatHaltsBeforeItsAdmissionIsSyncedIsNoVoter() {
+    Queue<Runnable> writes = new ArrayDeque<>();
+    storage.setBackground(writes::add);
+    receiveRecord(LogPosition.START, 1, 1, 1);
+    receiveQuorumAcks(1, 1);
+    receiveMessage(COORDINATOR_HOST, 1, new Append(1, Digest.ZERO, 1, 1, 1, false, List.of()));
+
+    while (!writes.isEmpty()) {
+      writes.remove().run();
+    }
+
+    assertThat(log.getStatus().halted()).isTrue();
+    assertThat(log.getStatus().voter()).isFalse();
   }
 
   private LogPosition receiveRecord(
