@@ -10,6 +10,7 @@
 
 **Fix.** The gateway remembers the alarm points that were interrogated, and reads them before its next connection interrogates. The same case then had no
 timeout, and a frame waited at most 9.9 s. A new process knows no points, but learns at least `k` further frames on each connection.
+After a restart, the same case had two timeouts, and the third connection stayed up.
 
 **Cost.** After a reconnection, the interrogation starts later by the time of those reads. Reported changes wait for one page of them at most.
 
