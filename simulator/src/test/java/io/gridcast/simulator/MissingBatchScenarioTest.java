@@ -10,6 +10,7 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.api.Digest;
@@ -119,6 +120,25 @@ class MissingBatchScenarioTest {
 
     assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
     assertGroupServes();
+  }
+
+  /** The log orders a wipe of the directory that holds the only copy of the checkpoint. */
+  @Test
+  @ExpectedFailure("restore-wipes-only-copy")
+  void restoreDuringASecondRebuildKeepsTheOnlyCopy() {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    commitCheckpoints(3);
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
+    scenario.rebuildSlot(6);
+    scenario.faults.orderRebuild(6, 0, 6);
+    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(6));
+    restoreWithCurrentLogs();
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
   }
 
   /** No machine reboots, so the agreed time runs on. A kept command may have lost its claim. */
