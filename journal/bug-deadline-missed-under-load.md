@@ -10,6 +10,9 @@ with half the cores, thousands are late, commands included. One group at 58,000 
 **Cause.** Mostly CPU: a host's replicas and its wormhole queue for cores, and a command waits in those queues as long as telemetry. Nothing
 sheds load before the deadline.
 
+An application that is loaded again after each checkpoint also runs its first calls cold. With Jackson those took 0.6 to 6.7 s at a load average of 180;
+an idle machine was not measured. That is the price of [equal step counts](bug-step-count-loses-confirmed-writes.md).
+
 **Tried and failed.** See [overload](overload.md) and [storms](storms.md). No fix has been tried since.
 
 **Test.** `DeadlineScenarioTest.tenfoldRateInEveryGroupMeetsTheDeadline` is expected to fail. Under the simulator's CPU model, 20 groups on one core
