@@ -10,8 +10,8 @@ with half the cores, thousands are late, commands included. One group at 58,000 
 **Cause.** Mostly CPU: a host's replicas and its wormhole queue for cores, and a command waits in those queues as long as telemetry. Nothing
 sheds load before the deadline.
 
-An application that is loaded again after each checkpoint also runs its first calls cold. With Jackson those took 0.6 to 6.7 s at a load average of 180;
-an idle machine was not measured. That is the price of [equal step counts](bug-step-count-loses-confirmed-writes.md).
+An application that is loaded again after each checkpoint also runs its first calls cold. With Jackson in a large jar, at 1,000 calls a second
+on a shared machine, 13% took over 200 ms, and up to 2 s. That is the price of [equal step counts](bug-step-count-loses-confirmed-writes.md).
 
 **Tried and failed.** See [overload](overload.md) and [storms](storms.md). No fix has been tried since.
 
