@@ -49,11 +49,16 @@ final class ReadingLoader {
   }
 
   void addTask(Runnable action) {
-    tasks.add(new Task(loadedCount + unloadedPoints.size(), action));
+    tasks.add(new Task(getRequestedCount(), action));
   }
 
-  boolean hasUnloadedPoints() {
-    return !unloadedPoints.isEmpty();
+  /** Returns the number of points that are loaded or queued. They are loaded in order. */
+  long getRequestedCount() {
+    return loadedCount + unloadedPoints.size();
+  }
+
+  long getLoadedCount() {
+    return loadedCount;
   }
 
   boolean hasTasks() {

@@ -50,6 +50,7 @@ final class TelemetryPublisher {
 
   private ReplayFilter replayFilter = new ReplayFilter(List.of(), 0);
   private long lastAmbiguousReportNumber;
+  private long prefetchEndIndex;
   private boolean hasReceivedAsdu;
   private boolean hasSentInterrogation;
 
@@ -139,12 +140,13 @@ final class TelemetryPublisher {
       return true;
     }
     // One page at a time, so that a reported change waits for no more.
-    if (!loader.hasUnloadedPoints()) {
+    if (loader.getLoadedCount() >= prefetchEndIndex) {
       for (int count = 0;
           count < GridQuery.ReadStoredReadings.MAX_COUNT && prefetchedPoints.hasNext();
           count++) {
         loader.addPoint(prefetchedPoints.next(), true);
       }
+      prefetchEndIndex = loader.getRequestedCount();
     }
     return false;
   }
