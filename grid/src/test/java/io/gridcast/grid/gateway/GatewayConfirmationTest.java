@@ -197,12 +197,29 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   void doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal() throws Exception {
     startGatewayWithTerminatedCommand();
     long number = issueCommand(7, Action.DIRECT_OPERATE);
-    waitUntil(() -> outstation.commands.size() == 2);
+
+    assertThat(awaitStatusWithDelayedRefusal(number)).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  /** Until the refusal, the frames are those of an execute that is confirmed twice. */
+  @Test
+  @ExpectedFailure("b12-copy-of-confirmation")
+  void doesNotReportSuccessForCopyOfConfirmationWithQueuedCommand() throws Exception {
+    startActiveGateway();
+    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
+    long number = issueCommand(7, Action.DIRECT_OPERATE);
+    issueCommand(8, Action.DIRECT_OPERATE);
+
+    assertThat(awaitStatusWithDelayedRefusal(number)).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  /** Refuses the second command once it has a result, or after half the confirmation timeout. */
+  private Status awaitStatusWithDelayedRefusal(long number) throws InterruptedException {
+    waitUntil(() -> outstation.commands.size() >= 2);
     long refusalNanos = System.nanoTime() + confirmationTimeout.toNanos() / 2;
     waitUntil(() -> findResult(number) != null || System.nanoTime() - refusalNanos >= 0);
     outstation.sendEvents(replaceCause(outstation.commands.get(1), NEGATIVE_CONFIRMATION));
-
-    assertThat(awaitStatus(number)).isNotEqualTo(Status.SUCCEEDED);
+    return awaitStatus(number);
   }
 
   @Test
@@ -295,6 +312,30 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     fillReceiveWindow(process);
 
     assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  @Test
+  @ExpectedFailure("retry-confirmation-discarded")
+  void retryOfAbandonedCommandSucceedsAfterBacklog() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(1);
+    GatewayProcess process = startActiveGateway();
+    outstation.responder =
+        command ->
+            outstation.commands.size() == 1
+                ? List.of(ScriptedOutstation.createAsdu(1, 3, 7, "00"))
+                : List.of(replaceCause(command, CONFIRMATION));
+    fillReceiveWindow(process);
+    assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
+    process.pointResultGate.complete(null);
+    waitUntilPublished();
+    // The abandoned command's confirmation timeout elapses without a full receive window.
+    Thread.sleep(confirmationTimeout.toMillis() + 200);
+    long retryNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    long nextNumber = issueCommand(9, Action.DIRECT_OPERATE);
+
+    assertThat(awaitStatus(retryNumber)).as("status of the retry").isEqualTo(Status.SUCCEEDED);
+    assertThat(awaitStatus(nextNumber)).isEqualTo(Status.SUCCEEDED);
     assertThat(outstation.connectionCount).hasValue(1);
   }
 
