@@ -6,8 +6,7 @@
 
 **Cause.** The training run has 5 replicas in one JVM and takes a checkpoint every 100 ms. Each replica loaded the application again after each one.
 
-**Fix.** The training run loads the application once for each replica. A real replica replaces its instance for read-ahead calls only at every 64th checkpoint,
-so that it needs one load for each checkpoint, which runs in the background.
+**Fix.** The training run loads the application once for each replica.
 
 **Cost.** None.
 

@@ -240,6 +240,22 @@ public class InstanceReplacementTest {
   }
 
   @Test
+  void releasesTheCacheOfTheLocalInstanceAtEachCheckpoint() throws IOException {
+    StateMachine application =
+        loadApplication(
+            "Map<Object, Object> cache = new WeakHashMap<>();"
+                + " Object getValue() { return cache.put(this, 1) == null ? this : null; }");
+    Metered meter = Metered.getMeter(application);
+    meter.setLocal(true);
+
+    for (int checkpoint = 0; checkpoint < 3; checkpoint++) {
+      assertThat(List.of(runQuery(application, 0), runQuery(application, 0)))
+          .containsExactly("true", "false");
+      meter.resetFields();
+    }
+  }
+
+  @Test
   void keepsAConstantTableWhoseViewIsInAField() throws IOException {
     StateMachine application =
         loadApplication(

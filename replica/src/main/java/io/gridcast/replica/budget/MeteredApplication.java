@@ -24,9 +24,6 @@ public final class MeteredApplication implements StateMachine, Metered {
   /** The price of loading and initializing one class. It decides results. */
   private static final long CLASS_LOAD_NANOS = 100_000;
 
-  /** The local instance's steps decide no result, so it is replaced only to release its caches. */
-  private static final int LOCAL_RELOAD_INTERVAL_CHECKPOINTS = 64;
-
   /**
    * One copy of an application, with its own classes and static fields.
    *
@@ -56,7 +53,6 @@ public final class MeteredApplication implements StateMachine, Metered {
   private final Holder local = new Holder();
   private Holder current = replicated;
   private @Nullable Supplier<Instance> spare;
-  private long failedLocalResetCount;
   private int toleratedSteps;
   private int usedSteps;
   private long reloadNanos;
@@ -104,9 +100,7 @@ public final class MeteredApplication implements StateMachine, Metered {
       Instance instance = holder.instance;
       if (instance != null && holder.isModified) {
         holder.isModified = false;
-        if (!instance.resetAction.getAsBoolean()
-            && (holder.equals(replicated)
-                || ++failedLocalResetCount % LOCAL_RELOAD_INTERVAL_CHECKPOINTS == 0)) {
+        if (!instance.resetAction.getAsBoolean()) {
           holder.instance = null;
         }
       }

@@ -18,6 +18,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.budget.MeteredApplication;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
@@ -147,6 +148,26 @@ class WorkLimitsTest {
         .usingRecursiveComparison()
         .isEqualTo(outcomes);
     assertEqualCheckpoints(fixture, otherJdk);
+  }
+
+  @Test
+  @ExpectedFailure("bulk-writer-forces-reloads")
+  void chargesAWriterForTheLoadThatItsCheckpointForces() {
+    // Loading 5,000 classes has a price of 500 ms, and the reset always fails.
+    MeteredApplication.Instance instance =
+        new MeteredApplication.Instance(fixture, new CallBudget(), 5000, () -> false);
+    StateMachine application = new MeteredApplication(instance, () -> () -> instance);
+    fixture.executor = new Executor(fixture.store, application, 0, 10_000_000);
+
+    // 16 MiB exceed the 12 MiB of unsaved writes that force a checkpoint.
+    for (int update = 0; update < 4; update++) {
+      fixture.nowMicros += 500_000;
+      fixture.commitUpdate(CLIENT, (message, transaction) -> writeMebibytes(transaction, 4));
+    }
+    fixture.executor.sealCheckpoint();
+    fixture.commitUpdate(CLIENT, (message, transaction) -> {});
+
+    assertThat(fixture.chargedNanos.get(CLIENT)).isGreaterThanOrEqualTo(500_000_000L);
   }
 
   @Test
