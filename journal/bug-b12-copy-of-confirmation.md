@@ -39,4 +39,5 @@ by that address, or not mirror it.
 
 **Test.** In `GatewayConfirmationTest`: `doesNotReportSuccessForCopyFromOutstationWithoutTerminations`, `doesNotReportFailureForCopyOfRefusal`,
 `lateTerminationOfEarlierCommandDoesNotProveAcceptance`, `doesNotReportSuccessForCopyOfTermination` and `doesNotSendOperateAfterLateRefusalOfItsSelect`.
-Expected to fail: `doesNotReportSuccessForCopyOfSelectConfirmation` and `doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal`.
+Expected to fail: `doesNotReportSuccessForCopyOfSelectConfirmation`, `doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal` and
+`doesNotReportSuccessForCopyOfConfirmationWithQueuedCommand`.

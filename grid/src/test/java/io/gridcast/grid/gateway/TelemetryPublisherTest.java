@@ -36,9 +36,8 @@ class TelemetryPublisherTest implements GroupPort {
     TelemetryPublisher publisher = createPublisher();
     for (int index = 0; index < 2 * PAGE_COUNT; index++) {
       byte[] object = {(byte) (index + 1), 0, 0, 1, 0, 0};
-      var unused =
-          publisher.publishAsdu(
-              MonitorType.SCALED_VALUE, new Asdu(11, 1, Asdu.CAUSE_SPONTANEOUS, 1, object));
+      Asdu asdu = new Asdu(11, 1, Asdu.CAUSE_SPONTANEOUS, 1, object);
+      assertThat(publisher.publishAsdu(MonitorType.SCALED_VALUE, asdu)).isNotDone();
       publisher.submitUpdates(BootClock.getNanos(), false);
       boolean isRequested = publisher.prefetchReadings();
       if (index < PAGE_COUNT) {
