@@ -27,6 +27,12 @@ public interface Transaction extends StateReader {
   default void markEssential() {}
 
   /**
+   * Makes the group stream carry {@code payload} instead of this update's bytes, for an update to
+   * which a client library has added fields. It has at most {@link StateMachine#MAX_PAYLOAD_BYTES}.
+   */
+  default void setStreamPayload(byte[] payload) {}
+
+  /**
    * Adds an event to the outbox of {@code recipient}, where it stays until it is acknowledged or
    * has expired.
    *

@@ -4,7 +4,8 @@ import io.gridcast.protocol.Event;
 
 /**
  * Lets a library on top of {@link GroupClient} see which outbox events the program is given. Both
- * methods run on the listener's thread.
+ * methods run on the listener's thread. One that is a {@link java.util.ServiceLoader} provider also
+ * sees the events from before the program first uses that library.
  */
 public interface OutboxObserver {
   /** Precedes the listener's {@code onEvent} or {@code onExpired}. */

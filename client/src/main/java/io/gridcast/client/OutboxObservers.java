@@ -2,6 +2,7 @@ package io.gridcast.client;
 
 import io.gridcast.protocol.Event;
 import java.util.Map;
+import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -9,6 +10,13 @@ import java.util.function.Supplier;
 final class OutboxObservers {
   private final Map<Class<?>, OutboxObserver> observers = new ConcurrentHashMap<>();
   private final Map<Thread, Event> currentEvents = new ConcurrentHashMap<>();
+
+  OutboxObservers() {
+    for (OutboxObserver observer :
+        ServiceLoader.load(OutboxObserver.class, OutboxObserver.class.getClassLoader())) {
+      observers.put(observer.getClass(), observer);
+    }
+  }
 
   /** An observer that a listener creates also sees that listener's event. */
   <T extends OutboxObserver> T getObserver(Class<T> type, Supplier<T> factory) {

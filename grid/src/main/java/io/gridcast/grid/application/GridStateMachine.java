@@ -10,6 +10,7 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
@@ -42,6 +43,9 @@ public final class GridStateMachine implements StateMachine {
     int substation = requireRole(message, Role.SUBSTATION, "write points, results or records");
     if (update instanceof PointUpdate pointUpdate) {
       return Telemetry.applyUpdate(substation, message, pointUpdate, transaction).encode();
+    }
+    if (update instanceof CommandReference reference && reference.hasAddedIdentity()) {
+      transaction.setStreamPayload(reference.withIdentity(0, 0).encode());
     }
     if (update instanceof CommandClaim claim) {
       return Commands.applyClaim(substation, message, claim, transaction).encode();

@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The commands that one client's outbox listener was given, so that a claim or a result that has
- * only a number reaches the command that its sender saw. It is thread-safe.
+ * only a number reaches the command that its sender saw. It is thread-safe, and public only for
+ * {@link java.util.ServiceLoader}.
  */
-final class DeliveredCommands implements OutboxObserver {
+public final class DeliveredCommands implements OutboxObserver {
   /** As many as the group retains for a substation. */
   private static final int MAX_NUMBERS = 4096;
 

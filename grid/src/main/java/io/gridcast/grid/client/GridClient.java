@@ -206,7 +206,10 @@ public final class GridClient {
     } catch (HistoryChangedException e) {
       return CompletableFuture.failedFuture(e);
     }
-    byte[] payload = reference.withIdentity(identity.expiryMicros(), identity.checksum()).encode();
+    byte[] payload =
+        reference.expiryMicros() == identity.expiryMicros()
+            ? update.encode()
+            : reference.withAddedIdentity(identity.expiryMicros(), identity.checksum()).encode();
     return sendUpdate(update, payload, group.bindToOutbox(options.withUrgent(true)))
         .thenApply(
             committed -> {

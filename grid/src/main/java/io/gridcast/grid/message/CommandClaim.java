@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMicros the command's, which tells it from another with its number after a restore or
  *     a format. The group rejects 0.
  * @param checksum see {@link CommandReference#checksum}
+ * @param hasAddedIdentity see {@link CommandReference#hasAddedIdentity}
  */
-public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, long checksum)
+public record CommandClaim(
+    long commandNumber, long leaseId, long expiryMicros, long checksum, boolean hasAddedIdentity)
     implements GridUpdate<CommandClaim.Receipt>, CommandReference {
   /** The group's decision. */
   public enum Status {
@@ -58,7 +60,12 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, 
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkCounter("leaseId", leaseId);
     GridFormat.checkCounter("expiryMicros", expiryMicros);
-    GridFormat.checkRange("checksum", checksum, 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+    GridFormat.checkRange(
+        "checksum", checksum, hasAddedIdentity ? 1 : 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+  }
+
+  public CommandClaim(long commandNumber, long leaseId, long expiryMicros, long checksum) {
+    this(commandNumber, leaseId, expiryMicros, checksum, false);
   }
 
   public CommandClaim(long commandNumber, long leaseId, long expiryMicros) {
@@ -93,6 +100,11 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, 
   }
 
   @Override
+  public CommandClaim withAddedIdentity(long commandExpiryMicros, long commandChecksum) {
+    return new CommandClaim(commandNumber, leaseId, commandExpiryMicros, commandChecksum, true);
+  }
+
+  @Override
   public Receipt decodeResult(byte[] bytes) {
     return GridFormat.decode(bytes, Receipt::readFrom);
   }
@@ -117,6 +129,7 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, 
       encoder.putLong(expiryMicros);
     }
     GridFormat.putChecksum(encoder, checksum);
+    GridFormat.putAddedIdentityFlag(encoder, hasAddedIdentity);
   }
 
   static CommandClaim readBody(Decoder decoder) {
@@ -126,7 +139,8 @@ public record CommandClaim(long commandNumber, long leaseId, long expiryMicros, 
           commandNumber,
           decoder.getCounter(),
           GridFormat.getFlaggedCounter(decoder, "expiryMicros"),
-          GridFormat.getChecksum(decoder));
+          GridFormat.getChecksum(decoder),
+          GridFormat.getAddedIdentityFlag(decoder));
     }
     return new CommandClaim(
         commandNumber,

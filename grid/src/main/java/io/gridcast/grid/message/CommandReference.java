@@ -10,5 +10,13 @@ public sealed interface CommandReference permits CommandClaim, CommandResult {
   /** Returns the command's {@link GridEvent.CommandIssued#computeChecksum}, or 0 for any. */
   long checksum();
 
+  /**
+   * Returns whether the program gave only the number. The group checks the expiry and the checksum
+   * that were added, and omits them from the group stream.
+   */
+  boolean hasAddedIdentity();
+
   GridUpdate<?> withIdentity(long expiryMicros, long checksum);
+
+  GridUpdate<?> withAddedIdentity(long expiryMicros, long checksum);
 }

@@ -12,9 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param detail the cause, for an operator to read; may be empty
  * @param expiryMicros see {@link CommandClaim#expiryMicros}. The group does not store it.
  * @param checksum see {@link CommandReference#checksum}. The group does not store it.
+ * @param hasAddedIdentity see {@link CommandReference#hasAddedIdentity}
  */
 public record CommandResult(
-    long commandNumber, Status status, String detail, long expiryMicros, long checksum)
+    long commandNumber,
+    Status status,
+    String detail,
+    long expiryMicros,
+    long checksum,
+    boolean hasAddedIdentity)
     implements GridUpdate<CommandResult.Receipt>, CommandReference {
   public static final int MAX_DETAIL_BYTES = 256;
 
@@ -53,7 +59,13 @@ public record CommandResult(
     GridFormat.checkCounter("commandNumber", commandNumber);
     GridFormat.checkText("detail", detail, MAX_DETAIL_BYTES);
     GridFormat.checkCounter("expiryMicros", expiryMicros);
-    GridFormat.checkRange("checksum", checksum, 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+    GridFormat.checkRange(
+        "checksum", checksum, hasAddedIdentity ? 1 : 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+  }
+
+  public CommandResult(
+      long commandNumber, Status status, String detail, long expiryMicros, long checksum) {
+    this(commandNumber, status, detail, expiryMicros, checksum, false);
   }
 
   public CommandResult(long commandNumber, Status status, String detail, long expiryMicros) {
@@ -79,6 +91,12 @@ public record CommandResult(
   }
 
   @Override
+  public CommandResult withAddedIdentity(long commandExpiryMicros, long commandChecksum) {
+    return new CommandResult(
+        commandNumber, status, detail, commandExpiryMicros, commandChecksum, true);
+  }
+
+  @Override
   public Receipt decodeResult(byte[] bytes) {
     return GridFormat.decode(
         bytes, decoder -> GridFormat.checkVersion(decoder).getEnum(Receipt.values()));
@@ -97,6 +115,7 @@ public record CommandResult(
       encoder.putLong(expiryMicros);
     }
     GridFormat.putChecksum(encoder, checksum);
+    GridFormat.putAddedIdentityFlag(encoder, hasAddedIdentity);
   }
 
   static CommandResult readBody(Decoder decoder) {
@@ -105,6 +124,7 @@ public record CommandResult(
         decoder.getEnum(STATUSES),
         GridFormat.decodeText(decoder.getBytes(MAX_DETAIL_BYTES)),
         decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "expiryMicros") : 0,
-        GridFormat.getChecksum(decoder));
+        GridFormat.getChecksum(decoder),
+        GridFormat.getAddedIdentityFlag(decoder));
   }
 }

@@ -72,6 +72,23 @@ public final class GridFormat {
     return checksum;
   }
 
+  /**
+   * The flag {@link CommandReference#hasAddedIdentity} follows a checksum, and only if it is set.
+   */
+  static void putAddedIdentityFlag(Encoder encoder, boolean hasAddedIdentity) {
+    if (hasAddedIdentity) {
+      encoder.putByte(1);
+    }
+  }
+
+  static boolean getAddedIdentityFlag(Decoder decoder) {
+    if (decoder.getRemaining() == 0) {
+      return false;
+    }
+    checkRange("hasAddedIdentity", decoder.getByte(), 1, 1);
+    return true;
+  }
+
   /** An attachment has no length prefix: it extends to the end of the message. */
   static byte[] getAttachment(Decoder decoder) {
     return decoder.getFixedBytes(decoder.getRemaining());

@@ -49,6 +49,8 @@ class CodecTest {
           new CommandClaim(1, 5),
           new CommandClaim(1, 0, 9),
           new CommandClaim(1, 5, 9),
+          new CommandClaim(1).withAddedIdentity(9, 1),
+          new CommandResult(1, CommandResult.Status.FAILED, "").withAddedIdentity(9, 1),
           new CommandClaim(1, 0, 9, 0xffffffffL),
           new CommandResult(1, CommandResult.Status.FAILED, "", 9, 1),
           new CommandResult(1, CommandResult.Status.FAILED, "", 9),

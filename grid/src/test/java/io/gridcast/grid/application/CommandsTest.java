@@ -8,6 +8,7 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
@@ -102,6 +103,31 @@ class CommandsTest {
         .hasMessageContaining("pass the command's expiry");
     assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, new CommandClaim(number)))
         .hasMessageContaining("pass the command's expiry");
+  }
+
+  @Test
+  void checksAddedIdentityAndOmitsItFromGroupStream() {
+    group.applyUpdate(CONSOLE, DIRECT);
+    long expiryMicros = group.getCommand(SUBSTATION, 1).expiryMicros();
+    long checksum = group.getCommand(SUBSTATION, 1).computeChecksum();
+    CommandClaim claim = new CommandClaim(1);
+    CommandResult result = new CommandResult(1, Status.FAILED, "interlocked");
+
+    for (CommandReference reference : List.<CommandReference>of(claim, result)) {
+      assertThatThrownBy(
+              () ->
+                  group.applyUpdate(
+                      SUBSTATION, reference.withAddedIdentity(expiryMicros + 1, checksum)))
+          .hasMessageContaining("names another command");
+      assertThatThrownBy(
+              () ->
+                  group.applyUpdate(
+                      SUBSTATION, reference.withAddedIdentity(expiryMicros, checksum ^ 2)))
+          .hasMessageContaining("names another command");
+      group.applyUpdate(SUBSTATION, reference.withAddedIdentity(expiryMicros, checksum));
+    }
+
+    assertThat(group.getGroupStream()).containsExactly(DIRECT, claim, result);
   }
 
   @Test

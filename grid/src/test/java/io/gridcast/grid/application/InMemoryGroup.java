@@ -31,6 +31,7 @@ public final class InMemoryGroup implements Transaction {
   private final List<GridUpdate<?>> groupStream = new ArrayList<>();
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private long timestampMicros = 1_800_000_000_000_000L;
+  private byte[] streamPayload;
   long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
@@ -39,8 +40,12 @@ public final class InMemoryGroup implements Transaction {
 
   public synchronized <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
     try {
+      streamPayload = update.encode();
       R receipt = update.decodeResult(applyPayload(sender, update.encode()));
-      groupStream.add(update);
+      groupStream.add(
+          Arrays.equals(streamPayload, update.encode())
+              ? update
+              : GridUpdate.decode(streamPayload));
       return receipt;
     } catch (RejectedMessageException e) {
       R receipt = update.decodeRejection(e.getMessage(), timestampMicros);
@@ -139,6 +144,11 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public void markEssential() {
     essentialCount++;
+  }
+
+  @Override
+  public void setStreamPayload(byte[] payload) {
+    streamPayload = payload;
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
+import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
@@ -46,6 +47,7 @@ final class BufferedTransaction implements Transaction {
   private long effectBytes;
   private long growthBytes;
   private boolean isEssential;
+  private byte @Nullable [] streamPayload;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
   private byte @Nullable [] lastReadKey;
@@ -127,6 +129,13 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public void setStreamPayload(byte[] payload) {
+    checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
+    countEffect(payload.length);
+    streamPayload = payload.clone();
+  }
+
+  @Override
   public boolean sendEvent(ClientId recipient, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     try {
@@ -165,6 +174,10 @@ final class BufferedTransaction implements Transaction {
         topic,
         payload,
         expiryMicros);
+  }
+
+  byte[] getStreamPayload(byte[] updatePayload) {
+    return streamPayload == null ? updatePayload : streamPayload;
   }
 
   Origin getOrigin() {

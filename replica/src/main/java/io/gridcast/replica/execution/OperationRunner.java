@@ -142,9 +142,15 @@ final class OperationRunner {
   }
 
   private Outcome runUpdate(byte[] payload, Origin origin) {
-    Outcome outcome = callApplication(origin, true, updateCall, payload);
+    BufferedTransaction transaction = createTransaction(origin, meter);
+    Outcome outcome = callApplication(transaction, true, updateCall, payload);
     if (outcome.succeeded()) {
-      streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);
+      streams.append(
+          StreamKey.GROUP,
+          origin,
+          Event.Kind.UPDATE,
+          transaction.getStreamPayload(payload),
+          Transaction.NO_EXPIRY);
     }
     return outcome;
   }
@@ -154,7 +160,15 @@ final class OperationRunner {
       boolean isUpdate,
       BiFunction<T, BufferedTransaction, byte[]> call,
       T argument) {
-    BufferedTransaction transaction = createTransaction(origin, meter);
+    return callApplication(createTransaction(origin, meter), isUpdate, call, argument);
+  }
+
+  private <T> Outcome callApplication(
+      BufferedTransaction transaction,
+      boolean isUpdate,
+      BiFunction<T, BufferedTransaction, byte[]> call,
+      T argument) {
+    Origin origin = transaction.getOrigin();
     stepMeter.setStepLimit(meter.getStepLimit(), meter.getToleratedSteps());
     Outcome outcome = runCall(isUpdate, call, argument, transaction);
     int stepCount = stepMeter.getUsedSteps();

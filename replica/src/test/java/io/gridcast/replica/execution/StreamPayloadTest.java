@@ -1,0 +1,37 @@
+package io.gridcast.replica.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.StateMachine;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Outcome;
+import org.junit.jupiter.api.Test;
+
+class StreamPayloadTest {
+  private static final ClientId CLIENT = ClientId.ofSubstation(1);
+
+  private final ExecutorFixture fixture = new ExecutorFixture();
+
+  @Test
+  void replacesPayloadOfOnlyItsOwnUpdate() {
+    fixture.commitUpdate(
+        CLIENT, (message, transaction) -> transaction.setStreamPayload(new byte[] {7}));
+    fixture.commitUpdate(CLIENT, (message, transaction) -> {});
+
+    assertThat(fixture.readStream(StreamKey.GROUP))
+        .map(Event::payload)
+        .containsExactly(new byte[] {7}, new byte[0]);
+  }
+
+  @Test
+  void rejectsOversizedPayload() {
+    byte[] payload = new byte[StateMachine.MAX_PAYLOAD_BYTES + 1];
+    Outcome outcome =
+        fixture.commitUpdate(
+            CLIENT, (message, transaction) -> transaction.setStreamPayload(payload));
+
+    assertThat(outcome.succeeded()).isFalse();
+    assertThat(fixture.readStream(StreamKey.GROUP)).isEmpty();
+  }
+}
