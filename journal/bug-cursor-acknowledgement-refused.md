@@ -6,6 +6,6 @@ Found by an independent tester (a model) of [the fix](bug-replayed-acknowledgeme
 
 **Cause.** The time of the cursor's log entry served as a bound, but `withNextSequence` does not advance that entry.
 
-**Fix.** Such a cursor has no bound. `watch` keeps its timestamp across a gap instead.
+**Fix.** Such a cursor now [takes its bound from its subscription](bug-number-only-cursor-misses-restore.md). `watch` keeps its timestamp across a gap.
 
-**Test.** `GroupClientTest.acknowledgesCursorWithoutTimestamp`.
+**Test.** `GroupClientTest.acknowledgesCursorThatWasAdvancedByNumber`.

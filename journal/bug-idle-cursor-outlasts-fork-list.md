@@ -10,11 +10,13 @@ failures. Nothing is lost or repeated without notice. A running client, and a cu
 **Why each cold start needs an entry.** Hosts that start from their disks cannot tell a power failure from a restore of backups that were taken at
 that moment: the disks are equal. Only a client that saw later entries can, by comparing its position with the fork.
 
-**Considered, not built.**
-- Accepting such a cursor is the earlier bug, a wrong answer.
-- Merging the oldest forks into one keeps the cursors from before the first, and still refuses those saved between them.
-- An exact answer needs every fork, so a list without a limit, which a client queries instead of receiving it with its lease. That is a new protocol
-  operation and a new stored layout.
+**Tried and failed.** Accepting such a cursor after the check of its last event's time against the retained stream. The test of this bug then passes, and
+`ForkTest.replayInvalidatesCursorThatWasIdleThroughLaterForks` fails: a replay keeps indexes and times, so a withdrawn cursor is accepted. That trades a
+refusal for a wrong answer. A checksum of the last event would miss a change of earlier ones, and an outbox has usually dropped that event.
+
+**Why no bounded list is exact.** A cursor may have been saved just before any of the forks, and is valid if its index is at most that fork's. The
+answer therefore needs every fork's index. No fork can be merged as idle, since each cold start commits views, which are events of the group stream
+and positions of running clients. An exact answer needs a list without a limit, which a client queries: a new protocol operation and stored layout.
 
 **Test.** `ForkTest.powerFailuresInvalidateNoCursorThatIsIdleThroughAllListedForks` is expected to fail.
 `powerFailuresInvalidateNoClientAndNoCursor` covers a running client through 512 cold starts, and a cursor that is idle through 255.

@@ -11,7 +11,7 @@ numbers also applied a logged number-only claim to another command.
 `GridClient` always adds the expiry if a listener of the same runtime was given the command, so a Java program that
 claims what it receives works unchanged, also through a second `GroupClient`.
 
-**Cost.** A script must pass `expiry` and `checksum`. The group stream's claims and results are up to 20 bytes longer.
+**Cost.** A script must pass `expiry` and `checksum`. Claims and results are up to 21 bytes longer.
 
 **Rejected.** Accepting a number in a group that has never forked. A cell that was formatted again has no forks either:
 a script that read "command 1" before the format and one that read it afterwards send the same bytes to the same state.

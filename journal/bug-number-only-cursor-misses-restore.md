@@ -1,19 +1,21 @@
-# A cursor that was advanced by a number skips events after a restore
+# A cursor that was advanced by a number skipped events after a restore
 
-Open. A lead of an independent tester (a model), reproduced against a scripted group.
+A lead of an independent tester (a model), reproduced against a scripted group.
 
-**Symptom.** A program saves `start.withNextSequence(n)` or a cursor from `StreamCursor.create`. A restore withdraws its last events, and new ones
-reuse their numbers. The cursor is accepted, so the new events below `n` are skipped, and `consumeOutbox` or `acknowledge(cursor)` removes them.
-Cursors from `advancePast`, which the manual and `watch` use, are not affected.
+**Symptom.** A program saved `start.withNextSequence(n)` or a cursor from `StreamCursor.create`. A restore withdrew its last events, and new ones
+reused their numbers. The cursor was accepted, so the new events below `n` were skipped, and `consumeOutbox` or `acknowledge(cursor)` removed them.
 
-**Cause.** Such a cursor has neither the time nor the log entry of its last event.
+**Cause.** Such a cursor had neither the time nor the log entry of its last event. No later check can replace them: after a restore and 3 new
+events, and after a power failure that preceded 3 handled ones, the cursor's text, the forks and the stream are equal.
 
-**Why no check can tell.** In one run, events 1 to 3 are handled, a restore withdraws them, and 3 new ones follow. In another, a power failure
-precedes events 1 to 3, which are then handled. The cursor's text, the forks and the stream are equal, and only the second cursor may resume.
+**Fix.** The cursor that a listener gets in `onStart` or `onHistoryChange` refers to that listener's progress, so `withNextSequence` and `withPosition`
+take the time and the log entry of the last event that it was given. After a gap the time stays, so a retained event with a missing number shows a
+restore; `watch --from 1` had no time there either. `withNextSequence` throws for a later number, and `StreamCursor.create` is no longer public.
+
+**Cost.** A program that advances a parsed cursor by a number, skips ahead, or calls `create`, needs an upgrade step. The manual of 0.2.0 had none of
+these. A cursor of a thread that lags behind its listener is also refused if a restore withdraws only the listener's later events.
 
 **Tried and failed.** Refusing such a cursor if its event follows a fork refused valid ones after [a plain restart](bug-power-failure-invalidates-cursor.md).
-Bounding its acknowledgement by the time of its log entry [left handled events](bug-cursor-acknowledgement-refused.md) in the outbox.
+Bounding its acknowledgement by the time of its start [left handled events](bug-cursor-acknowledgement-refused.md) in the outbox.
 
-**Not tried.** Removing both methods, which breaks the programs of release 0.2.0 that call them.
-
-**Test.** `ForkTest.restoreInvalidatesNewCursorWithoutTimestamp` and `cursorWithoutTimestampAcknowledgesNoEventThatFollowsRestore` are expected to fail.
+**Test.** `NumberCursorTest`.

@@ -14,6 +14,5 @@ Independent testers (models) found these by reading, or saw them once. Each stil
 | an application's reload | One that takes over 5 s may raise `application_failed`. A serialized `Set.of` of enums may differ between replicas. |
 | `clock-v1` | A `chmod` or `chown` before a cold start may expire pending commands. |
 | `upgrade` after a replay | `replayIndex` may be missing. |
-| `confirmEvents` | It may miss acknowledgements after a second subscription has cleared the checksums. |
 | the gateway | At 64 kbit/s, the command behind an abandoned one expired in 2 of 3 runs. |
 | the client | On a shared slow link, updates timed out with "6 members answered and 3 must match". |

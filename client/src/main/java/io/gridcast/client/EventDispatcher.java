@@ -31,6 +31,9 @@ final class EventDispatcher implements Subscription, EventListener {
   /** Loop thread only. Null unless events are acknowledged. */
   private @Nullable OutboxAcknowledger acknowledger;
 
+  /** Loop thread only. Null before the start. */
+  private @Nullable StreamProgress progress;
+
   /** Null unless the stream is the outbox. */
   private final @Nullable OutboxBinding binding;
 
@@ -86,19 +89,21 @@ final class EventDispatcher implements Subscription, EventListener {
   @Override
   public void onStart(StreamCursor cursor) {
     int historyNumber = beginHistory(cursor);
+    StreamCursor tracked = cursor.withProgress(progress);
     addCall(
         () -> {
           updateBinding(cursor, historyNumber);
-          listener.onStart(cursor);
+          listener.onStart(tracked);
         });
   }
 
   @Override
   public void onHistoryChange(StreamCursor cursor) {
     int historyNumber = beginHistory(cursor);
+    StreamCursor tracked = cursor.withProgress(progress);
     addCall(
         () -> {
-          reportDiscontinuity(() -> listener.onHistoryChange(cursor));
+          reportDiscontinuity(() -> listener.onHistoryChange(tracked));
           updateBinding(cursor, historyNumber);
         });
   }
@@ -128,7 +133,12 @@ final class EventDispatcher implements Subscription, EventListener {
 
   @Override
   public void onGap(long firstMissing, long nextSequence) {
-    addCall(() -> reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence)));
+    StreamProgress current = Objects.requireNonNull(progress);
+    addCall(
+        () -> {
+          current.recordGap(nextSequence);
+          reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence));
+        });
   }
 
   @Override
@@ -138,6 +148,7 @@ final class EventDispatcher implements Subscription, EventListener {
 
   /** Returns the history's number. */
   private int beginHistory(StreamCursor cursor) {
+    progress = new StreamProgress(cursor);
     if (isAcknowledging) {
       acknowledger = new OutboxAcknowledger(driver.getCore(), Objects.requireNonNull(binding));
       acknowledger.acknowledgeEarlier(cursor);
@@ -178,8 +189,10 @@ final class EventDispatcher implements Subscription, EventListener {
 
   private void addEventCall(Event event, Runnable call) {
     OutboxAcknowledger target = acknowledger;
+    StreamProgress current = Objects.requireNonNull(progress);
     addCall(
         () -> {
+          current.recordEvent(event);
           if (binding == null) {
             call.run();
           } else {

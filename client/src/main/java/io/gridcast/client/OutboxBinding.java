@@ -24,6 +24,9 @@ final class OutboxBinding {
     }
   }
 
+  /** An outbox's capacity, and as many events again whose removal is not yet confirmed. */
+  private static final int MAX_DELIVERED_CHECKSUMS = 2 * Acknowledgement.MAX_EVENTS;
+
   private final OutboxObservers observers;
   private volatile @Nullable Position position;
 
@@ -33,6 +36,7 @@ final class OutboxBinding {
 
   // Guarded by this, and for the current history.
   private final SequenceSet unacknowledgedSequences = new SequenceSet();
+  private final NavigableMap<Long, Integer> deliveredChecksums = new TreeMap<>();
   private long confirmedSequence;
   private long requestedSequence;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
@@ -59,6 +63,7 @@ final class OutboxBinding {
     Position previous = position;
     if (previous != null && previous.historyNumber != historyNumber) {
       unacknowledgedSequences.moveSequencesTo(staleSequences);
+      deliveredChecksums.clear();
       confirmedSequence = 0;
     }
     requestedSequence = 0;
@@ -160,8 +165,7 @@ final class OutboxBinding {
     if (isCurrentHistory(result)) {
       for (Event event : events) {
         // An event of an earlier history has another checksum.
-        if (Objects.equals(
-            checksums.get(event.sequence()), Acknowledgement.computeChecksum(event))) {
+        if (deliveredChecksums.remove(event.sequence(), Acknowledgement.computeChecksum(event))) {
           unacknowledgedSequences.removeRange(event.sequence(), event.sequence());
         }
       }
@@ -188,7 +192,12 @@ final class OutboxBinding {
       Position previous = Objects.requireNonNull(position);
       position = new Position(previous.cursor.advancePast(event), previous.historyNumber);
       unacknowledgedSequences.addRange(event.sequence(), event.sequence());
-      checksums.put(event.sequence(), Acknowledgement.computeChecksum(event));
+      int checksum = Acknowledgement.computeChecksum(event);
+      deliveredChecksums.put(event.sequence(), checksum);
+      if (deliveredChecksums.size() > MAX_DELIVERED_CHECKSUMS) {
+        deliveredChecksums.pollFirstEntry();
+      }
+      checksums.put(event.sequence(), checksum);
       if (checksums.size() > Acknowledgement.MAX_EVENTS) {
         unknownSequence = checksums.pollFirstEntry().getKey();
       }

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstSequence the events from this one to {@code nextSequence - 1} were all handled
  * @param lastEntry the log entry that this position depends on, which a restore or a replay may
  *     withdraw
+ * @param progress that of the listener whose start this cursor derives from, if any. It is neither
+ *     saved nor compared.
  */
 public record StreamCursor(
     String deployment,
@@ -33,7 +35,8 @@ public record StreamCursor(
     long nextSequence,
     long maxPreviousMicros,
     long firstSequence,
-    BranchPosition lastEntry) {
+    BranchPosition lastEntry,
+    @Nullable StreamProgress progress) {
   public static final long NO_TIMESTAMP = 0;
 
   /** The {@code maxPreviousMicros} of an earlier release's cursor that has no timestamp. */
@@ -44,7 +47,31 @@ public record StreamCursor(
           "v[12]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
               + "(?:/(\\d+)/(\\d+)/(\\d+)/(\\d+))?");
 
-  public static StreamCursor create(
+  public StreamCursor(
+      String deployment,
+      HistoryId historyId,
+      int group,
+      ClientId client,
+      StreamId stream,
+      long nextSequence,
+      long maxPreviousMicros,
+      long firstSequence,
+      BranchPosition lastEntry) {
+    this(
+        deployment,
+        historyId,
+        group,
+        client,
+        stream,
+        nextSequence,
+        maxPreviousMicros,
+        firstSequence,
+        lastEntry,
+        null);
+  }
+
+  /** The result detects no restore until it has a timestamp and a log entry. */
+  static StreamCursor create(
       GroupAccess access, HistoryId historyId, StreamId stream, long nextSequence) {
     return new StreamCursor(
         access.getDeploymentId(),
@@ -98,14 +125,32 @@ public record StreamCursor(
   }
 
   /**
-   * Returns a position that detects only a restore to before this one. Prefer {@link #advancePast}.
+   * Returns an earlier position, or one that the listener which was started at this cursor has
+   * reached, such as the end of a gap.
+   *
+   * @throws IllegalArgumentException for any other, which could not detect a restore
    */
   public StreamCursor withNextSequence(long value) {
+    if (findUpperBound(value) == null) {
+      throw new IllegalArgumentException(
+          "nextSequence="
+              + value
+              + " was not reached by a listener that got this cursor in onStart or onHistoryChange;"
+              + " use advancePast(event), or StreamStart.at(sequence) for a number of any history");
+    }
     return withPosition(value, NO_TIMESTAMP);
   }
 
+  /** Returns the position after an event whose time is at most {@code timestampMicros}. */
   public StreamCursor withPosition(long sequence, long timestampMicros) {
-    return createCopy(sequence, timestampMicros, Math.min(firstSequence, sequence), lastEntry);
+    StreamCursor bound = findUpperBound(sequence);
+    return createCopy(
+        sequence,
+        bound != null && timestampMicros == NO_TIMESTAMP
+            ? bound.maxPreviousMicros
+            : timestampMicros,
+        Math.min(firstSequence, sequence),
+        bound != null ? bound.lastEntry : lastEntry);
   }
 
   /** Returns this position for a subscriber that has skipped the event before {@code value}. */
@@ -115,6 +160,20 @@ public record StreamCursor(
 
   public StreamCursor withLastEntry(BranchPosition value) {
     return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
+  }
+
+  StreamCursor withProgress(@Nullable StreamProgress value) {
+    return new StreamCursor(
+        deployment,
+        historyId,
+        group,
+        client,
+        stream,
+        nextSequence,
+        maxPreviousMicros,
+        firstSequence,
+        lastEntry,
+        value);
   }
 
   /**
@@ -162,6 +221,18 @@ public record StreamCursor(
   }
 
   @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StreamCursor cursor
+        && nextSequence == cursor.nextSequence
+        && toString().equals(cursor.toString());
+  }
+
+  @Override
+  public int hashCode() {
+    return toString().hashCode();
+  }
+
+  @Override
   public String toString() {
     return "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
         .formatted(
@@ -181,7 +252,17 @@ public record StreamCursor(
   private StreamCursor createCopy(
       long next, long previousMicros, long first, BranchPosition entry) {
     return new StreamCursor(
-        deployment, historyId, group, client, stream, next, previousMicros, first, entry);
+        deployment, historyId, group, client, stream, next, previousMicros, first, entry, progress);
+  }
+
+  /**
+   * Returns a position at or after {@code sequence} whose time and log entry are known, or null.
+   */
+  private @Nullable StreamCursor findUpperBound(long sequence) {
+    if (sequence <= nextSequence) {
+      return this;
+    }
+    return progress == null ? null : progress.findPosition(sequence);
   }
 
   private static String describeMismatch(String name, Object actual, Object expected) {

@@ -188,35 +188,6 @@ class ForkTest {
     assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
   }
 
-  /** The cursor's text and the retained stream equal those of the next test. */
-  @Test
-  @ExpectedFailure("number-only-cursor-misses-restore")
-  void restoreInvalidatesNewCursorWithoutTimestamp() {
-    commitEvents(3);
-    StreamCursor saved = StreamCursor.create(fixture.access, group.historyId, StreamId.ROLE, 3);
-    forkLog(0);
-    commitEvents(3);
-
-    assertThat(resumeAt(saved)).containsExactly("InvalidCursorException");
-  }
-
-  @Test
-  @ExpectedFailure("number-only-cursor-misses-restore")
-  void cursorWithoutTimestampAcknowledgesNoEventThatFollowsRestore() {
-    subscribe(StreamStart.OLDEST);
-    StreamCursor saved = cursor.withNextSequence(4);
-    long backupIndex = group.logIndex;
-    commitEvents(3);
-    forkLog(backupIndex);
-    commitEvents(3);
-
-    RangeAcknowledger.Range range = RangeAcknowledger.Range.createHandled(saved);
-    assertThat(group.events)
-        .noneMatch(
-            event ->
-                range.events().coversEvent(event) && !saved.lastEntry().isWithdrawn(group.forks));
-  }
-
   @Test
   void powerFailureInvalidatesNoNewCursorWithoutTimestamp() {
     forkLog(group.logIndex);

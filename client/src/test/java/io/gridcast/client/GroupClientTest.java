@@ -393,20 +393,27 @@ class GroupClientTest extends LoopbackFixture {
   }
 
   @Test
-  void acknowledgesCursorWithoutTimestamp() {
+  void acknowledgesCursorThatWasAdvancedByNumber() {
     GroupClient client = runtime.connect(bundle, 0);
     CompletableFuture<StreamCursor> start = new CompletableFuture<>();
+    CompletableFuture<Event> received = new CompletableFuture<>();
     client.subscribe(
         StreamId.OUTBOX,
         StreamStart.OLDEST,
-        new EventRecorder() {
+        new EventListener() {
           @Override
           public void onStart(StreamCursor cursor) {
             start.complete(cursor);
           }
+
+          @Override
+          public void onEvent(Event event) {
+            received.complete(event);
+          }
         });
-    StreamCursor cursor = start.join().withNextSequence(2);
+    StreamCursor first = start.join();
     runInGroup(() -> group.emitEvents(1));
+    StreamCursor cursor = first.withNextSequence(received.join().sequence() + 1);
 
     client.acknowledge(cursor).join();
 

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("FutureReturnValueIgnored") // The tests inspect the submitted requests.
 class OutboxBindingTest {
@@ -72,6 +74,24 @@ class OutboxBindingTest {
     }
 
     assertThat(refused).containsExactly(2L, 6L, 7L);
+  }
+
+  /** 300 events exceed the checksums that are kept for {@code acknowledge(sequence)}. */
+  @ParameterizedTest
+  @CsvSource({"2, true", "300, false"})
+  void confirmedEventsLeaveNoStaleNumber(int eventCount, boolean subscribesAgain) {
+    List<Event> events = deliverEvents(1, 1, eventCount);
+    if (subscribesAgain) {
+      deliverEvents(1, eventCount + 1, 0);
+    }
+    binding.confirmEvents(events.subList(0, 1), createResult());
+    deliverEvents(2, 1, 2);
+
+    acknowledgeSequence(1);
+    acknowledgeSequence(2);
+
+    assertThat(requests.get(0).events.checksums()).hasSize(1);
+    assertThat(requests.get(1).events).isEqualTo(Acknowledgement.createCumulative(2));
   }
 
   private List<Event> deliverEvents(int historyNumber, long firstSequence, int count) {

@@ -100,14 +100,19 @@ final class CursorFile {
       previousMicros = StreamCursor.BEFORE_UPGRADE;
     }
     return Optional.of(
-        StreamCursor.create(access, parseHistoryId(json), stream, sequence)
-            .withPosition(sequence, previousMicros)
-            .withFirstSequence(json.path(FIRST_SEQUENCE_KEY).asLong(sequence))
-            .withLastEntry(
-                new BranchPosition(
-                    json.path(BRANCH_KEY).longValue(),
-                    json.path(ENTRY_INDEX_KEY).longValue(),
-                    json.path(ENTRY_TIMESTAMP_KEY).longValue())));
+        new StreamCursor(
+            access.getDeploymentId(),
+            parseHistoryId(json),
+            access.getGroup(),
+            access.credential().client(),
+            stream,
+            sequence,
+            previousMicros,
+            json.path(FIRST_SEQUENCE_KEY).asLong(sequence),
+            new BranchPosition(
+                json.path(BRANCH_KEY).longValue(),
+                json.path(ENTRY_INDEX_KEY).longValue(),
+                json.path(ENTRY_TIMESTAMP_KEY).longValue())));
   }
 
   /** Returns the {@code unconfirmed} ranges that {@link #readCursor} has found. */

@@ -2,6 +2,7 @@ package io.gridcast.cli.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.client.BranchPosition;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.GroupAccess;
 import io.gridcast.client.StreamCursor;
@@ -23,12 +24,24 @@ class CursorFileTest {
         ClientBundle.read(directory.resolve("grid/clients/console-0.bundle")).getGroup(0);
     CursorFile file = new CursorFile(directory.resolve("alarms.cursor"), access, StreamId.ROLE);
     assertThat(file.readCursor())
-        .contains(
-            StreamCursor.create(access, HistoryId.UPGRADED, StreamId.ROLE, 13)
-                .withPosition(13, StreamCursor.BEFORE_UPGRADE));
+        .contains(createCursor(access, HistoryId.UPGRADED, 13, StreamCursor.BEFORE_UPGRADE));
 
-    StreamCursor cursor = StreamCursor.create(access, new HistoryId(-7), StreamId.ROLE, 2);
+    StreamCursor cursor = createCursor(access, new HistoryId(-7), 2, StreamCursor.NO_TIMESTAMP);
     file.writeCursor(cursor, List.of());
     assertThat(file.readCursor()).contains(cursor);
+  }
+
+  private static StreamCursor createCursor(
+      GroupAccess access, HistoryId historyId, long nextSequence, long previousMicros) {
+    return new StreamCursor(
+        access.getDeploymentId(),
+        historyId,
+        access.getGroup(),
+        access.credential().client(),
+        StreamId.ROLE,
+        nextSequence,
+        previousMicros,
+        nextSequence,
+        BranchPosition.START);
   }
 }

@@ -1,0 +1,36 @@
+package io.gridcast.client;
+
+import io.gridcast.protocol.Event;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The position that one listener has reached in one history. It gives a time and a log entry to the
+ * cursors that the listener advances by a number. The listener's calls write it, one at a time.
+ */
+public final class StreamProgress {
+  /** Precedes every event. */
+  private static final long MIN_TIMESTAMP_MICROS = StreamCursor.NO_TIMESTAMP + 1;
+
+  private volatile StreamCursor position;
+
+  StreamProgress(StreamCursor start) {
+    position = start.withProgress(null);
+  }
+
+  /** Returns the listener's position, or null if it has not reached {@code nextSequence}. */
+  @Nullable StreamCursor findPosition(long nextSequence) {
+    StreamCursor current = position;
+    return nextSequence <= current.nextSequence() ? current : null;
+  }
+
+  synchronized void recordEvent(Event event) {
+    position = position.advancePast(event);
+  }
+
+  /** The timestamp stays, so that a retained event with a missing number shows a restore. */
+  synchronized void recordGap(long nextSequence) {
+    position =
+        position.withPosition(
+            nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()));
+  }
+}

@@ -1,0 +1,163 @@
+package io.gridcast.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Fork;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Cursors that a program advances with {@link StreamCursor#withNextSequence}. */
+class NumberCursorTest extends LoopbackFixture {
+  private final BlockingQueue<String> savedTexts = new LinkedBlockingQueue<>();
+  private final CompletableFuture<StreamCursor> start = new CompletableFuture<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreInvalidatesCursor(boolean startsAtFirstSequence) throws InterruptedException {
+    subscribe(startsAtFirstSequence ? StreamStart.at(1) : StreamStart.OLDEST);
+    long backupIndex = callGroup(() -> group.logIndex);
+    commitEvents(3);
+    StreamCursor saved = waitForCursor(4);
+
+    forkLog(backupIndex);
+    commitEvents(4);
+
+    assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  @Test
+  void acknowledgesNoEventThatFollowsRestore() throws InterruptedException {
+    subscribe(StreamStart.OLDEST);
+    long backupIndex = callGroup(() -> group.logIndex);
+    commitEvents(3);
+    StreamCursor saved = waitForCursor(4);
+    forkLog(backupIndex);
+    commitEvents(3);
+
+    runtime.connect(bundle, 0).acknowledge(saved).join();
+
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations))).isEmpty();
+  }
+
+  @Test
+  void powerFailuresBeforeAndAfterItsEventsKeepCursorValid() throws InterruptedException {
+    subscribe(StreamStart.at(1));
+    forkLog(callGroup(() -> group.logIndex));
+    commitEvents(3);
+    StreamCursor saved = waitForCursor(4);
+
+    forkLog(callGroup(() -> group.logIndex));
+    commitEvents(1);
+
+    assertThat(resumeAt(saved).join()).isEqualTo(4);
+  }
+
+  @Test
+  void cursorAfterGapIsValidUntilRestoreReusesItsNumbers() throws InterruptedException {
+    commitEvents(3);
+    runInGroup(() -> group.firstSequence = 4);
+    subscribe(StreamStart.at(1));
+    StreamCursor saved = waitForCursor(4);
+    commitEvents(1);
+    assertThat(resumeAt(saved).join()).isEqualTo(4);
+
+    forkLog(0);
+    runInGroup(() -> group.firstSequence = 1);
+    commitEvents(4);
+
+    assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  @Test
+  void refusesNumberThatNoListenerHasReached() throws InterruptedException {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(2);
+    StreamCursor saved = waitForCursor(3);
+
+    assertThat(start.join().withNextSequence(3)).isEqualTo(saved).hasSameHashCodeAs(saved);
+    assertThat(saved.withNextSequence(2).lastEntry()).isEqualTo(saved.lastEntry());
+    for (StreamCursor cursor : List.of(start.join(), saved)) {
+      assertThatThrownBy(() -> cursor.withNextSequence(4))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageContaining("StreamStart.at(sequence)");
+    }
+  }
+
+  private void subscribe(StreamStart position) {
+    runtime
+        .connect(bundle, 0)
+        .subscribe(
+            StreamId.OUTBOX,
+            position,
+            new EventListener() {
+              @Override
+              public void onStart(StreamCursor cursor) {
+                start.complete(cursor);
+              }
+
+              @Override
+              public void onEvent(Event event) {
+                savedTexts.add(start.join().withNextSequence(event.sequence() + 1).toString());
+              }
+
+              @Override
+              public void onGap(long firstMissing, long nextSequence) {
+                savedTexts.add(start.join().withNextSequence(nextSequence).toString());
+              }
+
+              @Override
+              public void onHistoryChange(StreamCursor cursor) {}
+            });
+    start.join();
+  }
+
+  private StreamCursor waitForCursor(long nextSequence) throws InterruptedException {
+    StreamCursor cursor;
+    do {
+      cursor = StreamCursor.parse(savedTexts.take());
+    } while (cursor.nextSequence() != nextSequence);
+    return cursor;
+  }
+
+  /** Returns the sequence number of a new client's first event. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The returned future gets the outcome.
+  private CompletableFuture<Long> resumeAt(StreamCursor saved) {
+    CompletableFuture<Long> first = new CompletableFuture<>();
+    runtime
+        .connect(bundle, 0)
+        .subscribe(
+            StreamId.OUTBOX, StreamStart.at(saved), event -> first.complete(event.sequence()))
+        .getTermination()
+        .exceptionally(
+            failure -> {
+              first.completeExceptionally(failure);
+              return null;
+            });
+    return first;
+  }
+
+  private void commitEvents(int count) {
+    runInGroup(
+        () -> {
+          group.logIndex++;
+          group.emitEvents(count);
+        });
+  }
+
+  /** Unlike {@link ScriptedGroup#forkLog} it keeps the replicas, which listen on sockets. */
+  private void forkLog(long lastIndex) {
+    runInGroup(
+        () -> {
+          group.forks.add(new Fork(lastIndex, group.getCellMicros()));
+          group.events.removeIf(event -> event.logIndex() > lastIndex);
+        });
+  }
+}
