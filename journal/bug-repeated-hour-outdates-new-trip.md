@@ -1,12 +1,16 @@
-# In autumn's repeated hour, a new trip is flagged as a possible repeat
+# In autumn's repeated hour, a new trip was flagged as a possible repeat
 
-**This bug is open.** Found by an independent tester (a model).
+**Found by.** An independent tester (a model).
 
-**How it shows.** With `--time-zone Europe/Vienna`, a point reports at 02:50 with the summer-time bit, and trips 20 minutes later, at 02:10 without it.
-The alarm has `possible_repeat` and `not_topical`, although its source time, 01:10Z, follows the last one, 00:50Z.
+**How it showed.** With `--time-zone Europe/Vienna`, a point reported at 02:50 with the summer-time bit, and tripped 20 minutes later, at 02:10 without it.
+The alarm had `possible_repeat` and `not_topical`, although its source time, 01:10Z, followed the last one, 00:50Z.
 
-**Cause.** `StaleValueDetector.recordReportTime` compares the earlier reading of an ambiguous time tag, 00:10Z, even if the outstation has just set the bit.
+**Cause.** `StaleValueDetector.recordReportTime` compared the earlier reading of an ambiguous time tag, 00:10Z, even if the outstation had just set the bit.
 
-**No fix was tried.** The tester suggests taking a clear bit for standard time once a connection has seen a set one.
+**Fix.** Once a point has had a set bit, its source time decides the order. The gateway remembers that across connections, and for each point, since one
+outstation may forward the tags of several devices. A report of 02:55 with the bit that arrives after the trip is now flagged; it was not.
 
-**Test.** `StaleValueDetectorTest.acceptsLaterReportInRepeatedHour`, expected to fail.
+**Limit.** A process that has seen no set bit at the point cannot tell the trip from an old report of a device that never sets it, and still flags it. See
+[ambiguous-time-overwrites-value](bug-ambiguous-time-overwrites-value.md). The update keeps the flag `ambiguous_time`.
+
+**Test.** `GatewaySummerTimeTest`.

@@ -41,6 +41,9 @@ final class CommandExchange {
   private static final String BACKLOG_DETAIL =
       "no response during a backlog, and further commands are waiting";
 
+  private static final String IGNORED_CONFIRMATION_DETAIL =
+      "the only confirmation may be that of an earlier equal command";
+
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
   private final GatewaySettings settings;
@@ -60,6 +63,9 @@ final class CommandExchange {
   private boolean isRepeatTerminated;
 
   private @Nullable Asdu lastTermination;
+
+  /** Whether a confirmation that answers this command was taken for an earlier one's. */
+  private boolean hasIgnoredConfirmation;
 
   private long polledAtNanos;
 
@@ -146,7 +152,16 @@ final class CommandExchange {
       throw new SocketTimeoutException(
           "the outstation did not acknowledge a command before its expiry");
     }
-    if (nowNanos - blockedNanos - sendNanos >= settings.confirmationTimeout().toNanos()) {
+    boolean isTimedOut =
+        nowNanos - blockedNanos - sendNanos >= settings.confirmationTimeout().toNanos();
+    if (hasIgnoredConfirmation
+        && lastConfirmation == null
+        && (isTimedOut || isNextCommandOverdue.getAsBoolean())) {
+      // The outstation responds, and the history expects this command's missing confirmation.
+      completeWith(Status.UNKNOWN, IGNORED_CONFIRMATION_DETAIL);
+      return;
+    }
+    if (isTimedOut) {
       // The reset keeps a late response from being taken for that of the next command.
       throw new SocketTimeoutException(
           "no "
@@ -176,6 +191,10 @@ final class CommandExchange {
     return response.getCause() == getConfirmationCause()
         || response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION
         || response.hasUnknownFieldCause();
+  }
+
+  void recordIgnoredConfirmation() {
+    hasIgnoredConfirmation = true;
   }
 
   /** Handles a response that answers this command. */

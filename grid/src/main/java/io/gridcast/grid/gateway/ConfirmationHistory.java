@@ -1,12 +1,19 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.iec104.Asdu;
+import io.gridcast.wormhole.api.BootClock;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The recent confirmations of one connection, of which the outstation may send copies. */
 final class ConfirmationHistory {
   private static final int RETAINED_CONFIRMATIONS = 64;
+
+  /** An outstation sends a response that its window has held back within this time. */
+  private static final long HELD_RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How a response relates to the last confirmation with the same objects. */
   enum Match {
@@ -30,6 +37,9 @@ final class ConfirmationHistory {
     /** Whether {@code confirmation} has not arrived yet. */
     boolean isMissing;
 
+    /** Since when a missing confirmation has not been held back by a full receive window. */
+    long unblockedAtNanos;
+
     Entry(Asdu confirmation, boolean mirrorsRequest, boolean isUnresolved) {
       this.confirmation = confirmation;
       this.mirrorsRequest = mirrorsRequest;
@@ -40,6 +50,29 @@ final class ConfirmationHistory {
 
   /** The newest is first. */
   private final Deque<Entry> entries = new ArrayDeque<>();
+
+  private final long confirmationTimeoutNanos;
+
+  ConfirmationHistory(Duration confirmationTimeout) {
+    confirmationTimeoutNanos = confirmationTimeout.toNanos();
+  }
+
+  /**
+   * Ends the wait for each missing confirmation that no backlog explains. An outstation that has
+   * confirmed a later command has also processed the earlier one, so a shorter timeout suffices.
+   */
+  void advanceTime(long nowNanos, boolean isReceiveWindowFull) {
+    long timeoutNanos = confirmationTimeoutNanos;
+    for (Entry entry : entries) {
+      if (!entry.isUnresolved) {
+        timeoutNanos = Math.min(timeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
+      } else if (isReceiveWindowFull) {
+        entry.unblockedAtNanos = nowNanos;
+      } else if (nowNanos - entry.unblockedAtNanos >= timeoutNanos) {
+        entry.isMissing = false;
+      }
+    }
+  }
 
   Match findMatch(Asdu response, Asdu request) {
     boolean isTermination = response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION;
@@ -69,15 +102,21 @@ final class ConfirmationHistory {
   void addMissingConfirmation(Asdu expected) {
     addConfirmation(expected, expected, true);
     entries.getFirst().isMissing = true;
+    entries.getFirst().unblockedAtNanos = BootClock.getNanos();
   }
 
   /**
    * Returns, once for each such command, whether {@code response} is its missing confirmation. The
    * outstation answers equal commands in order.
+   *
+   * @param request the command in progress, if {@code response} could also answer it
    */
-  boolean takeMissingConfirmation(Asdu response) {
+  boolean takeMissingConfirmation(Asdu response, @Nullable Asdu request) {
+    boolean mirrorsRequest = request != null && response.hasSameObjects(request);
     for (Entry entry : entries) {
       if (entry.isMissing
+          // A mirrored time tag identifies the command.
+          && (!mirrorsRequest || response.hasSameObjects(entry.confirmation))
           && response.isResponseTo(entry.confirmation)
           && (response.getCause() == entry.confirmation.getCause()
               || response.hasUnknownFieldCause())) {

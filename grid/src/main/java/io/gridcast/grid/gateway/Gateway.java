@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +60,7 @@ public final class Gateway implements AutoCloseable {
   private final BlockingQueue<QueuedEvent> events =
       new ArrayBlockingQueue<>(Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
   private final Set<PointId> interrogatedAlarmPoints = new LinkedHashSet<>();
+  private final Set<PointId> summerTimePoints = new HashSet<>();
   private final PointInvalidator invalidator;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread outstationThread =
@@ -266,7 +268,7 @@ public final class Gateway implements AutoCloseable {
       if (lease != null) {
         connection =
             new OutstationConnection(
-                settings, group, lease, interrogatedAlarmPoints, log, channel, selector);
+                settings, group, lease, interrogatedAlarmPoints, summerTimePoints, log, channel, selector);
         serveConnection(connection);
       }
     } catch (IOException e) {

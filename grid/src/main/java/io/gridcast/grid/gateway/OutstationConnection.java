@@ -49,7 +49,7 @@ final class OutstationConnection {
   private final ByteBuffer input = ByteBuffer.allocate(16 * LinkLayer.MAX_FRAME_BYTES).flip();
   private final FrameAcknowledger acknowledger;
   private final InterrogationSchedule interrogations;
-  private final ConfirmationHistory confirmations = new ConfirmationHistory();
+  private final ConfirmationHistory confirmations;
   private final ConfirmedSelections selections = new ConfirmedSelections();
   private final BitSet ignoredTypeIds = new BitSet();
 
@@ -66,6 +66,7 @@ final class OutstationConnection {
       GroupCalls group,
       LeaseHolder lease,
       Set<PointId> interrogatedAlarmPoints,
+      Set<PointId> summerTimePoints,
       Consumer<String> log,
       SocketChannel channel,
       Selector selector) {
@@ -78,7 +79,8 @@ final class OutstationConnection {
     interrogations = new InterrogationSchedule(settings.interrogationInterval(), Long.MAX_VALUE);
     publisher =
         new TelemetryPublisher(
-            settings, group, lease, interrogations, interrogatedAlarmPoints, log, selector::wakeup);
+            settings, group, lease, interrogations, interrogatedAlarmPoints, summerTimePoints, log, selector::wakeup);
+    confirmations = new ConfirmationHistory(settings.confirmationTimeout());
     acknowledger = new FrameAcknowledger(link, publisher);
   }
 
@@ -200,6 +202,7 @@ final class OutstationConnection {
     if (link.isReceiveWindowFull()) {
       interrogations.recordBacklog(BootClock.getNanos());
     }
+    confirmations.advanceTime(BootClock.getNanos(), link.isReceiveWindowFull());
     if (byteCount < 0) {
       acknowledger.recordVerification(); // Takes a last confirmation of a test frame.
     } else {
@@ -279,8 +282,11 @@ final class OutstationConnection {
       handleInterrogationResponse(asdu);
     } else if (!asdu.isProcessCommand()) {
       logIgnoredAsdu(asdu);
-    } else if (confirmations.takeMissingConfirmation(asdu)) {
+    } else if (confirmations.takeMissingConfirmation(asdu, findAnsweredRequest(asdu))) {
       log.accept("ignoring the late confirmation of a command whose result is unknown");
+      if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
+        exchange.recordIgnoredConfirmation();
+      }
     } else if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
       exchange.handleResponse(asdu, confirmations);
       finishExchange();
@@ -300,6 +306,13 @@ final class OutstationConnection {
       confirmations.recordTermination(asdu);
     }
     return TelemetryPublisher.NO_COMMIT;
+  }
+
+  /** Returns the request in progress if {@code response} answers it, and otherwise null. */
+  private @Nullable Asdu findAnsweredRequest(Asdu response) {
+    return exchange != null && exchange.isAnsweredBy(response, link)
+        ? exchange.getSentRequest()
+        : null;
   }
 
   /** Its frame is acknowledged, since the outstation would otherwise replay it for ever. */

@@ -24,6 +24,7 @@ final class StaleValueDetector {
   private static final long MIN_CLOCK_OBSERVATION_MICROS = 2 * MAX_JITTER_MICROS;
 
   private final ZoneId zone;
+  private final Set<PointId> summerTimePoints;
   private final Map<PointId, PointUpdate> publishedUpdates = new HashMap<>();
   private final Map<PointId, Long> lastReportMicros = new HashMap<>();
 
@@ -37,8 +38,23 @@ final class StaleValueDetector {
 
   private long offsetObservedAtMicros;
 
-  StaleValueDetector(ZoneId zone) {
+  /**
+   * @param summerTimePoints those whose time tags have had the summer-time bit on earlier
+   *     connections, to which this one adds its own
+   */
+  StaleValueDetector(ZoneId zone, Set<PointId> summerTimePoints) {
     this.zone = zone;
+    this.summerTimePoints = summerTimePoints;
+  }
+
+  /**
+   * Records that a clear summer-time bit of {@code point} means standard time. Other points may have
+   * time tags from a device that never sets the bit.
+   */
+  void recordSummerTimeBit(PointId point) {
+    if (summerTimePoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {
+      summerTimePoints.add(point);
+    }
   }
 
   /**
@@ -46,7 +62,10 @@ final class StaleValueDetector {
    * than by a step of the outstation's clock.
    */
   boolean recordReportTime(PointUpdate update, long nowNanos) {
-    long timeMicros = TimeTag.computeEarliestMicros(update, zone);
+    long timeMicros =
+        summerTimePoints.contains(update.point())
+            ? update.sourceTimeMicros()
+            : TimeTag.computeEarliestMicros(update, zone);
     if (timeMicros == 0) {
       return false;
     }

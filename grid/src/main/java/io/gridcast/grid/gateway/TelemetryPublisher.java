@@ -58,6 +58,7 @@ final class TelemetryPublisher {
    * {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress.
    *
    * @param interrogatedAlarmPoints those of earlier connections, to which this one adds its own
+   * @param summerTimePoints see {@link StaleValueDetector#recordSummerTimeBit}
    */
   TelemetryPublisher(
       GatewaySettings settings,
@@ -65,6 +66,7 @@ final class TelemetryPublisher {
       LeaseHolder lease,
       InterrogationSchedule interrogations,
       Set<PointId> interrogatedAlarmPoints,
+      Set<PointId> summerTimePoints,
       Consumer<String> log,
       Runnable wakeup) {
     this.settings = settings;
@@ -74,7 +76,7 @@ final class TelemetryPublisher {
     this.interrogatedAlarmPoints = interrogatedAlarmPoints;
     prefetchedPoints = List.copyOf(interrogatedAlarmPoints).iterator();
     mapper = new PointMapper(log);
-    staleValues = new StaleValueDetector(settings.encoder().zone());
+    staleValues = new StaleValueDetector(settings.encoder().zone(), summerTimePoints);
     loader = new ReadingLoader(group, this::addStoredReading, wakeup);
     queue = new UpdateQueue(lease, log, wakeup);
     publishedState = PublishedState.loadState(group, lease.getInitialState());
@@ -242,6 +244,9 @@ final class TelemetryPublisher {
 
     for (MonitorObject object : objects) {
       PointUpdate update = mapper.mapUpdate(object.update(), asdu.isInterrogated());
+      if (object.hasSummerTimeBit()) {
+        staleValues.recordSummerTimeBit(update.point());
+      }
       if (!isAlarm(object)) {
         commits.add(
             asdu.isChangeReport()

@@ -102,7 +102,8 @@ public enum MonitorType {
           new MonitorObject(
               update,
               computeDigest(asdu.typeId(), address, content.array()),
-              computeDigest(plainTypeId, address, Arrays.copyOf(content.array(), elementBytes))));
+              computeDigest(plainTypeId, address, Arrays.copyOf(content.array(), elementBytes)),
+              update.sourceTimeMicros() != 0 && TimeTag.hasSummerTimeBit(content, elementBytes)));
     }
     return objects;
   }

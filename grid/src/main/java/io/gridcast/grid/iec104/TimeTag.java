@@ -69,6 +69,10 @@ public final class TimeTag {
     }
   }
 
+  static boolean hasSummerTimeBit(ByteBuffer input, int tagOffset) {
+    return (input.get(tagOffset + SHORT_BYTES) & SUMMER_TIME_BIT) != 0;
+  }
+
   /** The bit decides, since an outstation may change its offset later than {@code zone} does. */
   private static Instant resolveSummerTime(LocalDateTime time, ZoneId zone) {
     ZonedDateTime zoned = time.atZone(zone).withEarlierOffsetAtOverlap();

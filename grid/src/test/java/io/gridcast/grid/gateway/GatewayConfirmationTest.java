@@ -269,9 +269,14 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     outstation.responder = command -> List.of(replaceCause(command, causeOctet));
     awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
     long repeatedNumber = issueCommand(7, Action.DIRECT_OPERATE);
-    long nextNumber = issueCommand(8, Action.DIRECT_OPERATE);
+    long nextNumber = issueCommand(8, Duration.ofSeconds(4));
+    // Half of its lifetime, the longest wait of a queued command, exceeds the test's timeout.
+    long lastRepeatedNumber = issueCommand(8, Action.DIRECT_OPERATE);
+    long lastNumber = issueCommand(9, Action.DIRECT_OPERATE);
 
-    assertWithinTimeout("the next command has a result", () -> findResult(nextNumber) != null);
+    assertWithinTimeout("the last command has a result", () -> findResult(lastNumber) != null);
+    assertThat(findResult(nextNumber).status()).isEqualTo(expected);
+    assertThat(findResult(lastRepeatedNumber).status()).isEqualTo(expected);
     assertThat(findResult(repeatedNumber).status()).isEqualTo(expected);
   }
 
@@ -316,9 +321,53 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("retry-confirmation-discarded")
   void retryOfAbandonedCommandSucceedsAfterBacklog() throws Exception {
     confirmationTimeout = Duration.ofSeconds(1);
+    abandonUnconfirmedCommand().pointResultGate.complete(null);
+    waitUntilPublished();
+    // The abandoned command's confirmation timeout elapses without a full receive window.
+    Thread.sleep(confirmationTimeout.toMillis() + 200);
+
+    assertRetryStatus(Status.SUCCEEDED);
+  }
+
+  @Test
+  void confirmationOfLaterCommandShortensWaitForMissingConfirmation() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(5);
+    abandonUnconfirmedCommand().pointResultGate.complete(null);
+    waitUntilPublished();
+    Thread.sleep(3_000);
+
+    assertRetryStatus(Status.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNKNOWN", "true, SUCCEEDED"})
+  void retryOfAbandonedCommandDuringBacklogKeepsConnection(boolean hasTimeTags, Status expected)
+      throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    timeTaggedCommands = hasTimeTags;
+    abandonUnconfirmedCommand();
+    Thread.sleep(confirmationTimeout.toMillis() + 200);
+
+    assertRetryStatus(expected);
+  }
+
+  @Test
+  void retryWhoseConfirmationIsIgnoredTimesOutWithoutReset() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    GatewayProcess process = abandonUnconfirmedCommand();
+    long retryNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    waitUntilLogged("ignoring the late confirmation");
+    process.pointResultGate.complete(null);
+
+    assertThat(awaitStatus(retryNumber)).isEqualTo(Status.UNKNOWN);
+    waitUntilPublished();
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  /** The outstation confirms each later command. The receive window stays full. */
+  private GatewayProcess abandonUnconfirmedCommand() throws Exception {
     GatewayProcess process = startActiveGateway();
     outstation.responder =
         command ->
@@ -326,17 +375,26 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
                 ? List.of(ScriptedOutstation.createAsdu(1, 3, 7, "00"))
                 : List.of(replaceCause(command, CONFIRMATION));
     fillReceiveWindow(process);
-    assertNextCommandSucceeds(issueCommand(7, Action.DIRECT_OPERATE));
-    process.pointResultGate.complete(null);
-    waitUntilPublished();
-    // The abandoned command's confirmation timeout elapses without a full receive window.
-    Thread.sleep(confirmationTimeout.toMillis() + 200);
-    long retryNumber = issueCommand(7, Action.DIRECT_OPERATE);
-    long nextNumber = issueCommand(9, Action.DIRECT_OPERATE);
+    long abandonedNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    assertThat(awaitStatus(issueCommand(8, confirmationTimeout.plusSeconds(3))))
+        .isEqualTo(Status.SUCCEEDED);
+    assertThat(findResult(abandonedNumber).status()).isEqualTo(Status.UNKNOWN);
+    return process;
+  }
 
-    assertThat(awaitStatus(retryNumber)).as("status of the retry").isEqualTo(Status.SUCCEEDED);
+  private void assertRetryStatus(Status expected) throws InterruptedException {
+    long retryNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    long nextNumber = issueCommand(9, Duration.ofSeconds(4));
+
+    assertThat(awaitStatus(retryNumber)).as("status of the retry").isEqualTo(expected);
     assertThat(awaitStatus(nextNumber)).isEqualTo(Status.SUCCEEDED);
     assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  private long issueCommand(int address, Duration lifetime) {
+    return issueCommand(
+        new Command(3, PointId.ofNumber(address), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
+            .withLifetime((int) lifetime.toMillis()));
   }
 
   @Test
@@ -392,10 +450,7 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
   }
 
   private void assertNextCommandSucceeds(long blockingNumber) throws InterruptedException {
-    long number =
-        issueCommand(
-            new Command(3, PointId.ofNumber(8), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
-                .withLifetime(4_000));
+    long number = issueCommand(8, Duration.ofSeconds(4));
 
     assertWithinTimeout("the next command has a result", () -> findResult(number) != null);
     assertThat(findResult(number).status()).isEqualTo(Status.SUCCEEDED);

@@ -24,6 +24,7 @@ import io.gridcast.grid.message.Quality;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.List;
@@ -47,6 +48,7 @@ abstract class ScriptedGatewayFixture {
   final List<String> logLines = new CopyOnWriteArrayList<>();
   ScriptedOutstation outstation;
   Duration confirmationTimeout = Duration.ofSeconds(30);
+  ZoneId zone = ZoneOffset.UTC;
   boolean timeTaggedCommands;
   boolean awaitTermination;
   private final List<GatewayProcess> processes = new CopyOnWriteArrayList<>();
@@ -102,7 +104,7 @@ abstract class ScriptedGatewayFixture {
         InetSocketAddress.createUnresolved("127.0.0.1", port),
         LinkParameters.DEFAULT,
         new CommandEncoder(
-            1, CommandEncoder.SetPointFormat.FLOAT, timeTaggedCommands, ZoneOffset.UTC),
+            1, CommandEncoder.SetPointFormat.FLOAT, timeTaggedCommands, zone),
         alarmAddresses,
         Duration.ZERO,
         confirmationTimeout,

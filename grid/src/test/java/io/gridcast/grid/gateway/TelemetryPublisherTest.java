@@ -68,6 +68,7 @@ class TelemetryPublisherTest implements GroupPort {
         Objects.requireNonNull(LeaseHolder.acquireLease(calls)),
         new InterrogationSchedule(Duration.ZERO, 0),
         alarmPoints,
+        new HashSet<>(),
         line -> {},
         () -> {});
   }
