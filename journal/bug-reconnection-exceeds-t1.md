@@ -1,20 +1,17 @@
 # At 64 kbit/s, a gateway with many alarm addresses never completed its interrogation after a reconnection
 
-**Status.** Fixed for a reconnection. It is open that a new process can exceed `t1` on its first connections.
-
 **Found by.** An independent tester (a model), on a `gridcast dev` cell with a scripted outstation.
 
 **How it showed.** With 6,000 alarm addresses, each new connection ended at the outstation's `t1`: 8 times in 200 s. The last point never became good.
 
 **Cause.** Each frame waited for the stored values of its points, and 12 such frames took over 15 s. Each connection started again at the first point.
 
-**Fix.** The gateway remembers the alarm points that were interrogated, and reads them before its next connection interrogates. The same case then had no
-timeout, and a frame waited at most 9.9 s. A new process knows no points, but learns at least `k` further frames on each connection.
-After a restart, the same case had two timeouts, and the third connection stayed up.
+**Fix.** The gateway remembers the alarm points that were interrogated, and reads them before its next connection interrogates. A frame then waited at most
+9.9 s. A new process knows no points, and still had two timeouts. With over 512 alarm addresses, `AlarmPointScanner` now reads the stored ones first, for as
+long as a page takes over 0.25 s. After a restart, the same case then had no timeout, and a frame waited at most 10.9 s.
 
-**Cost.** After a reconnection, the interrogation starts later by the time of those reads. Reported changes wait for one page of them at most.
+**Cost.** The first interrogation starts later by the time of those reads: on a fast link, one page for a new process. Reported changes wait for one page at most.
+The grid application has the further query `ListStoredReadings`.
 
-**Why the rest is open.** Reading all stored points first would delay every takeover's interrogation. That was not built.
-
-**Test.** `GatewayTakeoverTest.readsStoredAlarmPointsBeforeInterrogatingAfterReconnection`. Expected to fail:
-`readsStoredAlarmPointsBeforeInterrogatingAfterRestart`.
+**Test.** `GatewayTakeoverTest.readsStoredAlarmPointsBeforeInterrogatingAfterReconnection` and `readsStoredAlarmPointsBeforeInterrogatingAfterRestart`;
+`AlarmPointScannerTest`.

@@ -83,6 +83,9 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ReadStoredReadings read) {
       return GridResults.encodeList(Telemetry.readStoredReadings(read, message, state));
     }
+    if (query instanceof GridQuery.ListStoredReadings list) {
+      return GridResults.encodeList(Telemetry.listStoredReadings(list, message, state));
+    }
     if (query instanceof GridQuery.ListStalePoints list) {
       return Telemetry.listStalePoints(list, message, state).encode();
     }

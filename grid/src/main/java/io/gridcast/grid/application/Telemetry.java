@@ -109,16 +109,30 @@ final class Telemetry {
     for (PointId point : query.points()) {
       byte[] stored = state.get(Table.POINTS.createKey(query.substation(), point));
       if (stored != null) {
-        PointRow row = PointRow.decode(stored);
-        boolean awaitsReport =
-            row.inferredAlarmMicros() != 0
-                && message.timestampMicros() - row.inferredAlarmMicros() < REPORT_TIMEOUT_MICROS;
-        readings.add(
-            StoredReading.fromState(row.state(), awaitsReport ? row.inferredValue() : null)
-                .encode());
+        readings.add(encodeReading(stored, message));
       }
     }
     return readings;
+  }
+
+  static List<byte[]> listStoredReadings(
+      GridQuery.ListStoredReadings query, Message message, StateReader state) {
+    byte[] fromKey = Table.POINTS.createKey(query.substation(), query.fromPoint());
+    List<byte[]> readings = new ArrayList<>();
+    for (byte[] stored :
+        Table.POINTS.scanValues(
+            state, query.substation(), fromKey, GridQuery.ListStoredReadings.PAGE_SIZE)) {
+      readings.add(encodeReading(stored, message));
+    }
+    return readings;
+  }
+
+  private static byte[] encodeReading(byte[] stored, Message message) {
+    PointRow row = PointRow.decode(stored);
+    boolean awaitsReport =
+        row.inferredAlarmMicros() != 0
+            && message.timestampMicros() - row.inferredAlarmMicros() < REPORT_TIMEOUT_MICROS;
+    return StoredReading.fromState(row.state(), awaitsReport ? row.inferredValue() : null).encode();
   }
 
   static GridQuery.ListStalePoints.Page listStalePoints(

@@ -48,6 +48,13 @@ final class ReadingLoader {
     }
   }
 
+  /** Takes a reading from another query, unless a frame has already needed or replaced it. */
+  void addReading(StoredReading reading) {
+    if (knownPoints.size() < MAX_KNOWN_POINTS && knownPoints.add(reading.update().point())) {
+      listener.accept(reading);
+    }
+  }
+
   void addTask(Runnable action) {
     tasks.add(new Task(getRequestedCount(), action));
   }

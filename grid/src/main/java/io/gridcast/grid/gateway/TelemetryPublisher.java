@@ -17,6 +17,7 @@ import io.gridcast.grid.message.StoredReading;
 import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +43,7 @@ final class TelemetryPublisher {
   private final ReadingLoader loader;
   private final Set<PointId> interrogatedAlarmPoints;
   private final Iterator<PointId> prefetchedPoints;
+  private final AlarmPointScanner scanner;
   private final UpdateQueue queue;
   private final AlarmDetector alarms = new AlarmDetector();
   private final StaleValueDetector staleValues;
@@ -78,6 +80,9 @@ final class TelemetryPublisher {
     mapper = new PointMapper(log);
     staleValues = new StaleValueDetector(settings.encoder().zone(), summerTimePoints);
     loader = new ReadingLoader(group, this::addStoredReading, wakeup);
+    BitSet scannedAddresses =
+        interrogatedAlarmPoints.isEmpty() ? settings.alarmAddresses() : new BitSet();
+    scanner = new AlarmPointScanner(group, scannedAddresses, loader::addReading);
     queue = new UpdateQueue(lease, log, wakeup);
     publishedState = PublishedState.loadState(group, lease.getInitialState());
   }
@@ -137,9 +142,9 @@ final class TelemetryPublisher {
    * page is requested. On a slow link, reads during the interrogation delay its frames beyond the
    * outstation's t1.
    */
-  boolean prefetchReadings() {
+  boolean prefetchReadings() throws IOException {
     if (!prefetchedPoints.hasNext()) {
-      return true;
+      return scanner.advanceScan(BootClock.getNanos());
     }
     // One page at a time, so that a reported change waits for no more.
     if (loader.getLoadedCount() >= prefetchEndIndex) {

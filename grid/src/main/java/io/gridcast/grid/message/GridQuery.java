@@ -157,6 +157,22 @@ public sealed interface GridQuery<R> extends Encodable {
     }
   }
 
+  /** Lists the stored points from {@code fromPoint} on. */
+  record ListStoredReadings(int substation, PointId fromPoint)
+      implements GridQuery<List<StoredReading>> {
+    public static final int PAGE_SIZE = ReadStoredReadings.MAX_COUNT;
+
+    @Override
+    public List<StoredReading> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(bytes, PAGE_SIZE, StoredReading::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_STORED_READINGS.writeHeader(encoder).putInt(substation).put(fromPoint);
+    }
+  }
+
   /**
    * Lists the points after {@code afterPoint} whose gateway lease has ended, and whose last update
    * lacks the flag {@code NOT_TOPICAL}.
@@ -223,6 +239,7 @@ public sealed interface GridQuery<R> extends Encodable {
           new ReadStoredReadings(
               substation, decoder.getList(ReadStoredReadings.MAX_COUNT, PointId::readFrom));
       case LIST_STALE_POINTS -> new ListStalePoints(substation, readOptionalPoint(decoder));
+      case LIST_STORED_READINGS -> new ListStoredReadings(substation, PointId.readFrom(decoder));
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }

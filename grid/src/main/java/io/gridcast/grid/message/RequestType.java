@@ -21,7 +21,8 @@ enum RequestType {
   READ_GATEWAY_LEASE,
   LIST_GATEWAY_REPORTS,
   READ_STORED_READINGS,
-  LIST_STALE_POINTS;
+  LIST_STALE_POINTS,
+  LIST_STORED_READINGS;
 
   private static final RequestType[] VALUES = values();
 

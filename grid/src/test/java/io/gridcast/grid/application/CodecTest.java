@@ -72,6 +72,7 @@ class CodecTest {
           new GridQuery.ListGatewayReports(3, 1),
           new GridQuery.ReadStoredReadings(3, List.of(NUMBER, NAME)),
           new GridQuery.ListStalePoints(3, NUMBER),
+          new GridQuery.ListStoredReadings(3, NUMBER),
           new GridQuery.ReadRecord(3, 4),
           new GridQuery.ListRecords(3, 4));
 

@@ -126,12 +126,21 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("reconnection-exceeds-t1")
   void readsStoredAlarmPointsBeforeInterrogatingAfterRestart() throws Exception {
-    for (int address = 500; address < 800; address++) {
-      group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(address), 0));
+    alarmEndAddress = 9000;
+    for (int index = 0; index < 300; index++) {
+      group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2000 + 20 * index), 0));
     }
-    assertThat(startActiveGateway().readPointCount).hasValueGreaterThanOrEqualTo(300);
+    outstation.interrogatedAsdus =
+        List.of(createAsdu(1, 20, 2000, "00"), createAsdu(1, 20, 7980, "01"));
+    GatewayProcess process =
+        new GatewayProcess(outstation.getPort(), next -> next.uplink.delayMillis = 150);
+    waitUntil(() -> outstation.interrogationCount.get() == 1);
+    assertThat(process.readPointCount).hasValue(300);
+
+    waitUntilPublished();
+    assertThat(process.readPointCount).hasValue(300);
+    assertThat(listAlarms()).containsExactly("7980=1.0");
   }
 
   @Test
@@ -141,6 +150,20 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     active.failingUpdates = update -> true;
     expireLeaseForWaitingCommand();
     assertWithinTimeout("the standby connects", () -> outstation.connectionCount.get() == 2);
+  }
+
+  /** It takes the timeout of a call, after up to 2 s until the next renewal. */
+  @Test
+  void gatewayClosesOnlyConnectionWhenRenewalTimesOut() throws Exception {
+    outstation.acceptsOneConnection = true;
+    GatewayProcess active = startActiveGateway();
+    active.uplink.timeoutMillis = 3_000;
+    long cutNanos = System.nanoTime();
+    active.uplink.isCut = true;
+
+    assertWithinTimeout("the connection is closed", () -> !outstation.isConnected());
+    assertThat(Duration.ofNanos(System.nanoTime() - cutNanos))
+        .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(8));
   }
 
   /** The active gateway cannot tell this outage from that of the next test. */

@@ -48,6 +48,7 @@ abstract class ScriptedGatewayFixture {
   final List<String> logLines = new CopyOnWriteArrayList<>();
   ScriptedOutstation outstation;
   Duration confirmationTimeout = Duration.ofSeconds(30);
+  int alarmEndAddress = 1000;
   ZoneId zone = ZoneOffset.UTC;
   boolean timeTaggedCommands;
   boolean awaitTermination;
@@ -99,7 +100,7 @@ abstract class ScriptedGatewayFixture {
 
   GatewaySettings createSettings(int port) {
     BitSet alarmAddresses = new BitSet();
-    alarmAddresses.set(500, 1000);
+    alarmAddresses.set(500, alarmEndAddress);
     return new GatewaySettings(
         InetSocketAddress.createUnresolved("127.0.0.1", port),
         LinkParameters.DEFAULT,
@@ -205,7 +206,7 @@ abstract class ScriptedGatewayFixture {
     return receipt;
   }
 
-  /** A gateway with alarm addresses 500 to 999, and its connection to the group. */
+  /** A gateway with alarm addresses from 500 on, and its connection to the group. */
   final class GatewayProcess implements GroupPort {
     final Gateway gateway;
     volatile Predicate<GridUpdate<?>> failingUpdates = update -> false;
