@@ -19,4 +19,5 @@ alarms: [b2-new-alarm-taken-for-replay](bug-b2-new-alarm-taken-for-replay.md).
 **Cost.** A new alarm without a time tag has the flag if it arrives in a connection's first 5 s and equals one of the last 1,024.
 
 **Test.** `GatewayReplayTest.flagsLateReplayOfPointThatIsNotInterrogated`, `flagsAcknowledgedPulseThatSecondQueueRepeats` and
-`dropsLateReplayThatEqualsInterrogatedStatus`. Expected to fail: `dropsLateReplayOfPointThatIsNotInterrogated`.
+`dropsLateReplayThatEqualsInterrogatedStatus`. Expected to fail: `dropsLateReplayOfPointThatIsNotInterrogated`, and the tests with this bug's name in
+`GatewayRestartTest` and `ReplayFilterTest`.

@@ -268,7 +268,14 @@ public final class Gateway implements AutoCloseable {
       if (lease != null) {
         connection =
             new OutstationConnection(
-                settings, group, lease, interrogatedAlarmPoints, summerTimePoints, log, channel, selector);
+                settings,
+                group,
+                lease,
+                interrogatedAlarmPoints,
+                summerTimePoints,
+                log,
+                channel,
+                selector);
         serveConnection(connection);
       }
     } catch (IOException e) {

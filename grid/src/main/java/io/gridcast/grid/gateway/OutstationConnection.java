@@ -79,7 +79,14 @@ final class OutstationConnection {
     interrogations = new InterrogationSchedule(settings.interrogationInterval(), Long.MAX_VALUE);
     publisher =
         new TelemetryPublisher(
-            settings, group, lease, interrogations, interrogatedAlarmPoints, summerTimePoints, log, selector::wakeup);
+            settings,
+            group,
+            lease,
+            interrogations,
+            interrogatedAlarmPoints,
+            summerTimePoints,
+            log,
+            selector::wakeup);
     confirmations = new ConfirmationHistory(settings.confirmationTimeout());
     acknowledger = new FrameAcknowledger(link, publisher);
   }

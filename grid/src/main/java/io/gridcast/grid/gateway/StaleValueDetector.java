@@ -48,8 +48,8 @@ final class StaleValueDetector {
   }
 
   /**
-   * Records that a clear summer-time bit of {@code point} means standard time. Other points may have
-   * time tags from a device that never sets the bit.
+   * Records that a clear summer-time bit of {@code point} means standard time. Other points may
+   * have time tags from a device that never sets the bit.
    */
   void recordSummerTimeBit(PointId point) {
     if (summerTimePoints.size() < Quotas.MAX_POINTS_PER_SUBSTATION) {

@@ -9,6 +9,7 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.StoredReading;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,27 @@ class AlarmDetectorTest {
       assertThat(evaluateReport(index % 2 == 0 ? ON : OFF, 1)).isEqualTo(Verdict.POSSIBLE_REPEAT);
     }
     assertThat(evaluateReport(ON, AlarmDetector.REPORT_DELAY_NANOS + 1)).isEqualTo(Verdict.NEW);
+  }
+
+  @Test
+  void pairsAtMost16SecondTransmissions() {
+    for (int index = 0; index < 20; index++) {
+      detector.evaluateChangeReport(new ChangeReport(ON, 2, 2), false, 0);
+    }
+    for (int index = 0; index < 20; index++) {
+      assertThat(evaluateReport(ON, 1))
+          .isEqualTo(index < 16 ? Verdict.REPEAT : Verdict.POSSIBLE_REPEAT);
+    }
+  }
+
+  /** The reports are those of the next test. */
+  @Test
+  @ExpectedFailure("tagged-report-repeats-alarm")
+  void dropsSecondTransmissionThatFollowsNextChange() {
+    detector.evaluateChangeReport(new ChangeReport(ON, 2, 2), false, 0);
+    detector.evaluateChangeReport(new ChangeReport(OFF, 4, 4), false, 0);
+
+    assertThat(evaluateReport(ON, TimeUnit.SECONDS.toNanos(1))).isEqualTo(Verdict.REPEAT);
   }
 
   @ParameterizedTest

@@ -26,7 +26,8 @@ class AlarmPointScannerTest extends ScriptedGatewayFixture {
     "872, 2000, 1, 600, 256"
   })
   void scansManyAlarmAddressesWhilePagesAreSlow(
-      int firstAddress, int endAddress, int step, int pageMillis, int expectedCount) throws Exception {
+      int firstAddress, int endAddress, int step, int pageMillis, int expectedCount)
+      throws Exception {
     for (int index = 0; index < 1200; index++) {
       PointId point = index < 1000 ? PointId.ofNumber(index) : PointId.parse("name" + index);
       group.applyUpdate(SUBSTATION, new PointUpdate(point, 0));

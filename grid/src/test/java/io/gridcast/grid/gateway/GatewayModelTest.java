@@ -2,7 +2,7 @@ package io.gridcast.grid.gateway;
 
 import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
 import static io.gridcast.grid.gateway.ScriptedOutstation.createTimeTag;
-import static io.gridcast.grid.gateway.ScriptedOutstation.replaceCause;
+import static io.gridcast.grid.gateway.ScriptedOutstation.decodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.Command;
@@ -14,7 +14,9 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two gateways serve each kind of outstation under seeded faults. Threads and time are real, so a
@@ -50,14 +53,19 @@ class GatewayModelTest {
     PER_CONNECTION
   }
 
-  @Test
+  /**
+   * @param isExtended adds repeated commands, select-before-operate and a limit on the uplink's
+   *     rate to the same faults
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(600)
-  void keepsAlarmsCommandsAndValuesUnderFaults() throws Exception {
+  void keepsAlarmsCommandsAndValuesUnderFaults(boolean isExtended) throws Exception {
     System.out.println("seed=" + SEED);
     List<Callable<Void>> runs = new ArrayList<>();
     for (EventQueue queue : EventQueue.values()) {
       for (boolean hasTimeTags : new boolean[] {false, true}) {
-        runs.add(new ModelRun(queue, hasTimeTags, SEED * 6 + runs.size()));
+        runs.add(new ModelRun(queue, hasTimeTags, isExtended, SEED * 6 + runs.size()));
       }
     }
     ExecutorService executor = Executors.newFixedThreadPool(runs.size());
@@ -73,7 +81,9 @@ class GatewayModelTest {
   private static final class ModelRun extends ScriptedGatewayFixture implements Callable<Void> {
     private final EventQueue queue;
     private final boolean hasTimeTags;
+    private final boolean isExtended;
     private final Random random;
+    private final CommandModel commandModel = new CommandModel();
     private final String label;
     private final Map<Integer, Integer> image =
         new ConcurrentHashMap<>(Map.of(COUNTER, 0, ALARM_SWITCH, 0, PLAIN_SWITCH, 0));
@@ -85,11 +95,23 @@ class GatewayModelTest {
     private long eventCount;
     private long advancedAtNanos = System.nanoTime();
 
-    ModelRun(EventQueue queue, boolean hasTimeTags, long seed) {
+    ModelRun(EventQueue queue, boolean hasTimeTags, boolean isExtended, long seed) {
+      this.isExtended = isExtended;
+      if (isExtended) {
+        confirmationTimeout = Duration.ofSeconds(5);
+      }
       this.queue = queue;
       this.hasTimeTags = hasTimeTags;
       random = new Random(seed);
-      label = "seed=" + seed / 6 + ", queue=" + queue + ", hasTimeTags=" + hasTimeTags;
+      label =
+          "seed="
+              + seed / 6
+              + ", queue="
+              + queue
+              + ", hasTimeTags="
+              + hasTimeTags
+              + ", isExtended="
+              + isExtended;
     }
 
     @Override
@@ -114,6 +136,7 @@ class GatewayModelTest {
         issueNextCommand();
         changePoint(COUNTER);
         waitUntilSettled();
+        waitUntilCommandSucceeds();
         checkAlarms();
         checkCommands();
       } finally {
@@ -131,14 +154,7 @@ class GatewayModelTest {
               image.keySet().stream()
                   .map(address -> createAsdu(7, 20, address, encodeValue(address)))
                   .toList();
-      port.responder =
-          command ->
-              List.of(
-                  replaceCause(
-                      command,
-                      isAccepted(decodeAddress(command))
-                          ? ScriptedOutstation.CONFIRMATION
-                          : ScriptedOutstation.NEGATIVE_CONFIRMATION));
+      port.responder = command -> CommandModel.createResponses(port.commands, command, isExtended);
     }
 
     private void startGateway(int index) {
@@ -153,6 +169,9 @@ class GatewayModelTest {
       changePoint(List.of(COUNTER, COUNTER, ALARM_SWITCH, PLAIN_SWITCH).get(random.nextInt(4)));
       if (random.nextInt(8) == 0) {
         issueNextCommand();
+        if (isExtended) {
+          issueFurtherCommands();
+        }
       }
       for (int index = 0; index < gateways.length; index++) {
         if (step == repairSteps[index]) {
@@ -178,7 +197,10 @@ class GatewayModelTest {
           process.uplink.isCut = true;
           return random.nextInt(240);
         }
-        case 2 -> process.uplink.delayMillis = 20L + random.nextInt(200);
+        case 2 -> {
+          process.uplink.delayMillis = 20L + random.nextInt(200);
+          process.uplink.transmissionMillis = isExtended ? 2 * STEP_MILLIS : 0;
+        }
         case 3 -> process.refusedUpdates = update -> faults.nextInt(5) == 0;
         case 4 -> process.failingUpdates = update -> faults.nextInt(20) == 0;
         case 5 -> process.unansweredUpdates = update -> faults.nextInt(20) == 0;
@@ -197,6 +219,7 @@ class GatewayModelTest {
       GatewayProcess process = gateways[index];
       process.uplink.isCut = false;
       process.uplink.delayMillis = 0;
+      process.uplink.transmissionMillis = 0;
       process.refusedUpdates = update -> false;
       process.failingUpdates = update -> false;
       process.unansweredUpdates = update -> false;
@@ -214,11 +237,45 @@ class GatewayModelTest {
       }
     }
 
-    /** A command's address is its number. */
+    /** Its address is its number. */
     private void issueNextCommand() {
+      issueModelCommand(commandCount + 1, Action.DIRECT_OPERATE);
+    }
+
+    /** Repeats the last command, or selects and operates its point. */
+    private void issueFurtherCommands() {
+      int address = commandCount;
+      switch (random.nextInt(4)) {
+        case 0 -> issueModelCommand(address, Action.DIRECT_OPERATE);
+        case 1 -> {
+          // The monitor keeps the select's result, which may end the selection, behind the operate.
+          synchronized (this) {
+            issueModelCommand(address + 1, Action.SELECT);
+            issueModelCommand(address + 1, Action.OPERATE);
+          }
+        }
+        default -> {}
+      }
+    }
+
+    private void issueModelCommand(int address, Action action) {
       advanceAgreedTime();
-      PointId point = PointId.ofNumber(++commandCount);
-      issueCommand(new Command(3, point, Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
+      Command command = new Command(3, PointId.ofNumber(address), action, Command.Type.SINGLE, 1);
+      commandCount++;
+      commandModel.addCommand(command);
+      issueCommand(command);
+    }
+
+    /** A gateway that reports each result as unknown would pass the other checks. */
+    private void waitUntilCommandSucceeds() throws InterruptedException {
+      int firstCount = commandCount;
+      while (findResult(commandCount).status() != Status.SUCCEEDED) {
+        assertThat(commandCount - firstCount)
+            .as(label + ": the commands without a fault that did not succeed")
+            .isLessThan(4);
+        issueNextCommand();
+        waitUntilSettled();
+      }
     }
 
     private void waitUntilSettled() throws InterruptedException {
@@ -245,6 +302,12 @@ class GatewayModelTest {
         assertThat(listValues(alarms, ALARM_SWITCH))
             .as(label)
             .hasSizeGreaterThanOrEqualTo(listAcknowledgedValues(port, ALARM_SWITCH).size());
+        for (int value = 0; value <= 1; value++) {
+          assertThat(Collections.frequency(listValues(alarms, ALARM_SWITCH), value))
+              .as("%s: the alarms with value=%d", label, value)
+              .isGreaterThanOrEqualTo(
+                  Collections.frequency(listAcknowledgedValues(port, ALARM_SWITCH), value));
+        }
       }
       assertThat(listValues(alarms, COUNTER)).as(label).contains(image.get(COUNTER));
       assertThat(alarms)
@@ -266,19 +329,8 @@ class GatewayModelTest {
     }
 
     private void checkCommands() {
-      List<Integer> received = outstation.commands.stream().map(ModelRun::decodeAddress).toList();
-      assertThat(received).as(label).isNotEmpty().isSorted().doesNotHaveDuplicates();
-      for (int number = 1; number <= commandCount; number++) {
-        Status status = findResult(number).status();
-        if (status != Status.UNKNOWN) {
-          assertThat(status == Status.SUCCEEDED)
-              .as("%s: command=%d, status=%s", label, number, status)
-              .isEqualTo(received.contains(number) && isAccepted(number));
-        }
-        assertThat(status == Status.EXPIRED && received.contains(number))
-            .as("%s: command=%d is reported as expired, but was written", label, number)
-            .isFalse();
-      }
+      List<String> received = List.copyOf(outstation.commands);
+      commandModel.checkResults(label, received, this::findResult);
       System.out.printf(
           "%s: alarmCount=%d, commandCount=%d, receivedCount=%d, connectionCount=%d%n",
           label,
@@ -311,14 +363,6 @@ class GatewayModelTest {
           .filter(event -> decodeAddress(event) == address)
           .map(event -> Integer.reverseBytes(HexFormat.fromHexDigits(event, 18, 26)))
           .toList();
-    }
-
-    private static int decodeAddress(String asdu) {
-      return Short.reverseBytes((short) HexFormat.fromHexDigits(asdu, 12, 16));
-    }
-
-    private static boolean isAccepted(int commandNumber) {
-      return commandNumber % 5 != 0;
     }
   }
 }

@@ -41,6 +41,19 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
 
   @Test
   void flagsReplayThatFollowsLongInterrogation() throws Exception {
+    sendPulseAfterLongInterrogation();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
+  /** The frames are those of an equal new pulse at an outstation without an event buffer. */
+  @Test
+  @ExpectedFailure("replay-after-interrogation-raised-twice")
+  void dropsReplayThatFollowsLongInterrogation() throws Exception {
+    sendPulseAfterLongInterrogation();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0");
+  }
+
+  private void sendPulseAfterLongInterrogation() throws Exception {
     GatewayProcess process = commitPulseWithoutAcknowledgement();
     waitUntil(() -> outstation.connectionCount.get() == 2);
     process.pointResultGate = new CompletableFuture<>();
@@ -49,8 +62,6 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     outstation.sendEvents(PULSE);
     process.pointResultGate.complete(null);
     waitUntilPublished();
-
-    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
   }
 
   @Test
@@ -229,14 +240,26 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
 
   @Test
   void flagsSecondTransmissionOfPulse() throws Exception {
+    transmitPulseTwiceBeforeThirdChange();
+    assertThat(listAlarms())
+        .containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?", "500=1.0");
+  }
+
+  /** The frames are those of five changes, of which only the last three have time tags. */
+  @Test
+  @ExpectedFailure("tagged-report-repeats-alarm")
+  void doubleTransmissionOfPulseRaisesOneAlarmForEachChange() throws Exception {
+    transmitPulseTwiceBeforeThirdChange();
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0");
+  }
+
+  private void transmitPulseTwiceBeforeThirdChange() throws Exception {
     startActiveGateway();
     outstation.sendEvents(PULSE);
     reportPosition(1, 0);
     reportPosition(0, 100);
     reportPosition(1, 200);
     waitUntilPublished();
-    assertThat(listAlarms())
-        .containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?", "500=1.0");
   }
 
   @Test
@@ -262,6 +285,29 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
 
   @Test
   void lateReplayOfInferredAlarmIsFlaggedAndNotStoredAsGood() throws Exception {
+    replayInferredAlarmAfterLaterChange();
+
+    assertWithinTimeout("the position is good", () -> hasGoodValue(500, 1));
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0?", "500=1.0?");
+    assertThat(group.getGroupStream())
+        .filteredOn(PointUpdate.class::isInstance)
+        .map(PointUpdate.class::cast)
+        .filteredOn(update -> update.value() == 0 && update.sourceTimeMicros() != 0)
+        .isNotEmpty()
+        .allMatch(update -> update.quality().hasFlag(Quality.Flag.NOT_TOPICAL));
+  }
+
+  /** The frames are those of a third change after the outstation's clock was set back. */
+  @Test
+  @ExpectedFailure("tagged-report-repeats-alarm")
+  void lateReplayOfInferredAlarmIsNotRaisedOrStored() throws Exception {
+    replayInferredAlarmAfterLaterChange();
+
+    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0");
+    assertThat(readPoint("500").value()).isEqualTo(1);
+  }
+
+  private void replayInferredAlarmAfterLaterChange() throws Exception {
     setPosition(1);
     startActiveGateway();
     setPosition(0);
@@ -269,10 +315,6 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     reportPosition(1, 4_000);
     outstation.sendEvents(createAsdu(30, 3, 500, "00" + createTimeTag(0)));
     waitUntilPublished();
-
-    assertThat(hasGoodValue(500, 0)).isFalse();
-    assertWithinTimeout("the position is good", () -> hasGoodValue(500, 1));
-    assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0?", "500=1.0?");
   }
 
   @Test

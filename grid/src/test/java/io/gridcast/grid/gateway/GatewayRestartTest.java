@@ -28,10 +28,18 @@ class GatewayRestartTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).isEqualTo(EXPECTED_ALARMS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1,1", "2,2", "1,3"})
+  @ExpectedFailure("takeover-replay-without-tag-raised-twice")
+  void raisesEachAlarmOnceAfterKillThatFollowsCommitOfFrameWithoutTimeTags(
+      int typeId, int committedCount) throws Exception {
+    raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(typeId, committedCount);
+  }
+
   @Test
   @ExpectedFailure("takeover-replay-without-tag-raised-twice")
-  void raisesEachAlarmOnceAfterKillThatFollowsCommitOfFrameWithoutTimeTags() throws Exception {
-    raisesEachAlarmOnceAfterKillBetweenCommitAndAcknowledgement(1, 3);
+  void raisesEachAlarmWithoutTimeTagOnceAfterOneCommitFails() throws Exception {
+    raisesEachAlarmOnceAndInOrderAfterOneCommitFails(1, String.join(" ", EXPECTED_ALARMS));
   }
 
   /**

@@ -9,7 +9,6 @@ import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,7 +25,10 @@ class ReplayFilterTest {
     "abc, 0, abcd, a?b?c?d",
     "abc, 3, dabc, da?b?c?",
     "abc, 3, abd, a?b?d",
+    "abc, 3, ab, a?b?",
     "aba, 3, abab, a?b?a?b",
+    "aba, 3, ac, a?c",
+    "aba, 3, a, a?",
     "aaa, 3, aaaa, a?a?a?a",
     "ABC, 0, BCDD, DD",
     "ABC, 0, BB, B",
@@ -50,10 +52,21 @@ class ReplayFilterTest {
         .isEqualTo(expected);
   }
 
-  @Test
+  @ParameterizedTest
+  @CsvSource({
+    "abc, 3, abcd, d",
+    "abc, 1, cab, ab",
+    "aba, 3, abab, b",
+    "aba, 3, ac, c",
+    "aba, 3, a, ''",
+    "aaa, 3, aaaa, a",
+    "aBc, 3, aBcDa, Da",
+    "ab, 5000, abc, c"
+  })
   @ExpectedFailure("takeover-replay-without-tag-raised-twice")
-  void dropsReplayOfReportsWhoseAcknowledgementIsUnverified() {
-    passesOnlyNewReports("abc", 3, "abcd", "d");
+  void dropsReplayOfReportsWhoseAcknowledgementIsUnverified(
+      String committed, int unverifiedCount, String received, String expected) {
+    passesOnlyNewReports(committed, unverifiedCount, received, expected);
   }
 
   @ParameterizedTest

@@ -104,8 +104,7 @@ abstract class ScriptedGatewayFixture {
     return new GatewaySettings(
         InetSocketAddress.createUnresolved("127.0.0.1", port),
         LinkParameters.DEFAULT,
-        new CommandEncoder(
-            1, CommandEncoder.SetPointFormat.FLOAT, timeTaggedCommands, zone),
+        new CommandEncoder(1, CommandEncoder.SetPointFormat.FLOAT, timeTaggedCommands, zone),
         alarmAddresses,
         Duration.ZERO,
         confirmationTimeout,

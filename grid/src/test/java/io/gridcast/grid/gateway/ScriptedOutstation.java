@@ -82,6 +82,10 @@ final class ScriptedOutstation implements AutoCloseable {
             millis & 0xff, millis >> 8, time.getMinute(), time.getHour(), time.getDayOfMonth());
   }
 
+  static int decodeAddress(String asdu) {
+    return Short.reverseBytes((short) HexFormat.fromHexDigits(asdu, 12, 16));
+  }
+
   static String replaceOctet(String asdu, int index, int value) {
     return asdu.substring(0, 2 * index) + "%02x".formatted(value) + asdu.substring(2 * index + 2);
   }

@@ -13,6 +13,9 @@ final class SimulatedUplink implements AutoCloseable {
   volatile boolean isCut;
   volatile long delayMillis;
 
+  /** The time for which each delayed message occupies its direction. */
+  volatile long transmissionMillis;
+
   /** A call that has timed out is not applied later. */
   volatile long timeoutMillis = 60_000;
 
@@ -93,6 +96,9 @@ final class SimulatedUplink implements AutoCloseable {
           Message message = messages.take();
           while (isCut || System.nanoTime() - message.dueNanos() < 0) {
             Thread.sleep(1);
+          }
+          if (transmissionMillis > 0) {
+            Thread.sleep(transmissionMillis);
           }
           message.delivery().run();
           undeliveredCount.decrementAndGet();

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StaleValueDetectorTest {
-  private final StaleValueDetector detector = new StaleValueDetector(ZoneId.of("Europe/Vienna"), new HashSet<>());
+  private final StaleValueDetector detector =
+      new StaleValueDetector(ZoneId.of("Europe/Vienna"), new HashSet<>());
 
   @BeforeEach
   void recordReportsAndOneOutdatedReport() {

@@ -1,0 +1,27 @@
+package io.gridcast.grid.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.wormhole.api.BootClock;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LeaseHolderTest extends ScriptedGatewayFixture {
+  /** An earlier renewal adds idle traffic, and a later one leaves under 2 s for its commit. */
+  @Test
+  void renewsIdleLeaseAfterHalfOfTopicalDuration() throws Exception {
+    long intervalNanos =
+        TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.TOPICAL_DURATION_MICROS) / 2;
+    GroupCalls calls = new GroupCalls(createIdlePort(), logLines::add);
+    long startNanos = BootClock.getNanos();
+    LeaseHolder lease = LeaseHolder.acquireLease(calls);
+    long endNanos = BootClock.getNanos();
+    group.advanceTime(1);
+
+    lease.renewLease(startNanos + intervalNanos - 1);
+    assertThat(readLease().remainingMicros()).isEqualTo(GatewayLeaseState.DURATION_MICROS - 1);
+    lease.renewLease(endNanos + intervalNanos);
+    assertThat(readLease().remainingMicros()).isEqualTo(GatewayLeaseState.DURATION_MICROS);
+  }
+}
