@@ -179,7 +179,7 @@ public final class GroupClient implements AutoCloseable {
     List<Event> copy = List.copyOf(events);
     return observeResult(
         submit(
-            Operations.createAcknowledge(Acknowledgement.createExact(copy)), SendOptions.DEFAULT),
+            Operations.createAcknowledge(outbox.createAcknowledgement(copy)), SendOptions.DEFAULT),
         result -> outbox.confirmEvents(copy, result));
   }
 

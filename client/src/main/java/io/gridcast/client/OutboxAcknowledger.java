@@ -63,7 +63,7 @@ final class OutboxAcknowledger {
   private void submitOperation(List<Event> events, boolean isDeferrable, long submittedAtNanos) {
     PendingMessage message =
         createMessage(
-            Operations.createAcknowledge(Acknowledgement.createExact(events)),
+            Operations.createAcknowledge(binding.createAcknowledgement(events)),
             events,
             submittedAtNanos,
             () -> submitOperation(events, false, BootClock.getNanos()));

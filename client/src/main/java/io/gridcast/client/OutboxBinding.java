@@ -160,12 +160,17 @@ final class OutboxBinding {
     }
   }
 
+  /** Names {@code events} as they were delivered. */
+  Acknowledgement createAcknowledgement(List<Event> events) {
+    return Acknowledgement.createExact(events, observers::getChecksum);
+  }
+
   /** Records that the acknowledgement of {@code events} has committed with {@code result}. */
   synchronized void confirmEvents(List<Event> events, Result result) {
     if (isCurrentHistory(result)) {
       for (Event event : events) {
         // An event of an earlier history has another checksum.
-        if (deliveredChecksums.remove(event.sequence(), Acknowledgement.computeChecksum(event))) {
+        if (deliveredChecksums.remove(event.sequence(), observers.getChecksum(event))) {
           unacknowledgedSequences.removeRange(event.sequence(), event.sequence());
         }
       }
@@ -192,7 +197,7 @@ final class OutboxBinding {
       Position previous = Objects.requireNonNull(position);
       position = new Position(previous.cursor.advancePast(event), previous.historyNumber);
       unacknowledgedSequences.addRange(event.sequence(), event.sequence());
-      int checksum = Acknowledgement.computeChecksum(event);
+      int checksum = observers.getChecksum(event);
       deliveredChecksums.put(event.sequence(), checksum);
       if (deliveredChecksums.size() > MAX_DELIVERED_CHECKSUMS) {
         deliveredChecksums.pollFirstEntry();

@@ -1,8 +1,11 @@
 package io.gridcast.client;
 
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
+import java.util.Collections;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -10,6 +13,9 @@ import java.util.function.Supplier;
 final class OutboxObservers {
   private final Map<Class<?>, OutboxObserver> observers = new ConcurrentHashMap<>();
   private final Map<Thread, Event> currentEvents = new ConcurrentHashMap<>();
+
+  /** From before each listener's call, which may write to the payload. Arrays compare by identity. */
+  private final Map<Event, Integer> checksums = Collections.synchronizedMap(new WeakHashMap<>());
 
   OutboxObservers() {
     for (OutboxObserver observer :
@@ -31,6 +37,11 @@ final class OutboxObservers {
               }
               return observer;
             }));
+  }
+
+  /** Returns the checksum that {@code event} had at the first call, which precedes its delivery. */
+  int getChecksum(Event event) {
+    return checksums.computeIfAbsent(event, Acknowledgement::computeChecksum);
   }
 
   /** Returns whether this thread is in a listener's call. */

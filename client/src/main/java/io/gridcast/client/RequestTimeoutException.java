@@ -4,21 +4,22 @@ import io.gridcast.wormhole.api.Thresholds;
 import java.time.Duration;
 import java.util.Locale;
 
-/** No 3 members gave matching answers within the message's timeout. */
+/** No 3 members gave matching answers, with one whole copy, within the message's timeout. */
 public final class RequestTimeoutException extends OutcomeUnknownException {
   private final boolean wasSent;
   private final int answeredCount;
 
   RequestTimeoutException(
-      Duration timeout, boolean wasSent, int answeredCount, ClientStatus status) {
+      Duration timeout, boolean wasSent, int answeredCount, boolean lacksWholeCopy, ClientStatus status) {
     super(
         String.format(
             Locale.ROOT,
-            "timed out after %d ms, %s: %d members answered and %d must match; %s",
+            "timed out after %d ms, %s: %d members answered and %d %s; %s",
             timeout.toMillis(),
             wasSent ? "outcome unknown" : "not sent",
             answeredCount,
             Thresholds.MATCHING_COPIES,
+            lacksWholeCopy ? "match, but the whole reply has not arrived" : "must match",
             status.leased()
                 ? status.connectedMemberCount()
                     + " members are connected and "

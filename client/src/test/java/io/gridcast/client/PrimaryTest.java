@@ -63,6 +63,17 @@ class PrimaryTest {
   }
 
   @Test
+  void timeoutNamesMissingWholeCopy() {
+    for (ScriptedReplica replica : fixture.group.replicas) {
+      replica.outputFilter = frame -> frame instanceof ReplicaFrame.Reply ? null : frame;
+    }
+    CoreFixture.Call call = submitLargeUpdate();
+    fixture.runFor(20 * SECOND);
+
+    assertThat(call.failure).hasMessageContaining("members answered and 3 match, but the whole reply has not arrived");
+  }
+
+  @Test
   void hedgesOncePastTwoSilentMembers() {
     hostileReplicas.forEach(ScriptedReplica::becomeSilent);
 

@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -29,6 +30,11 @@ public record Acknowledgement(
 
   /** Names exactly {@code events}, which are 1 to {@link #MAX_EVENTS} in any order. */
   public static Acknowledgement createExact(List<Event> events) {
+    return createExact(events, Acknowledgement::computeChecksum);
+  }
+
+  /** Takes each event's {@link #computeChecksum} from {@code checksumSource}. */
+  public static Acknowledgement createExact(List<Event> events, Function<Event, Integer> checksumSource) {
     if (events.isEmpty() || events.size() > MAX_EVENTS) {
       throw new IllegalArgumentException(
           "eventCount=" + events.size() + " is outside 1.." + MAX_EVENTS);
@@ -39,7 +45,7 @@ public record Acknowledgement(
         sequences.getMin(),
         sequences.getMax(),
         ANY_TIMESTAMP,
-        events.stream().map(Acknowledgement::computeChecksum).toList());
+        events.stream().map(checksumSource).toList());
   }
 
   public boolean coversEvent(Event event) {
