@@ -10,4 +10,4 @@ Found by an independent tester (a model). A regression of [acknowledgements by c
 
 **Rejected.** A `payload()` that returns a copy: a program that decrypts in place and calls it again would read the ciphertext.
 
-**Test.** `GroupClientTest.acknowledgesEventWhosePayloadTheListenerHasChanged`.
+**Test.** `AcknowledgementArgumentTest.acknowledgesEventWhosePayloadTheListenerHasChanged`.

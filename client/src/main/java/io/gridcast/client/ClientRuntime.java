@@ -159,7 +159,7 @@ public final class ClientRuntime implements AutoCloseable {
         outboxObservers.computeIfAbsent(
             new OutboxKey(access.getDeploymentId(), group, access.credential().client()),
             unused -> new OutboxObservers());
-    return new GroupClient(driver, access.credential(), identity, observers);
+    return new GroupClient(driver, access, identity, observers);
   }
 
   /** Returns the bytes that all clients of this runtime have sent, handshakes excluded. */

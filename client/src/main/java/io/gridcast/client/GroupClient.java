@@ -36,16 +36,18 @@ import java.util.function.Supplier;
  */
 public final class GroupClient implements AutoCloseable {
   private final CoreDriver driver;
+  private final GroupAccess access;
   private final Credential credential;
   private final Signer signer;
   private final OutboxBinding outbox;
   private final Map<StreamId, EventDispatcher> dispatchers = new EnumMap<>(StreamId.class);
 
-  GroupClient(CoreDriver driver, Credential credential, Signer signer, OutboxObservers observers) {
+  GroupClient(CoreDriver driver, GroupAccess access, Signer signer, OutboxObservers observers) {
     this.outbox = new OutboxBinding(observers);
     this.driver = driver;
     this.signer = signer;
-    this.credential = credential;
+    this.access = access;
+    this.credential = access.credential();
   }
 
   public ClientId getClientId() {
@@ -185,9 +187,16 @@ public final class GroupClient implements AutoCloseable {
 
   /**
    * Removes the events that {@code cursor} counts as handled. Call it for the cursor of the outbox
-   * listener's {@code onStart}, since the process that saved it may have ended before it could.
+   * listener's {@code onStart}, since the process that saved it may have ended before it could. It
+   * fails with {@link InvalidCursorException} unless the cursor is of this client's outbox.
    */
   public CompletableFuture<Result> acknowledge(StreamCursor cursor) {
+    String mismatch =
+        cursor.findStreamMismatch(
+            StreamCursor.create(access, cursor.historyId(), StreamId.OUTBOX, 1));
+    if (mismatch != null) {
+      return CompletableFuture.failedFuture(new InvalidCursorException(mismatch));
+    }
     return observeResult(
         submitRange(
             RangeAcknowledger.Range.createHandled(cursor),

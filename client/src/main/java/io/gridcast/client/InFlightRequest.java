@@ -140,7 +140,11 @@ final class InFlightRequest {
         completions.failMessage(
             message,
             new RequestTimeoutException(
-                message.options.timeout(), true, answeredCount, ballot.lacksWholeCopy(), status.get()));
+                message.options.timeout(),
+                true,
+                answeredCount,
+                ballot.lacksWholeCopy(),
+                status.get()));
       }
     }
     return deadlineNanos;

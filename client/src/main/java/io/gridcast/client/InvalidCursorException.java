@@ -1,6 +1,6 @@
 package io.gridcast.client;
 
-/** A subscription's start is past the stream's end, or in another stream or history. */
+/** A cursor or a subscription's start is past the stream's end, or in another stream or history. */
 public final class InvalidCursorException extends GridcastException {
   InvalidCursorException(String message) {
     super(message);

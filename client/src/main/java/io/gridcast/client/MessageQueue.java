@@ -151,7 +151,8 @@ final class MessageQueue {
       completions.failMessage(
           message,
           message.timeoutNanos <= message.expiryNanos
-              ? new RequestTimeoutException(message.options.timeout(), false, 0, false, status.get())
+              ? new RequestTimeoutException(
+                  message.options.timeout(), false, 0, false, status.get())
               : new ExpiredException(null));
     }
     return deadlineNanos;

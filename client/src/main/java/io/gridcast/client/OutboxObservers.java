@@ -14,7 +14,9 @@ final class OutboxObservers {
   private final Map<Class<?>, OutboxObserver> observers = new ConcurrentHashMap<>();
   private final Map<Thread, Event> currentEvents = new ConcurrentHashMap<>();
 
-  /** From before each listener's call, which may write to the payload. Arrays compare by identity. */
+  /**
+   * From before each listener's call, which may write to the payload. Arrays compare by identity.
+   */
   private final Map<Event, Integer> checksums = Collections.synchronizedMap(new WeakHashMap<>());
 
   OutboxObservers() {

@@ -10,7 +10,11 @@ public final class RequestTimeoutException extends OutcomeUnknownException {
   private final int answeredCount;
 
   RequestTimeoutException(
-      Duration timeout, boolean wasSent, int answeredCount, boolean lacksWholeCopy, ClientStatus status) {
+      Duration timeout,
+      boolean wasSent,
+      int answeredCount,
+      boolean lacksWholeCopy,
+      ClientStatus status) {
     super(
         String.format(
             Locale.ROOT,

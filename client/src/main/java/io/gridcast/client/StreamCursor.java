@@ -176,10 +176,8 @@ public record StreamCursor(
         value);
   }
 
-  /**
-   * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
-   */
-  @Nullable String findMismatch(StreamCursor end, List<Fork> forks) {
+  /** Returns why {@code end} is a position of another stream, in any history, or null. */
+  @Nullable String findStreamMismatch(StreamCursor end) {
     if (!deployment.equals(end.deployment)) {
       return describeMismatch("deployment", deployment, end.deployment);
     }
@@ -195,8 +193,16 @@ public record StreamCursor(
           case ROLE -> client.role() == end.client.role();
           case GROUP -> true;
         };
-    if (!isSameStream) {
-      return describeMismatch("client", client, end.client);
+    return isSameStream ? null : describeMismatch("client", client, end.client);
+  }
+
+  /**
+   * Returns why this is no position of the stream that ends at {@code end}, or null if it is one.
+   */
+  @Nullable String findMismatch(StreamCursor end, List<Fork> forks) {
+    String streamMismatch = findStreamMismatch(end);
+    if (streamMismatch != null) {
+      return streamMismatch;
     }
     if (!historyId.equals(end.historyId)) {
       return describeMismatch("history", historyId, end.historyId)

@@ -164,27 +164,6 @@ class GroupClientTest extends LoopbackFixture {
     assertThat(waitForAcknowledged()).containsExactly(3L, 4L);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void acknowledgesEventWhosePayloadTheListenerHasChanged(boolean isConsumer) {
-    GroupClient client = runtime.connect(bundle, 0);
-    runInGroup(() -> group.emitEvents(1));
-    CompletableFuture<Event> received = new CompletableFuture<>();
-    EventListener listener =
-        event -> {
-          Arrays.fill(event.payload(), (byte) 0);
-          received.complete(event);
-        };
-    if (isConsumer) {
-      client.consumeOutbox(StreamStart.OLDEST, listener);
-    } else {
-      client.subscribe(StreamId.OUTBOX, StreamStart.OLDEST, listener);
-      client.acknowledge(List.of(received.join())).join();
-    }
-
-    assertThat(waitForAcknowledged()).containsExactly(1L);
-  }
-
   @Test
   void acknowledgementOvertakesBacklogOfUpdates() {
     GroupClient client = runtime.connect(bundle, 0);

@@ -70,7 +70,8 @@ class PrimaryTest {
     CoreFixture.Call call = submitLargeUpdate();
     fixture.runFor(20 * SECOND);
 
-    assertThat(call.failure).hasMessageContaining("members answered and 3 match, but the whole reply has not arrived");
+    assertThat(call.failure)
+        .hasMessageContaining("members answered and 3 match, but the whole reply has not arrived");
   }
 
   @Test

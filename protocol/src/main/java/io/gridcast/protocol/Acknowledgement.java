@@ -34,7 +34,8 @@ public record Acknowledgement(
   }
 
   /** Takes each event's {@link #computeChecksum} from {@code checksumSource}. */
-  public static Acknowledgement createExact(List<Event> events, Function<Event, Integer> checksumSource) {
+  public static Acknowledgement createExact(
+      List<Event> events, Function<Event, Integer> checksumSource) {
     if (events.isEmpty() || events.size() > MAX_EVENTS) {
       throw new IllegalArgumentException(
           "eventCount=" + events.size() + " is outside 1.." + MAX_EVENTS);
