@@ -8,8 +8,8 @@ Guava's `EnumHashBiMap` keeps such a view by itself.
 **Cause.** The view creates new entries in each iteration, so the snapshot found it changed. It called `clear`, which emptied the map, and ignored the failure of
 `addAll`. The loader ran this restore on each new instance.
 
-**Fix.** The snapshot never writes to an object of the JDK and never calls the application. It compares the collections of an allowlist, which has no view or
-wrapper. Any other class, or any change, makes the replica load the application again. A new instance is only read.
+**Fix.** The snapshot calls no method of any object. It [reads and writes fields](bug-bulk-writer-forces-reloads.md), so a view is only a reference to its
+collection. A new instance is only read.
 
 **Cost.** See [partial-reset-gives-wrong-answer](bug-partial-reset-gives-wrong-answer.md).
 

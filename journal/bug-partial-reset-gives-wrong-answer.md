@@ -7,10 +7,9 @@
 **Cause.** The snapshot skipped whole packages of mutable classes, since they hold no cache. It also refilled hash tables with `clear` and `put`, which keeps a
 grown capacity and so changes the order of later keys.
 
-**Fix.** Only an allowlist of immutable classes is skipped (`JdkContents`). A collection must have its initial elements, order and capacity. Everything is checked
-before the first write, so an instance is either reset whole or discarded.
+**Fix.** Only an allowlist of immutable classes is skipped (`JdkContents`). Every other object is [restored field by field](bug-bulk-writer-forces-reloads.md), or
+makes the replica load the application again. Everything is checked before the first write, so an instance is either reset whole or discarded.
 
-**Cost.** An application that changes a collection in a field, or has a library such as Jackson, Guava or Bouncy Castle, is loaded again after each checkpoint
-that follows a call. The grid application is reset in place.
+**Cost.** That load, for an application with an object outside the allowlists.
 
 **Test.** The cases with a `DecimalFormat` and with a grown `HashSet` in `InstanceReplacementTest.resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt`.

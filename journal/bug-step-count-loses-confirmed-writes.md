@@ -27,7 +27,7 @@ it depends on iteration order and on caches.
 
 **Cost.** An expensive call takes twice the time, so a burst of them gets half as far before `not applied`. A call that ends within a tenth above its limit
 takes twice its price. A sender's debt for steps is forgiven at each checkpoint.
-Caches fill again after each checkpoint, and an application with a library such as Jackson is loaded again. A replica
+Caches fill again after each checkpoint. A replica
 that predicts reads or serves the group stream holds one more copy of the application.
 
 **Test.** In `WorkLimitsTest`: `storesNoStepCountInACheckpoint`, `refusesTheSameCallsWithAnEmptyAndAFullCache`, `decidesACallAtItsLimitWithoutTheStepsThatFillACache`
@@ -41,7 +41,7 @@ A count still differs if the application breaks the manual's rule on identity ha
 `ConcurrentHashMap` of enums or lambdas by iteration. Another is a library's own table with enum keys: a call that
 built one Guava `ImmutableSet` of 5 enum constants took 1,631 to 1,659 steps. Keys that collide and are not `Comparable` are another, since the JDK orders
 them by identity. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
-at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder` and
+at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder`, `iteratesATableOfIdentityHashesInOneOrder` and
 `takesEqualStepsInALibraryTableWithEnumKeys` are expected to fail.
 
 ## Attempts that failed
@@ -50,7 +50,7 @@ at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcu
 | --- | --- |
 | Each `hashCode` call in Guava was replaced with one that hashes an enum by its name. | `Enum.hashCode` is final, so the JDK's sets keep the real hash, and equal sets got different hashes. A `HashSet` with `Set.of(X, Y)` no longer contained `ImmutableSet.of(X, Y)`. That is a wrong answer in every call. |
 | The JDK's mutable hash tables were replaced with ones in insertion order. | Counts were equal, but [stored keys changed](bug-upgrade-reorders-stored-keys.md), and so did [serialized class names](bug-substituted-map-makes-record-unreadable.md). A table that keeps the JDK's order for value hashes alone would still be another class. |
-| The reset wrote to the JDK's collections, and ignored its formats and calendars. | It [emptied a constant table](bug-load-empties-constant-table.md), and [left objects half reset](bug-partial-reset-gives-wrong-answer.md). |
+| The reset refilled the JDK's collections through their methods, and ignored its formats and calendars. | It [emptied a constant table](bug-load-empties-constant-table.md), and [left objects half reset](bug-partial-reset-gives-wrong-answer.md). |
 | A new class loader after each checkpoint | Counts were equal. With checkpoints in quick succession the next call waited 0.6 to 6.7 s for Jackson, at a load of 180. It remains for applications that cannot be restored. |
 
 No agreement on a rejection can replace equal counts. A member that ends a call within the limit answers at once, and with 2 hostile members that

@@ -8,10 +8,7 @@ Independent testers (models) found these by reading, or saw them once. Each stil
 | `init` | From a backup it once issued, in silence, a revoked bundle for a console that had been added since. |
 | `init`, `format`, `image`, `client` | No tester has killed them part of the way. |
 | `upgrade` | A symbolic link at `state/wormhole` in a copy. A 0.1.0 installation with a patched `gridcast-grid.jar` counts as bundled. |
-| `SharedStream.trimBefore` | It may scan without a bound at a `stream_mib` of 640. |
 | checkpoints | With a host down, a checkpoint at every view may stall the group. |
-| quotas | A client's usage may drift when clients evict each other's rows. |
-| an application's reload | One that takes over 5 s may raise `application_failed`. A serialized `Set.of` of enums may differ between replicas. |
 | `clock-v1` | A `chmod` or `chown` before a cold start may expire pending commands. |
 | `upgrade` after a replay | `replayIndex` may be missing. |
 | the gateway | At 64 kbit/s, the command behind an abandoned one expired in 2 of 3 runs. |

@@ -74,7 +74,6 @@ final class CallInstrumenter {
       after.add(charges.chargeResult());
     }
     before.add(CallSubstitutions.replaceOperands(target, operands));
-    before.add(EnvironmentSubstitutions.recordFunctions(target, operands));
     AbstractInsnNode next = call.getNext();
     code.remove(call);
     InsnList replacement = CallSubstitutions.replaceCall(call, target, operands);

@@ -39,9 +39,6 @@ final class EnvironmentSubstitutions {
       compilePatterns(
           "(java/security|java/security/cert|javax/crypto)/\\w+#getInstance\\((Ljava/lang/String;){1,2}\\)");
 
-  private static final Pattern COMPOSITIONS =
-      compilePatterns("java/util/[^)]+\\)Ljava/util/(Comparator;|function/|stream/Collector;)");
-
   private EnvironmentSubstitutions() {}
 
   /** Returns the code that takes the place of {@code call}, or an empty list. */
@@ -74,20 +71,6 @@ final class EnvironmentSubstitutions {
               Type.getArgumentCount(call.desc) == 1 ? "createService" : "createNamedService",
               call.desc.replaceFirst("\\).*", "Ljava/lang/String;)Ljava/lang/Object;")));
       code.add(new TypeInsnNode(Opcodes.CHECKCAST, result.getInternalName()));
-    }
-    return code;
-  }
-
-  /** Returns the probes that record the functions that the JDK is about to compose. */
-  static InsnList recordFunctions(ExternalMethod target, CallOperands operands) {
-    InsnList code = new InsnList();
-    if (target.matchesPattern(COMPOSITIONS)) {
-      for (int index = 0; index < operands.getCount(); index++) {
-        if (operands.getType(index).getSort() == Type.OBJECT) {
-          code.add(operands.loadOperands(index));
-          code.add(callStatic(StableValues.class, "recordFunction", "(Ljava/lang/Object;)V"));
-        }
-      }
     }
     return code;
   }

@@ -135,6 +135,25 @@ class CallBudgetTest {
     assertThat(runCase("identity order")).isEqualTo("true");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HashSet",
+        "HashMap",
+        "subclass",
+        "IdentityHashMap",
+        "ConcurrentHashMap",
+        "toSet",
+        "toCollection",
+        "toMap",
+        "groupingBy",
+        "groupingByConcurrent"
+      })
+  @ExpectedFailure("step-count-loses-confirmed-writes")
+  void iteratesATableOfIdentityHashesInOneOrder(String table) throws Exception {
+    assertThat(runCase("order of " + table)).isEqualTo(runCase("order of " + table));
+  }
+
   @Test
   void keepsTheOrderAndSerializedFormOfTheJdksTables() throws Exception {
     try (URLClassLoader loader = new URLClassLoader(new URL[] {sourceJar.toUri().toURL()})) {
@@ -224,6 +243,8 @@ class CallBudgetTest {
     "nested initializer, 120000000",
     "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
+    "weak maps, true",
+    "serialized enums, true",
     "bulk operation, true 19999",
     "collected references, true",
     "method order, '[apply, bay, get, size, zone]'",

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
@@ -207,18 +210,28 @@ public class InstanceReplacementTest {
           static int count; | count++ == 0 | 1
           static class Absent {} static class Client { static Absent unused; static int count; } | Client.count++ == 0 | 1
           long[] counts = {0}; | counts[0]++ == 0 | 1
-          static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 2
-          Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 2
-          Map<Object, Object> map = new IdentityHashMap<>(Map.of(1, 1)); | map.remove(1) != null | 2
-          AtomicLong count = new AtomicLong(1000); | count.getAndIncrement() == 1000 | 2
+          static Set<Object> keys = ConcurrentHashMap.newKeySet(); | keys.add(this) | 1
+          Map<Object, Object> map = Collections.synchronizedMap(new WeakHashMap<>()); | map.put(this, 1) == null | 1
+          Map<Object, Object> map = new IdentityHashMap<>(Map.of(1, 1)); | map.remove(1) != null | 1
+          AtomicLong count = new AtomicLong(1000); | count.getAndIncrement() == 1000 | 1
           ThreadLocal<int[]> local = ThreadLocal.withInitial(() -> new int[1]); | local.get()[0]++ == 0 | 1
-          Predicate<Object> isKnown = Predicate.not(new HashSet<>()::add); | !isKnown.test(1) | 2
+          Predicate<Object> isKnown = Predicate.not(new HashSet<>()::add); | !isKnown.test(1) | 1
           int first = System.identityHashCode(this); | System.identityHashCode(new Object()) == 0x1e3779b9 | 1
           static Map<Object, int[]> counts = Map.of(1, new int[1], 2, new int[1]); | counts.get(1)[0]++ == 0 | 1
-          java.text.NumberFormat format = new java.text.DecimalFormat("0"); boolean isSet; boolean configure() { boolean isInitial = isSet ? false : !format.isParseIntegerOnly(); format.setParseIntegerOnly(isSet = true); return isInitial; } | configure() | 2
-          Set<Integer> keys = new HashSet<>(List.of(2)); String listKeys() { keys.add(17); String text = keys.toString(); for (int key = 3; key < 99; key++) { keys.add(key); } keys.retainAll(List.of(2)); return text; } | listKeys().equals("[17, 2]") | 2
-          StringBuilder text = new StringBuilder(); | text.append(1).length() == 1 | 2
-          java.nio.ByteBuffer bytes = java.nio.ByteBuffer.allocate(9); | bytes.put((byte) 1).position() == 1 | 2
+          java.text.NumberFormat format = new java.text.DecimalFormat("0"); boolean isSet; boolean configure() { boolean isInitial = isSet ? false : !format.isParseIntegerOnly(); format.setParseIntegerOnly(isSet = true); return isInitial; } | configure() | 1
+          Set<Integer> keys = new HashSet<>(List.of(2)); String listKeys() { keys.add(17); String text = keys.toString(); for (int key = 3; key < 99; key++) { keys.add(key); } keys.retainAll(List.of(2)); return text; } | listKeys().equals("[17, 2]") | 1
+          StringBuilder text = new StringBuilder(); | text.append(1).length() == 1 | 1
+          java.nio.ByteBuffer bytes = java.nio.ByteBuffer.allocate(9); | bytes.put((byte) 1).position() == 1 | 1
+          Map<Object, Object> map = new LinkedHashMap<>(Map.of(1, 1)) {}; Set<Object> view = map.keySet(); | view.remove(1) && map.isEmpty() | 1
+          SortedSet<Integer> view = new TreeSet<>(List.of(1, 2)).headSet(2); | view.remove(1) | 1
+          Calendar calendar = new GregorianCalendar(2000, 0, 1); int addYear() { calendar.add(Calendar.YEAR, 1); return calendar.get(Calendar.YEAR); } | addYear() == 2001 | 1
+          Random random = new Random(1); | random.nextLong() == new Random(1).nextLong() | 1
+          Function<Integer, Integer> sumOf = Function.<Integer>identity().andThen(new AtomicInteger()::getAndAdd); | sumOf.apply(1) == 0 | 1
+          MessageDigest digest = MessageDigest.getInstance("SHA-256"); public Sample() throws Exception {} boolean isEmpty() { boolean isEmpty = digest.digest()[0] == (byte) 0xe3; digest.update((byte) 1); return isEmpty; } | isEmpty() | 1
+          java.lang.reflect.Field field = Sample.class.getDeclaredFields()[0]; | !field.isAccessible() && field.trySetAccessible() | 1
+          java.lang.ref.Reference<Object> reference = new java.lang.ref.WeakReference<>(this); | reference.get() != null && !reference.enqueue() | 2
+          java.nio.ByteBuffer bytes = java.nio.ByteBuffer.allocateDirect(9); | bytes.put((byte) 1).position() == 1 | 2
+          Scanner scanner = new Scanner("1 2"); | scanner.nextInt() == 1 | 2
           """)
   void resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt(
       String field, String isEmptyTest, int expectedLoaderCount) throws IOException {
@@ -243,7 +256,7 @@ public class InstanceReplacementTest {
   void releasesTheCacheOfTheLocalInstanceAtEachCheckpoint() throws IOException {
     StateMachine application =
         loadApplication(
-            "Map<Object, Object> cache = new WeakHashMap<>();"
+            "Scanner obstacle = new Scanner(\"\"); Map<Object, Object> cache = new WeakHashMap<>();"
                 + " Object getValue() { return cache.put(this, 1) == null ? this : null; }");
     Metered meter = Metered.getMeter(application);
     meter.setLocal(true);
@@ -269,6 +282,53 @@ public class InstanceReplacementTest {
     Metered.getMeter(application).resetFields();
 
     assertThat(runQuery(application, 0)).isEqualTo("true");
+  }
+
+  @Test
+  void leavesTheSystemPropertiesOutOfAReset() throws IOException {
+    StateMachine application =
+        loadApplication(
+            "Properties all = System.getProperties(); Object keys = all.keySet();"
+                + " Object getValue() { return this; }");
+    runQuery(application, 0);
+    System.setProperty(getClass().getName(), "set");
+
+    Metered.getMeter(application).resetFields();
+
+    assertThat(System.clearProperty(getClass().getName())).isEqualTo("set");
+  }
+
+  @Test
+  void resetsJacksonWithoutLoadingItAgain() throws IOException {
+    StateMachine application =
+        loadApplication(
+            """
+            public record Permit(int bay, Date start) {}
+            static com.fasterxml.jackson.databind.ObjectMapper mapper =
+                new com.fasterxml.jackson.databind.ObjectMapper();
+            Object getValue() {
+              try {
+                String json = "{\\"bay\\":1,\\"start\\":\\"2020-01-01\\"}";
+                return mapper.readValue(json, Permit.class).bay() == 1 ? this : null;
+              } catch (java.io.IOException e) { return e; }
+            }
+            """,
+            ObjectMapper.class,
+            JsonParser.class,
+            JsonProperty.class);
+    Metered meter = Metered.getMeter(application);
+    List<Integer> stepCounts = new ArrayList<>();
+    for (int call = 0; call < 4; call++) {
+      assertThat(runQuery(application, 0)).isEqualTo("true");
+      stepCounts.add(meter.getUsedSteps());
+      if (call == 1) {
+        meter.resetFields();
+      }
+    }
+
+    assertThat(CALLED_LOADERS.get(3).get()).isNotNull().isSameAs(CALLED_LOADERS.get(0).get());
+    assertThat(stepCounts.subList(2, 4)).isEqualTo(stepCounts.subList(0, 2));
+    assertThat(stepCounts.get(1)).isLessThan(stepCounts.get(0));
   }
 
   @Test
@@ -308,7 +368,7 @@ public class InstanceReplacementTest {
     return new String(application.answerQuery(message, null), UTF_8);
   }
 
-  private StateMachine loadApplication(String members) throws IOException {
+  private StateMachine loadApplication(String members, Class<?>... libraries) throws IOException {
     Path source =
         Files.writeString(directory.resolve("Sample.java"), SOURCE.replace("MEMBERS", members));
     Path classes = directory.resolve("classes");
@@ -317,6 +377,9 @@ public class InstanceReplacementTest {
         .isZero();
     Map<String, byte[]> entries = new TreeMap<>(Jars.readEntries(classes));
     entries.remove("Sample$Absent.class");
+    for (Class<?> library : libraries) {
+      entries.putAll(Jars.readEntries(ImageStore.locateClass(library.getName())));
+    }
     entries.put("META-INF/services/" + StateMachine.class.getName(), "Sample".getBytes(UTF_8));
     Jars.writeEntries(entries, directory.resolve("source.jar"));
     JarInstrumenter.instrumentJar(directory.resolve("source.jar"), directory.resolve("sample.jar"));

@@ -1,14 +1,19 @@
 package io.gridcast.replica.budget;
 
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -17,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  * The content of everything that a newly loaded application can reach from its fields. Restoring it
  * has the effect of loading the application again, but keeps its compiled code.
  *
- * <p>It never calls the application, and writes only fields and arrays. The JDK's objects must be
- * on an allowlist of {@link JdkContents}, and are only compared.
+ * <p>It calls no method of any object, and writes only fields and arrays. The JDK's classes must be
+ * on an allowlist of {@link JdkContents}.
  */
 public final class InstanceSnapshot {
   /** Bounds the memory of the copy, and the time of a restore. */
   private static final long MAX_BYTES = 64 << 20;
 
   private static final int OBJECT_BYTES = 128;
+  private static final int FIELD_BYTES = 48;
 
   private final List<Runnable> restoreActions = new ArrayList<>();
 
@@ -32,12 +38,16 @@ public final class InstanceSnapshot {
   private final List<BooleanSupplier> preconditions = new ArrayList<>();
 
   private final ArrayDeque<Object> pendingObjects = new ArrayDeque<>();
+  private final Map<Class<?>, List<Field>> instanceFields = new HashMap<>();
   private Set<Object> visitedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final ClassLoader loader;
   private long byteCount;
   private @Nullable String obstacle;
 
   public InstanceSnapshot(List<Class<?>> initializedClasses, Object application) {
+    loader = application.getClass().getClassLoader();
     try {
+      excludeSystemObjects();
       for (Class<?> type : initializedClasses) {
         captureStaticFields(type);
       }
@@ -50,6 +60,7 @@ public final class InstanceSnapshot {
     }
     visitedObjects = Set.of();
     pendingObjects.clear();
+    instanceFields.clear();
     if (obstacle != null) {
       restoreActions.clear();
       preconditions.clear();
@@ -70,11 +81,27 @@ public final class InstanceSnapshot {
     return true;
   }
 
+  /** They belong to the JVM. A view of the properties refers to the table in their field. */
+  private void excludeSystemObjects() {
+    Properties properties = System.getProperties();
+    Collections.addAll(visitedObjects, properties, System.out, System.err);
+    listFields(Properties.class).forEach(field -> visitedObjects.add(readField(field, properties)));
+  }
+
   private void addObject(@Nullable Object value) {
-    if (value != null && !JdkContents.isLeaf(value) && visitedObjects.add(value)) {
+    if (value instanceof AccessibleObject member) {
+      boolean isAccessible = JdkFields.isAccessible(member);
+      restoreActions.add(() -> JdkFields.setAccessible(member, isAccessible));
+    } else if (value != null
+        && (isInJar(value.getClass()) || !JdkContents.isLeaf(value.getClass()))
+        && visitedObjects.add(value)) {
       pendingObjects.add(value);
       reserveBytes(OBJECT_BYTES);
     }
+  }
+
+  private boolean isInJar(Class<?> type) {
+    return Objects.equals(type.getClassLoader(), loader);
   }
 
   private boolean reserveBytes(long additionalBytes) {
@@ -88,18 +115,30 @@ public final class InstanceSnapshot {
   private void captureObject(Object value) {
     if (value.getClass().isArray()) {
       captureArray(value);
-    } else if (JdkContents.isContainer(value)) {
-      List<?> content = JdkContents.readContent(value);
-      reserveBytes((long) ValueSizes.REFERENCE_BYTES * content.size());
-      content.forEach(this::addObject);
-      preconditions.add(() -> areSame(content, JdkContents.readContent(value)));
     } else {
-      Class<?> type = value.getClass();
-      for (; !type.getModule().isNamed(); type = type.getSuperclass()) {
-        captureFields(type, value);
+      for (Field field : instanceFields.computeIfAbsent(value.getClass(), this::listFields)) {
+        captureField(field, value);
       }
-      if (!JdkContents.isStatelessSuperclass(type)) {
+    }
+  }
+
+  /** Returns the fields that hold the state of an object of {@code objectClass}. */
+  private List<Field> listFields(Class<?> objectClass) {
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> type = objectClass; ; type = type.getSuperclass()) {
+      String onlyName = JdkContents.getCollectorFieldName(type);
+      if (JdkContents.isStatelessSuperclass(type)) {
+        return fields;
+      } else if (!isInJar(type) && onlyName.isEmpty() && !JdkContents.isRestorable(type)) {
         obstacle = "a field holds an object of class=" + type.getName();
+        return fields;
+      }
+      for (Field field : type.getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())
+            && (onlyName.isEmpty() || onlyName.equals(field.getName()))) {
+          JdkFields.setAccessible(field, true);
+          fields.add(field);
+        }
       }
     }
   }
@@ -121,7 +160,12 @@ public final class InstanceSnapshot {
 
   private void captureStaticFields(Class<?> type) {
     try {
-      captureFields(type, null);
+      for (Field field : type.getDeclaredFields()) {
+        if (Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          captureField(field, null);
+        }
+      }
     } catch (LinkageError e) {
       for (VarHandle field : StaticFields.listFields(type)) {
         Object value = field.get();
@@ -133,22 +177,21 @@ public final class InstanceSnapshot {
     }
   }
 
-  /** Captures the static fields if {@code owner} is null. */
-  private void captureFields(Class<?> type, @Nullable Object owner) {
-    for (Field field : type.getDeclaredFields()) {
-      if (Modifier.isStatic(field.getModifiers()) == (owner == null)) {
-        field.setAccessible(true);
-        Object value = readField(field, owner);
-        addObject(value);
-        if (!Modifier.isFinal(field.getModifiers())) {
-          reserveBytes(OBJECT_BYTES);
-          restoreActions.add(() -> writeField(field, owner, value));
-        }
-      }
+  @SuppressWarnings("ReferenceEquality")
+  private void captureField(Field field, @Nullable Object owner) {
+    Object value = readField(field, owner);
+    if (!field.getType().isPrimitive()) {
+      addObject(value);
+    }
+    if (!JdkContents.getCollectorFieldName(field.getDeclaringClass()).isEmpty()) {
+      preconditions.add(() -> readField(field, owner) == value);
+    } else if (!Modifier.isFinal(field.getModifiers())) {
+      reserveBytes(FIELD_BYTES);
+      restoreActions.add(() -> writeField(field, owner, value));
     }
   }
 
-  private static @Nullable Object readField(Field field, @Nullable Object owner) {
+  static @Nullable Object readField(Field field, @Nullable Object owner) {
     try {
       return field.get(owner);
     } catch (IllegalAccessException e) {
@@ -162,14 +205,5 @@ public final class InstanceSnapshot {
     } catch (IllegalAccessException e) {
       throw new InternalError("cannot write field=" + field, e);
     }
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean areSame(List<?> expected, List<?> actual) {
-    boolean areSame = expected.size() == actual.size();
-    for (int index = 0; areSame && index < expected.size(); index++) {
-      areSame = expected.get(index) == actual.get(index);
-    }
-    return areSame;
   }
 }

@@ -1,123 +1,128 @@
 package io.gridcast.replica.budget;
 
+import java.io.File;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.net.InetAddress;
 import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.security.Provider;
+import java.security.SecureRandom;
 import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.Spliterator;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The allowlists of the JDK's classes that a snapshot accepts. Their fields are not accessible, so
- * a class must be immutable, or reveal all of its state without calling the application.
+ * The allowlists of the classes outside the jar that a snapshot accepts. An object of the JVM's own
+ * state must be a leaf, or have or reach a class that is on no list.
  */
 final class JdkContents {
-  private static final Pattern IMMUTABLE_CLASSES =
-      Pattern.compile(
-          String.join(
-              "|",
-              "java\\.lang\\.(Object|Class|String|Boolean|Character|Byte|Short|Integer|Long|Float|Double)",
-              "java\\.math\\.(BigInteger|BigDecimal|MathContext)|java\\.nio\\.ByteOrder",
-              "java\\.time\\.(Duration|Instant|Period|Local(Date|Time|DateTime)|format\\.DateTimeFormatter)",
-              "java\\.util\\.(Locale|UUID|HexFormat|Base64\\$(En|De)coder|regex\\.Pattern)",
-              "java\\.util\\.Collections\\$Empty(List|Set|Map)"));
+  /** Their objects are immutable, or belong to the JVM, so that a new load would share them. */
+  private static final Pattern LEAF_CLASSES =
+      compilePatterns(
+          "java\\.lang\\.(Object|String|Boolean|Character|Byte|Short|Integer|Long|Float|Double)",
+          "java\\.lang\\.(Runtime(\\$Version)?|invoke\\.(MethodType|DirectMethodHandle.*))",
+          "java\\.math\\.(BigInteger|BigDecimal|MathContext)|java\\.net\\.URI",
+          "java\\.nio\\.(ByteOrder|charset\\.CodingErrorAction)",
+          "java\\.time\\.(\\w+|format\\.DateTimeFormatter|chrono\\.IsoChronology)",
+          "java\\.util\\.(Locale|UUID|Currency|HexFormat|Base64\\$(En|De)coder|regex\\.Pattern)",
+          "java\\.util\\.(logging\\.(Logger|Level)|concurrent\\.ThreadLocalRandom)",
+          "java\\.util\\.concurrent\\.locks\\.ReentrantReadWriteLock\\$Sync\\$ThreadLocalHoldCounter",
+          "sun\\.reflect\\.annotation\\.AnnotationInvocationHandler");
 
-  /** {@link StableValues#recordFunction} has what the lambdas of these interfaces capture. */
-  private static final Pattern COMPOSING_INTERFACES =
-      Pattern.compile("java\\.util\\.(Comparator|function\\.\\w+)");
+  /** The same with their subclasses. A call that uses a SecureRandom is rejected. */
+  private static final List<Class<?>> LEAF_SUPERCLASSES =
+      List.of(
+          CallBudget.class,
+          Enum.class,
+          Charset.class,
+          ZoneId.class,
+          File.class,
+          Path.class,
+          InetAddress.class,
+          Type.class,
+          AnnotatedElement.class,
+          ClassLoader.class,
+          VarHandle.class,
+          System.Logger.class,
+          Provider.class,
+          SecureRandom.class);
 
-  /** Excludes views and wrappers, whose backing collection is hidden. A TreeSet can be a view. */
-  private static final Pattern CONTAINER_CLASSES =
-      Pattern.compile(
-          "java\\.util\\.(ArrayList|ArrayDeque|LinkedList|Arrays\\$ArrayList|(Regular|Jumbo)EnumSet"
-              + "|(Linked)?Hash(Map|Set)|(Enum|Tree|IdentityHash|concurrent\\.ConcurrentHash)Map"
-              + "|ImmutableCollections\\$(List12|ListN|Set12|SetN|Map1|MapN))");
+  /** These and their nested classes have all of their state in fields. */
+  private static final Pattern RESTORABLE_CLASSES =
+      compilePatterns(
+          "io\\.gridcast\\..+",
+          "java\\.lang\\.(\\w*String(Builder|Buffer)|StackTraceElement|reflect\\.Proxy)",
+          "java\\.util\\.(\\w*(Collection|List|Map|Set|Queue|Deque)|Vector|Hashtable|Properties)",
+          "java\\.util\\.((Immutable)?Collections|Arrays|Comparators|KeyValueHolder|Optional\\w*)",
+          "java\\.util\\.(Random|Date|\\w*Calendar|\\w*TimeZone|StringJoiner)",
+          "java\\.util\\.(regex\\.Matcher|stream\\.Collectors|zip\\.(CRC32C?|Adler32))",
+          "java\\.util\\.concurrent\\.((Concurrent|CopyOnWrite|\\w+Blocking)\\w+|CompletableFuture)",
+          "java\\.util\\.concurrent\\.(atomic|locks)\\.\\w+",
+          "java\\.(text|security\\.spec)\\.\\w+|sun\\.util\\.calendar\\.\\w+",
+          "java\\.nio\\.(Heap\\w+|Byte|Char|Short|Int|Long|Float|Double)?BufferR?",
+          "java\\.nio\\.charset\\.Charset(En|De)coder|sun\\.nio\\.cs\\.(UTF_8|US_ASCII|ISO_8859_1)",
+          "java\\.io\\.(ByteArray(In|Out)putStream|(String)?(Reader|Writer)|ObjectStreamField)",
+          "java\\.security\\.(Provider|\\w*Permission|MessageDigest(Spi)?)",
+          "sun\\.security\\.provider\\.(DigestBase|MD5|SHA\\d?)",
+          "com\\.amazon\\.corretto\\.crypto\\.provider\\.((MD5|SHA\\d+)Spi|InputBuffer|\\w+OutputStream)",
+          "javax\\.xml\\.(namespace\\.QName|parsers\\.DocumentBuilderFactory)",
+          "com\\.sun\\.org\\.apache\\.xerces\\.internal\\.jaxp\\.DocumentBuilderFactoryImpl",
+          "(com\\.sun\\.org\\.apache\\.xerces\\.internal\\.utils|jdk\\.xml\\.internal)\\.XMLSecurity\\w+",
+          "jdk\\.xml\\.internal\\.FeaturePropertyBase");
 
-  /** Superclasses that add no state. The substitutes of the last two override every accessor. */
+  /** Their fields do not matter. The substitutes of the last two override every accessor. */
   private static final Pattern STATELESS_SUPERCLASSES =
-      Pattern.compile(
-          "java\\.util\\.Abstract(Collection|Set|Map)"
-              + "|java\\.lang\\.(Object|Enum|Record|Number|InheritableThreadLocal|ClassValue)");
+      compilePatterns(
+          "java\\.security\\.SecureRandom",
+          "java\\.lang\\.(Object|Enum|InheritableThreadLocal|ClassValue)");
 
-  private static final ClassValue<Boolean> IS_IMMUTABLE =
+  private static final ClassValue<Boolean> IS_LEAF =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return type.isHidden()
-              ? COMPOSING_INTERFACES.matcher(type.getNestHost().getName()).matches()
-              : IMMUTABLE_CLASSES.matcher(type.getName()).matches()
-                  || Enum.class.isAssignableFrom(type)
-                  || Charset.class.isAssignableFrom(type)
-                  || ZoneId.class.isAssignableFrom(type);
+          return LEAF_CLASSES.matcher(type.getName()).matches()
+              || LEAF_SUPERCLASSES.stream().anyMatch(each -> each.isAssignableFrom(type));
         }
       };
 
   private JdkContents() {}
 
-  /** Returns whether a snapshot need not look at {@code value}. */
-  static boolean isLeaf(Object value) {
-    Class<?> type = value.getClass();
-    return value instanceof CallBudget || (type.getModule().isNamed() && IS_IMMUTABLE.get(type));
+  /** Returns whether a snapshot need not look at an object of {@code jdkClass}. */
+  static boolean isLeaf(Class<?> jdkClass) {
+    return IS_LEAF.get(jdkClass);
   }
 
   static boolean isStatelessSuperclass(Class<?> jdkClass) {
     return STATELESS_SUPERCLASSES.matcher(jdkClass.getName()).matches();
   }
 
-  static boolean isContainer(Object value) {
-    return CONTAINER_CLASSES.matcher(value.getClass().getName()).matches()
-        || isCompletedFuture(value);
-  }
-
-  /** Returns objects that stay identical while {@code container} is unchanged. */
-  static List<@Nullable Object> readContent(Object container) {
-    List<@Nullable Object> content = new ArrayList<>();
-    if (container instanceof Map<?, ?> map) {
-      map.forEach(
-          (key, value) -> {
-            content.add(key);
-            content.add(value);
-          });
-    } else if (container instanceof Collection<?> elements) {
-      content.addAll(elements);
-    } else if (isCompletedFuture(container)) {
-      content.add(((CompletableFuture<?>) container).join());
-    }
-    if (container instanceof TreeMap<?, ?> map) {
-      content.add(map.comparator());
-    } else if (container instanceof HashMap || container instanceof ConcurrentHashMap) {
-      content.add(countCapacityBits(((Map<?, ?>) container).keySet()));
-    } else if (container instanceof HashSet<?> set) {
-      content.add(countCapacityBits(set));
-    }
-    return content;
-  }
-
-  private static boolean isCompletedFuture(Object value) {
-    return value instanceof CompletableFuture<?> future
-        && value.getClass() == CompletableFuture.class
-        && future.isDone()
-        && !future.isCompletedExceptionally();
+  /** Returns the field that has the state of a class whose objects the collector writes, or "". */
+  static String getCollectorFieldName(Class<?> jdkClass) {
+    return switch (jdkClass.getName()) {
+      case "java.lang.ref.Reference", "java.lang.ref.SoftReference" -> "referent";
+      case "java.lang.ref.ReferenceQueue" -> "head";
+      default -> "";
+    };
   }
 
   /**
-   * A table never shrinks, and its capacity decides the iteration order of later keys. Each split
-   * halves the range of its buckets. The result is within the cache of {@code Integer.valueOf}.
+   * Returns whether the fields that {@code jdkClass} declares are its state, and may be written. A
+   * hidden class is a lambda's. Reflection omits the fields of a class loader.
    */
-  private static int countCapacityBits(Set<?> keys) {
-    int bitCount = 0;
-    for (Spliterator<?> buckets = keys.spliterator(); buckets.trySplit() != null; ) {
-      bitCount++;
-    }
-    return bitCount;
+  static boolean isRestorable(Class<?> jdkClass) {
+    return jdkClass.isHidden()
+        || Throwable.class.isAssignableFrom(jdkClass)
+        || RESTORABLE_CLASSES.matcher(jdkClass.getNestHost().getName()).matches()
+        || (jdkClass != ClassLoader.class
+            && Arrays.stream(jdkClass.getDeclaredFields())
+                .allMatch(field -> Modifier.isStatic(field.getModifiers())));
+  }
+
+  private static Pattern compilePatterns(String... patterns) {
+    return Pattern.compile(String.join("|", patterns));
   }
 }

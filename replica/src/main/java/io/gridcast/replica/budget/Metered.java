@@ -25,6 +25,14 @@ public interface Metered {
 
         @Override
         public void resetFields() {}
+
+        @Override
+        public long getResetNanos() {
+          return 0;
+        }
+
+        @Override
+        public void prepareInstance() {}
       };
 
   static Metered getMeter(StateMachine application) {
@@ -50,4 +58,13 @@ public interface Metered {
 
   /** Gives the application's fields the content that they have at a member that starts now. */
   void resetFields();
+
+  /**
+   * Returns the price of the load that the last reset needed, or 0. It can differ between members,
+   * so it must decide no result.
+   */
+  long getResetNanos();
+
+  /** Waits for the instance of the next call, which that call would otherwise do itself. */
+  void prepareInstance();
 }

@@ -56,6 +56,7 @@ public final class MeteredApplication implements StateMachine, Metered {
   private int toleratedSteps;
   private int usedSteps;
   private long reloadNanos;
+  private long resetNanos;
   private int stepLimit = CallBudget.MAX_CALL_STEPS;
 
   /** Takes its arguments explicitly, so that no call allocates a capturing lambda. */
@@ -100,11 +101,23 @@ public final class MeteredApplication implements StateMachine, Metered {
       Instance instance = holder.instance;
       if (instance != null && holder.isModified) {
         holder.isModified = false;
+        resetNanos = 0;
         if (!instance.resetAction.getAsBoolean()) {
           holder.instance = null;
+          resetNanos = CLASS_LOAD_NANOS * instance.classCount;
         }
       }
     }
+  }
+
+  @Override
+  public long getResetNanos() {
+    return resetNanos;
+  }
+
+  @Override
+  public void prepareInstance() {
+    getInstance();
   }
 
   @Override
@@ -133,7 +146,7 @@ public final class MeteredApplication implements StateMachine, Metered {
     return runCall((target, follower, unused) -> target.mayFollowGroup(follower), client, client);
   }
 
-  private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
+  private Instance getInstance() {
     Instance instance = current.instance;
     if (instance == null) {
       instance = (spare != null ? spare : loader.startLoading()).get();
@@ -143,6 +156,11 @@ public final class MeteredApplication implements StateMachine, Metered {
     if (spare == null) {
       spare = loader.startLoading();
     }
+    return instance;
+  }
+
+  private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
+    Instance instance = getInstance();
     current.isModified = true;
     CallBudget budget = instance.budget;
     budget.startCall(stepLimit, toleratedSteps);

@@ -1,8 +1,10 @@
 package io.gridcast.replica.budget;
 
 import java.io.Serializable;
+import java.lang.reflect.Modifier;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Stored jars refer to these methods by name and descriptor.
  */
 public final class OrderedCollections {
-  /** Is serialized as the JDK's immutable set. */
+  /** Is serialized as the JDK's immutable set, unless that would order it by identity hashes. */
   static final class OrderedSet<T> extends AbstractSet<T> implements Serializable {
     private static final long serialVersionUID = 1;
 
@@ -56,11 +58,13 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return Set.of(elements.toArray());
+      return hasIdentityHash(elements)
+          ? Collections.unmodifiableSet(elements)
+          : Set.of(elements.toArray());
     }
   }
 
-  /** Is serialized as the JDK's immutable map. */
+  /** Is serialized as the JDK's immutable map, with the same exception. */
   static final class OrderedMap extends AbstractMap<Object, Object> implements Serializable {
     private static final long serialVersionUID = 1;
 
@@ -91,7 +95,9 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return Map.copyOf(entries);
+      return hasIdentityHash(entries.keySet())
+          ? Collections.unmodifiableMap(entries)
+          : Map.copyOf(entries);
     }
   }
 
@@ -158,6 +164,18 @@ public final class OrderedCollections {
 
   private static Map<Object, Object> wrapMap(Map<Object, Object> entries) {
     return entries.size() <= 1 ? Map.copyOf(entries) : new OrderedMap(entries);
+  }
+
+  /** Finds the enums and classes that the JDK's own {@code hashCode} methods reach. */
+  private static boolean hasIdentityHash(@Nullable Object key) {
+    if (key instanceof Collection<?> elements) {
+      return elements.stream().anyMatch(OrderedCollections::hasIdentityHash);
+    } else if (key instanceof Record) {
+      return Arrays.stream(key.getClass().getDeclaredFields())
+          .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
+          .anyMatch(field -> hasIdentityHash(InstanceSnapshot.readField(field, key)));
+    }
+    return key instanceof Enum || key instanceof Class;
   }
 
   private static void putUnique(Map<Object, Object> map, Object key, Object value) {

@@ -3,12 +3,10 @@ package io.gridcast.replica.budget;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +25,6 @@ public final class StableValues {
 
   private static final IdentityHashMap<Object, Integer> INITIALIZER_HASHES =
       new IdentityHashMap<>();
-
-  /** The jar's objects in the JDK's composed functions, where a snapshot cannot reach them. */
-  private static final List<Object> COMPOSED_FUNCTIONS = new ArrayList<>();
 
   /** Null until a call needs it, so that a reset discards it. */
   private static @Nullable CallHashes callHashes;
@@ -93,12 +88,6 @@ public final class StableValues {
         members,
         Comparator.comparing(member -> signatures.computeIfAbsent(member, Object::toString)));
     return members;
-  }
-
-  public static void recordFunction(@Nullable Object function) {
-    if (BUDGET.isInitializing()) {
-      COMPOSED_FUNCTIONS.add(function);
-    }
   }
 
   private static int createHash() {

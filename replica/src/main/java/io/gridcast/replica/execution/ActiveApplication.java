@@ -53,6 +53,16 @@ public final class ActiveApplication implements StateMachine, Metered {
   }
 
   @Override
+  public long getResetNanos() {
+    return meter.getResetNanos();
+  }
+
+  @Override
+  public void prepareInstance() {
+    meter.prepareInstance();
+  }
+
+  @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
     return Objects.requireNonNull(active).applyUpdate(message, transaction);
   }

@@ -155,13 +155,16 @@ public final class Executor {
 
   private boolean hasReachedCheckpointLimit() {
     return appliedIndex - checkpointIndex >= Budgets.CHECKPOINT_INTERVAL_ENTRIES
-        || store.getMemtableBytes()
-                + sessions.getUnflushedBytes()
-                + streams.getUnflushedBytes()
-                + quota.getUnflushedBytes()
-            >= MAX_UNSAVED_BYTES
+        || getUnsavedBytes() >= MAX_UNSAVED_BYTES
         || replayBytes >= MAX_REPLAY_BYTES
         || getCheckpointPeriod(appliedMicros) != getCheckpointPeriod(checkpointMicros);
+  }
+
+  private long getUnsavedBytes() {
+    return store.getMemtableBytes()
+        + sessions.getUnflushedBytes()
+        + streams.getUnflushedBytes()
+        + quota.getUnflushedBytes();
   }
 
   /**
@@ -268,6 +271,7 @@ public final class Executor {
       Origin origin =
           new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
       long workNanos = runOperations(request, origin, outcomes);
+      workNanos += runner.getResetNanos() * signed.getEncodedSize() / MAX_REPLAY_BYTES;
       if (workNanos > 0) {
         listener.onWorkCharged(request.getClient(), workNanos);
       }
@@ -312,6 +316,13 @@ public final class Executor {
     return SENT_BYTE_NANOS * meter.getSentBytes()
         + meter.getLocalStepNanos()
         + DEVICE_READ_NANOS * store.getDeviceReadCount()
-        + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
+        + SKIPPED_KEY_NANOS * store.getSkippedKeyCount()
+        + getUnsavedResetNanos();
+  }
+
+  /** Returns the share of the unsaved bytes in the load that their checkpoint will cause. */
+  private long getUnsavedResetNanos() {
+    long resetNanos = runner.getResetNanos();
+    return resetNanos == 0 ? 0 : resetNanos * getUnsavedBytes() / MAX_UNSAVED_BYTES;
   }
 }

@@ -127,6 +127,10 @@ final class OperationRunner {
     stepMeter.resetFields();
   }
 
+  long getResetNanos() {
+    return stepMeter.getResetNanos();
+  }
+
   private boolean mayFollowGroup(ClientId client) {
     return callApplication(
             new Origin(0, 0, 0, client),

@@ -31,6 +31,12 @@ final class SharedStream extends EventStream {
    */
   private static final int TRIM_RATIO = 4;
 
+  /**
+   * Multiplies that budget in the last sixteenth of the capacity. A pass over small pages, or one
+   * that has restarted, would otherwise reach the capacity and have to finish within one append.
+   */
+  private static final int URGENT_TRIM_FACTOR = 16;
+
   /** What examining a smaller page counts as. */
   private static final int MIN_TRIM_BYTES = 1024;
 
@@ -139,6 +145,9 @@ final class SharedStream extends EventStream {
     long evictionBytes = capacityBytes - capacityBytes / (2 * TRIM_RATIO);
     long cutoffMicros =
         newest.timestampMicros() - TimeUnit.SECONDS.toMicros(limits.get().retentionSeconds());
+    if (earlierBytes > (evictionBytes + capacityBytes) / 2) {
+      budgetBytes *= URGENT_TRIM_FACTOR;
+    }
     while ((budgetBytes > 0 || storedBytes > Math.max(capacityBytes, earlierBytes))
         && storedBytes > GroupLimits.MIN_RETAINED_BYTES) {
       PageSummary page = getSummary(firstSequence);

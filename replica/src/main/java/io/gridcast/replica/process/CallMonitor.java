@@ -166,8 +166,24 @@ final class CallMonitor {
     }
 
     @Override
+    public long getResetNanos() {
+      return meter.getResetNanos();
+    }
+
+    @Override
+    public void prepareInstance() {
+      meter.prepareInstance();
+    }
+
+    /** A load can take longer than the timeout on a busy host, and is no fault of the call. */
+    private void beginLoadedCall(Object argument) {
+      meter.prepareInstance();
+      beginCall(argument, versionHash);
+    }
+
+    @Override
     public byte[] applyUpdate(Message message, Transaction transaction) {
-      beginCall(message, versionHash);
+      beginLoadedCall(message);
       try {
         return application.applyUpdate(message, transaction);
       } catch (VirtualMachineError fatal) {
@@ -179,7 +195,7 @@ final class CallMonitor {
 
     @Override
     public byte[] answerQuery(Message message, StateReader state) {
-      beginCall(message, versionHash);
+      beginLoadedCall(message);
       try {
         return application.answerQuery(message, state);
       } catch (VirtualMachineError fatal) {
@@ -191,7 +207,7 @@ final class CallMonitor {
 
     @Override
     public void applyView(Membership membership, Transaction transaction) {
-      beginCall(membership, versionHash);
+      beginLoadedCall(membership);
       try {
         application.applyView(membership, transaction);
       } catch (VirtualMachineError fatal) {
@@ -203,7 +219,7 @@ final class CallMonitor {
 
     @Override
     public boolean mayFollowGroup(ClientId client) {
-      beginCall(new Call(0, client), versionHash);
+      beginLoadedCall(new Call(0, client));
       try {
         return application.mayFollowGroup(client);
       } catch (VirtualMachineError fatal) {

@@ -18,6 +18,8 @@ import java.util.stream.StreamSupport;
 final class InMemoryStateStore implements StateStore {
   final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   boolean isDamaged;
+  int scanCount;
+  private long writtenBytes;
 
   @Override
   public byte[] get(byte[] key) {
@@ -29,6 +31,7 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount) {
+    scanCount++;
     // A stream of the entry set would first count the whole range.
     return StreamSupport.stream(
             Spliterators.spliteratorUnknownSize(
@@ -42,6 +45,7 @@ final class InMemoryStateStore implements StateStore {
   @Override
   public void put(byte[] key, byte[] value) {
     entries.put(key, value);
+    writtenBytes += value.length;
   }
 
   @Override
@@ -91,7 +95,7 @@ final class InMemoryStateStore implements StateStore {
 
   @Override
   public long getMemtableBytes() {
-    return 0;
+    return writtenBytes;
   }
 
   @Override

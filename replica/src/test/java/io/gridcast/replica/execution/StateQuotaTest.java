@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.stream.IntStream;
@@ -99,6 +100,16 @@ class StateQuotaTest {
           ClientId.ofConsole(0),
           (message, transaction) -> transaction.delete(createKey(nextRow - 1)));
     }
+  }
+
+  @Test
+  @ExpectedFailure("quota-counts-deleted-rows")
+  void doesNotCountRowsThatAnotherSenderDeletedInAHalfFullGroup() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    fillQuota(ClientId.ofSubstation(1), LARGE_BYTES);
+    fillQuota(ClientId.ofSubstation(2), LARGE_BYTES);
+
+    doesNotCountRowsThatAnotherSenderDeleted();
   }
 
   @Test

@@ -83,6 +83,27 @@ class StreamsTest {
   }
 
   @Test
+  void spreadsAPassOverManySmallPagesAcrossAppends() {
+    fixture.declareLimits(SMALL_STREAMS, 0, 1, 2, 3);
+    for (int page = 0; page < 15_000; page++) {
+      fixture.commitOperations(QUIET, Kind.MULTICAST, 1, new byte[0]);
+      fixture.commitOperations(FLOODER, Kind.MULTICAST, 1, new byte[16_384]);
+    }
+    fixture.restoreFromCheckpoint(); // A successor has no summaries, so it reads each page.
+
+    // A third sender restarts the eviction.
+    fixture.commitOperations(ClientId.ofSubstation(2), Kind.MULTICAST, 1, new byte[0]);
+    int maxScanCount = 0;
+    for (int page = 0; page < 200; page++) {
+      fixture.store.scanCount = 0;
+      fixture.commitOperations(FLOODER, Kind.MULTICAST, 1, new byte[16_384]);
+      maxScanCount = Math.max(maxScanCount, fixture.store.scanCount);
+    }
+
+    assertThat(maxScanCount).isBetween(64, 1100);
+  }
+
+  @Test
   void keepsTenMinutesOfAlarmsAtTenTimesTheGroupsRate() {
     for (int request = 0; request < 6000; request++) {
       broadcastAlarms(ClientId.ofSubstation(request % 13), 83, 50);

@@ -18,7 +18,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.budget.CallBudget;
 import io.gridcast.replica.budget.MeteredApplication;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
@@ -151,13 +150,14 @@ class WorkLimitsTest {
   }
 
   @Test
-  @ExpectedFailure("bulk-writer-forces-reloads")
   void chargesAWriterForTheLoadThatItsCheckpointForces() {
     // Loading 5,000 classes has a price of 500 ms, and the reset always fails.
     MeteredApplication.Instance instance =
         new MeteredApplication.Instance(fixture, new CallBudget(), 5000, () -> false);
     StateMachine application = new MeteredApplication(instance, () -> () -> instance);
     fixture.executor = new Executor(fixture.store, application, 0, 10_000_000);
+    fixture.commitUpdate(CLIENT, (message, transaction) -> {});
+    fixture.executor.sealCheckpoint(); // The first failed reset reveals the price.
 
     // 16 MiB exceed the 12 MiB of unsaved writes that force a checkpoint.
     for (int update = 0; update < 4; update++) {

@@ -19,6 +19,7 @@ import io.gridcast.wormhole.api.WormholeCall.FailureReport;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -58,6 +59,28 @@ class CallMonitorTest {
     for (int count = 0; count < 2 * CallMonitor.TIMEOUT_SAMPLE_COUNT; count++) {
       runCall(monitor, monitor::sampleCall);
     }
+    assertThat(reports).isEmpty();
+  }
+
+  @Test
+  void ignoresASlowLoadOfTheApplication() {
+    CallMonitor monitor = startIncarnation();
+    MeteredApplication.Instance instance =
+        new MeteredApplication.Instance(
+            new ScriptedApplication(() -> {}), new CallBudget(), 1, () -> false);
+    Supplier<MeteredApplication.Instance> slowLoad =
+        () -> {
+          takeSamples(monitor, 2 * CallMonitor.TIMEOUT_SAMPLE_COUNT);
+          return instance;
+        };
+    MeteredApplication metered = new MeteredApplication(instance, () -> slowLoad);
+    StateMachine application = monitor.wrapApplication(Digest.ZERO, metered);
+
+    for (int index = 1; index <= 2; index++) {
+      application.applyUpdate(new Message(ClientId.ofSubstation(7), index, 0, new byte[0]), null);
+      metered.resetFields();
+    }
+
     assertThat(reports).isEmpty();
   }
 
