@@ -12,4 +12,3 @@ Independent testers (models) found these by reading, or saw them once. Each stil
 | `clock-v1` | A `chmod` or `chown` before a cold start may expire pending commands. |
 | `upgrade` after a replay | `replayIndex` may be missing. |
 | the gateway | At 64 kbit/s, the command behind an abandoned one expired in 2 of 3 runs. |
-| the client | On a shared slow link, updates timed out with "6 members answered and 3 must match". |

@@ -27,6 +27,15 @@ public interface Transaction extends StateReader {
   default void markEssential() {}
 
   /**
+   * Counts this call's net growth toward the quota and the reserve of {@code owner} instead of its
+   * sender's. Rows that one client writes and another deletes need one owner, or the writer's usage
+   * never falls.
+   *
+   * @throws RejectedMessageException if {@code owner} is {@link Enrollment#UNKNOWN}
+   */
+  default void setQuotaOwner(ClientId owner) {}
+
+  /**
    * Makes the group stream carry {@code payload} instead of this update's bytes, for an update to
    * which a client library has added fields. It has at most {@link StateMachine#MAX_PAYLOAD_BYTES}.
    */

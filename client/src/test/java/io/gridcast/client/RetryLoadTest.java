@@ -8,6 +8,7 @@ import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +33,28 @@ class RetryLoadTest {
     Arrays.stream(group.replicas).forEach(replica -> replica.isReachable = true);
     fixture.runFor(3 * SECOND);
     assertThat(fixture.getStatus().connectedMemberCount()).isEqualTo(7);
+  }
+
+  /** The commit's delay stands for the queue of a link whose rate has just fallen. */
+  @Test
+  @ExpectedFailure("resends-fill-slowed-link")
+  void resendsFitInHalfOfTheThinnestLink() {
+    int payloadBytes = 1800;
+    int delaySeconds = 6;
+    fixture.runFor(SECOND);
+    fixture.submitSpaced(5, 10 * MILLI);
+    Arrays.stream(group.replicas).forEach(replica -> replica.receivedFrames.clear());
+    group.commitNanos = () -> delaySeconds * SECOND;
+
+    fixture.submit(
+        new Operation(Operation.Kind.UPDATE, new byte[payloadBytes]), SendOptions.DEFAULT);
+    fixture.runFor(delaySeconds * SECOND);
+
+    long copyCount =
+        Arrays.stream(group.replicas)
+            .mapToLong(replica -> replica.countFrames(ClientFrame.Submit.class))
+            .sum();
+    assertThat(copyCount * payloadBytes).isBetween(1L, delaySeconds * 64_000L / Byte.SIZE / 2);
   }
 
   @Test

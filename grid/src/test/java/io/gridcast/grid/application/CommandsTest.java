@@ -18,6 +18,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class CommandsTest {
@@ -128,6 +129,18 @@ class CommandsTest {
     }
 
     assertThat(group.getGroupStream()).containsExactly(DIRECT, claim, result);
+  }
+
+  @Test
+  void substationsUsageEqualsItsRowsAfterEvictionsAndFailedSelects() {
+    for (int number = 1; number <= Quotas.RETAINED_COMMANDS_PER_SUBSTATION + 100; number++) {
+      group.applyUpdate(CONSOLE, createCommand(3, 8, Action.SELECT, 0));
+      group.applyUpdate(
+          SUBSTATION,
+          new CommandResult(group.getCommand(SUBSTATION, number), Status.FAILED, "interlocked"));
+    }
+
+    assertThat(group.usedBytes).isEqualTo(Map.of(SUBSTATION, group.countStoredBytes()));
   }
 
   @Test

@@ -32,6 +32,8 @@ public final class InMemoryGroup implements Transaction {
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private long timestampMicros = 1_800_000_000_000_000L;
   private byte[] streamPayload;
+  private ClientId quotaOwner;
+  final Map<ClientId, Long> usedBytes = new HashMap<>();
   long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
@@ -86,6 +88,7 @@ public final class InMemoryGroup implements Transaction {
   }
 
   byte[] applyPayload(ClientId sender, byte[] payload) {
+    quotaOwner = sender;
     try {
       byte[] result =
           application.applyUpdate(
@@ -147,6 +150,11 @@ public final class InMemoryGroup implements Transaction {
   }
 
   @Override
+  public void setQuotaOwner(ClientId owner) {
+    quotaOwner = owner;
+  }
+
+  @Override
   public void setStreamPayload(byte[] payload) {
     streamPayload = payload;
   }
@@ -176,7 +184,21 @@ public final class InMemoryGroup implements Transaction {
     return stream.add(GridEvent.decode(payload));
   }
 
+  private static long getRowBytes(byte[] key, byte[] value) {
+    return value == null ? 0 : key.length + value.length;
+  }
+
+  long countStoredBytes() {
+    return state.entrySet().stream()
+        .mapToLong(row -> getRowBytes(row.getKey(), row.getValue()))
+        .sum();
+  }
+
   private void recordUndo(byte[] key, byte[] previous) {
+    ClientId owner = quotaOwner;
+    long deltaBytes = getRowBytes(key, state.get(key)) - getRowBytes(key, previous);
+    usedBytes.merge(owner, deltaBytes, Long::sum);
+    undoLog.push(() -> usedBytes.merge(owner, -deltaBytes, Long::sum));
     undoLog.push(() -> state.compute(key, (unusedKey, unusedValue) -> previous));
   }
 }

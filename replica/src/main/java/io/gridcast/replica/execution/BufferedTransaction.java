@@ -47,6 +47,7 @@ final class BufferedTransaction implements Transaction {
   private long effectBytes;
   private long growthBytes;
   private boolean isEssential;
+  private @Nullable ClientId quotaOwner;
   private byte @Nullable [] streamPayload;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
@@ -77,6 +78,7 @@ final class BufferedTransaction implements Transaction {
     this.quota = quota;
     this.roster = roster;
     this.origin = origin;
+    this.quotaOwner = origin.sender();
   }
 
   @Override
@@ -126,6 +128,12 @@ final class BufferedTransaction implements Transaction {
   @Override
   public void markEssential() {
     isEssential = true;
+  }
+
+  @Override
+  public void setQuotaOwner(ClientId owner) {
+    requireKnownClient(owner); // Each owner has a stored usage.
+    quotaOwner = owner;
   }
 
   @Override
@@ -194,12 +202,10 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  /**
-   * Charges the sender for the state's growth, or rejects the call. {@link #commit} must follow.
-   */
+  /** Charges the owner for the state's growth, or rejects the call. {@link #commit} must follow. */
   void chargeQuota() {
     if (growthBytes != 0) {
-      quota.chargeGrowth(origin.sender(), growthBytes, isEssential);
+      quota.chargeGrowth(quotaOwner, growthBytes, isEssential);
     }
   }
 
