@@ -10,7 +10,8 @@
 9.9 s. A new process knows no points, and still had two timeouts. With over 512 alarm addresses, `AlarmPointScanner` now reads the stored ones first, for as
 long as a page takes over 0.25 s. After a restart, the same case then had no timeout, and a frame waited at most 10.9 s.
 
-**Cost.** The first interrogation starts later by the time of those reads: on a fast link, one page for a new process. Reported changes wait for one page at most.
+**Cost.** The first interrogation starts later by the time of those reads: on a fast link, one page for a new process. They delay reported changes:
+[prefetch-delays-reported-trip](bug-prefetch-delays-reported-trip.md).
 The grid application has the further query `ListStoredReadings`.
 
 **Test.** `GatewayTakeoverTest.readsStoredAlarmPointsBeforeInterrogatingAfterReconnection` and `readsStoredAlarmPointsBeforeInterrogatingAfterRestart`;

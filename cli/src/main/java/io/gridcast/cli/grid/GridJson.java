@@ -11,6 +11,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -79,6 +80,11 @@ final class GridJson {
         json.put("possible_repeat", true);
       }
       return putAttachment(json.put("alarm", point.alarm()), point.attachment());
+    }
+    if (update instanceof LateAlarm alarm) {
+      return putUpdateFields(json, alarm.update())
+          .put("type", "late_alarm")
+          .put("possible_repeat", true);
     }
     if (update instanceof Command command) {
       return putCommand(json, command);

@@ -8,6 +8,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GatewayLeaseUpdate.Action;
 import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import java.util.List;
@@ -29,6 +30,8 @@ class GridJsonTest {
             List.<GridUpdate<?>>of(
                 UPDATE,
                 UPDATE.withOrigin(GatewayOrigin.INVALIDATION),
+                UPDATE.withOrigin(new GatewayOrigin(5, GatewayOrigin.Kind.VALUE, 0, 0, true)),
+                new LateAlarm(UPDATE),
                 new GatewayLeaseUpdate(Action.PROBE, 5, 0),
                 new GatewayLeaseUpdate(Action.RELEASE, 5, 0),
                 new CommandClaim(1, 0, 1),
@@ -45,6 +48,12 @@ class GridJsonTest {
       assertThat(GridJson.putUpdate(JsonOutput.createObject(), update).has("possible_repeat"))
           .isEqualTo(kind == GatewayOrigin.Kind.POSSIBLE_REPEAT);
     }
+  }
+
+  @Test
+  void lateAlarmIsNotPrintedAsUpdate() {
+    assertThat(GridJson.putUpdate(JsonOutput.createObject(), new LateAlarm(UPDATE)).toString())
+        .contains("\"type\":\"late_alarm\"", "\"point\":1", "\"possible_repeat\":true");
   }
 
   private static int getTimeoutMillis(GridUpdate<?> update) {

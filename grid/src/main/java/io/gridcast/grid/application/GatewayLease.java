@@ -107,6 +107,10 @@ final class GatewayLease {
   /** Admits a point update of the holder, and retains the fingerprint of its report. */
   void admitPointUpdate(GatewayOrigin origin, Transaction transaction) {
     extendLease(origin.leaseId());
+    if (origin.isDisconnected()) {
+      // The lease still excludes other gateways, but none of its points is topical.
+      renewalMicros = Math.max(0, timestampMicros - GatewayLeaseState.TOPICAL_DURATION_MICROS);
+    }
     if (origin.reportNumber() != 0) {
       // After a gap, the outstation's replay would put the missing alarm behind its successors.
       if (origin.reportNumber() != ++reportCount) {

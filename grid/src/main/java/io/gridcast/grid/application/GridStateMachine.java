@@ -16,6 +16,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
@@ -47,6 +48,9 @@ public final class GridStateMachine implements StateMachine {
     }
     if (update instanceof CommandReference reference && reference.hasAddedIdentity()) {
       transaction.setStreamPayload(reference.withIdentity(0, 0).encode());
+    }
+    if (update instanceof LateAlarm alarm) {
+      return Telemetry.raiseLateAlarm(substation, message, alarm.update(), transaction).encode();
     }
     if (update instanceof CommandClaim claim) {
       return Commands.applyClaim(substation, message, claim, transaction).encode();

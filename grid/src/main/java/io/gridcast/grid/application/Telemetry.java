@@ -79,12 +79,36 @@ final class Telemetry {
         GridEvent.Alarm alarm =
             new GridEvent.Alarm(
                 substation, version, update.withOrigin(null), kind == Kind.POSSIBLE_REPEAT);
-        transaction.broadcastEvent(
-            Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
-        account.appendAlarm(message.timestampMicros(), alarm);
+        raiseAlarm(alarm, message, account, transaction);
       }
       account.save();
     }
+    return createReceipt(version, previous, message);
+  }
+
+  /** The alarm has the point's present version, or 0 if the point is not stored. */
+  static PointUpdate.Receipt raiseLateAlarm(
+      int substation, Message message, PointUpdate update, Transaction transaction) {
+    byte[] stored = transaction.get(Table.POINTS.createKey(substation, update.point()));
+    PointState state = stored == null ? null : PointRow.decode(stored).state();
+    long version = state == null ? 0 : state.version();
+    PointUpdate content = update.withAlarm(true).withOrigin(null);
+    SubstationAccount account = new SubstationAccount(transaction, substation);
+    raiseAlarm(
+        new GridEvent.Alarm(substation, version, content, true), message, account, transaction);
+    account.save();
+    return createReceipt(version, state, message);
+  }
+
+  private static void raiseAlarm(
+      GridEvent.Alarm alarm, Message message, SubstationAccount account, Transaction transaction) {
+    transaction.broadcastEvent(
+        Role.CONSOLE, GridEvent.TOPIC, alarm.encode(), Transaction.NO_EXPIRY);
+    account.appendAlarm(message.timestampMicros(), alarm);
+  }
+
+  private static PointUpdate.Receipt createReceipt(
+      long version, @Nullable PointState previous, Message message) {
     return new PointUpdate.Receipt(
         version,
         previous == null ? 0 : previous.value(),

@@ -158,6 +158,15 @@ final class AlarmDetector {
     return getHistory(point).mayBeReplayed;
   }
 
+  /**
+   * Returns whether a polled value has raised this reading's alarm, whose report is still missing.
+   * The reports of earlier changes may have replaced the reading since.
+   */
+  boolean isInferred(PointUpdate update, long nowNanos) {
+    RaisedAlarm alarm = getHistory(update.point()).inferredAlarm;
+    return alarm != null && alarm.isRepeatedBy(new Reading(update), nowNanos);
+  }
+
   /** Records a report that is dropped as a replay, though its first transmission may not be. */
   void recordReplay(ChangeReport report, long nowNanos) {
     if (report.hasTimeTag()) {

@@ -115,7 +115,7 @@ final class CommandExecutor {
       long takeoverNanos = claimNanos - TAKEOVER_TIMEOUT_NANOS;
       if (connected || (arrivalNanos <= takeoverNanos && role.isDisconnectedSince(takeoverNanos))) {
         long leaseId = role.getLeaseId();
-        CommandClaim.Receipt claim = group.callFencedUpdate(new CommandClaim(issued, leaseId));
+        CommandClaim.Receipt claim = claimCommand(issued, leaseId, connected);
         if (claim != null) {
           expiredCommands.recordClaim(claim);
           return handleClaim(issued, claim, leaseId, claimNanos);
@@ -129,6 +129,17 @@ final class CommandExecutor {
       }
       deadlineNanos = claimNanos + PROBE_DELAY_NANOS;
     }
+  }
+
+  /**
+   * Returns null if the lease refuses the claim, or if its connection ends first. A further attempt
+   * would make that connection's points topical again.
+   */
+  private CommandClaim.@Nullable Receipt claimCommand(
+      GridEvent.CommandIssued issued, long leaseId, boolean isConnected)
+      throws InterruptedException {
+    return group.callFencedUpdate(
+        new CommandClaim(issued, leaseId), () -> !isConnected || role.getConnection() != null);
   }
 
   /**
@@ -146,7 +157,7 @@ final class CommandExecutor {
     while (delayNanos > Math.max(MIN_RESAMPLED_DELAY_NANOS, expiryNanos - BootClock.getNanos())
         && BootClock.getNanos() < latestNanos) {
       long sampleNanos = BootClock.getNanos();
-      CommandClaim.Receipt sample = group.callFencedUpdate(new CommandClaim(issued, leaseId));
+      CommandClaim.Receipt sample = claimCommand(issued, leaseId, true);
       if (sample == null || sample.status() != CommandClaim.Status.ALREADY_CLAIMED) {
         break;
       }

@@ -62,12 +62,14 @@ public final class Gateway implements AutoCloseable {
   private final Set<PointId> interrogatedAlarmPoints = new LinkedHashSet<>();
   private final Set<PointId> summerTimePoints = new HashSet<>();
   private final PointInvalidator invalidator;
+  private final LateAlarmPublisher lateAlarms;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Thread outstationThread =
       new Thread(() -> runTask(this::maintainConnection), "gateway-outstation");
   private final Thread commandThread =
       new Thread(() -> runTask(this::processEvents), "gateway-commands");
   private final Thread invalidationThread;
+  private final Thread lateAlarmThread;
   private volatile boolean stopping;
   private volatile boolean disconnecting;
   private volatile long drainDeadlineNanos = Long.MAX_VALUE;
@@ -79,6 +81,8 @@ public final class Gateway implements AutoCloseable {
     role = new GatewayRole(group, log);
     invalidator = new PointInvalidator(group, role::isPublishing);
     invalidationThread = new Thread(() -> runTask(invalidator::runScans), "gateway-invalidation");
+    lateAlarms = new LateAlarmPublisher(group, log);
+    lateAlarmThread = new Thread(() -> runTask(lateAlarms::publishBatches), "gateway-late-alarms");
     address = settings.outstation().getHostString() + ":" + settings.outstation().getPort();
   }
 
@@ -147,12 +151,13 @@ public final class Gateway implements AutoCloseable {
     disconnecting = true;
     role.waitUntilLeaseIsReleased(deadlineNanos);
     long stepDeadlineNanos = Math.min(deadlineNanos, computeDeadline(STOP_STEP_TIMEOUT_MILLIS));
+    lateAlarms.finishBatches(stepDeadlineNanos);
     invalidator.waitUntilFinished(stepDeadlineNanos);
     TimeUnit.NANOSECONDS.timedJoin(commandThread, stepDeadlineNanos - BootClock.getNanos());
   }
 
   private List<Thread> listThreads() {
-    return List.of(outstationThread, commandThread, invalidationThread);
+    return List.of(outstationThread, commandThread, invalidationThread, lateAlarmThread);
   }
 
   private static long computeDeadline(long timeoutMillis) {
@@ -287,7 +292,9 @@ public final class Gateway implements AutoCloseable {
       return 0;
     }
     long servedNanos = connection.getTransferNanos();
-    connection.getPublisher().drainReports(() -> BootClock.getNanos() >= drainDeadlineNanos);
+    connection
+        .getPublisher()
+        .drainReports(() -> BootClock.getNanos() >= drainDeadlineNanos, lateAlarms);
     lease.releaseLease(connection.mayHaveOpenConnection());
     if (servedNanos > 0) {
       invalidator.requestScan();
@@ -297,9 +304,9 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void serveConnection(OutstationConnection connection) throws IOException {
-    role.markDisconnected();
     try {
       connection.serveConnection(
+          role::markDisconnected,
           () -> {
             role.setConnection(connection);
             log.accept("connected to outstation " + address);

@@ -10,10 +10,12 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -106,8 +108,19 @@ final class GroupCalls {
 
   /** Returns null if the group refuses {@code update} because of the gateways' lease. */
   <R> @Nullable R callFencedUpdate(GridUpdate<R> update) throws InterruptedException {
+    return callFencedUpdate(update, () -> true);
+  }
+
+  /** Also returns null, in place of a further attempt, once {@code isValid} is false. */
+  <R> @Nullable R callFencedUpdate(GridUpdate<R> update, BooleanSupplier isValid)
+      throws InterruptedException {
     try {
-      return callUpdate(update);
+      return callUntilAnswered(
+              () ->
+                  isValid.getAsBoolean()
+                      ? port.submitUpdate(update).thenApply(Optional::of)
+                      : CompletableFuture.completedFuture(Optional.<R>empty()))
+          .orElse(null);
     } catch (RejectedException e) {
       if (isLeaseRejection(e)) {
         return null;

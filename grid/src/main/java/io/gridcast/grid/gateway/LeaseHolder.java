@@ -25,6 +25,9 @@ final class LeaseHolder {
   private static final long EXCLUSION_NANOS =
       TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.PROBE_TIMEOUT_MICROS - 250_000);
 
+  /** A successor reads the fingerprint of each report whose acknowledgement is not committed. */
+  private static final long MAX_UNSENT_ACKNOWLEDGEMENTS = 512;
+
   private final GroupCalls group;
   private final GatewayLeaseState initialState;
   private final AtomicBoolean renewalRequested = new AtomicBoolean();
@@ -34,6 +37,7 @@ final class LeaseHolder {
 
   private CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
   private long acknowledgedReportCount;
+  private long sentAcknowledgedCount;
   private volatile long commandWaitingSinceNanos = Long.MAX_VALUE;
 
   private LeaseHolder(GroupCalls group, GatewayLeaseState initialState, long submittedAtNanos) {
@@ -41,6 +45,7 @@ final class LeaseHolder {
     this.initialState = initialState;
     extendedAtNanos = new AtomicLong(submittedAtNanos);
     acknowledgedReportCount = initialState.acknowledgedReportCount();
+    sentAcknowledgedCount = acknowledgedReportCount;
   }
 
   /** Returns null if another gateway holds the lease. */
@@ -114,7 +119,10 @@ final class LeaseHolder {
     boolean isCommandDelayed =
         commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
     long intervalNanos = isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
-    if (renewalRequested.getAndSet(false) || nowNanos - extendedAtNanos.get() >= intervalNanos) {
+    if (renewalRequested.getAndSet(false)
+        || nowNanos - extendedAtNanos.get() >= intervalNanos
+        || acknowledgedReportCount - sentAcknowledgedCount >= MAX_UNSENT_ACKNOWLEDGEMENTS) {
+      sentAcknowledgedCount = acknowledgedReportCount;
       GatewayLeaseUpdate update =
           new GatewayLeaseUpdate(
               GatewayLeaseUpdate.Action.RENEW, getLeaseId(), acknowledgedReportCount);

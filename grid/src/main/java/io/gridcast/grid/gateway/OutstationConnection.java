@@ -116,8 +116,13 @@ final class OutstationConnection {
         : lease.getInitialState().mayHaveOpenConnection();
   }
 
-  /** Serves the connection until it fails, or has drained after {@code stopRequested}. */
-  void serveConnection(Runnable startListener, BooleanSupplier stopRequested) throws IOException {
+  /**
+   * Serves the connection until it fails, or has drained after {@code stopRequested}.
+   *
+   * @param loadListener runs when the wait for the group ends, and that for the outstation begins
+   */
+  void serveConnection(Runnable loadListener, Runnable startListener, BooleanSupplier stopRequested)
+      throws IOException {
     String cause = "the gateway stopped";
     try {
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
@@ -125,6 +130,7 @@ final class OutstationConnection {
       channel.setOption(StandardSocketOptions.SO_LINGER, 0);
       SelectionKey key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
       if (loadPublishedState(stopRequested)) {
+        loadListener.run();
         transferData(key, startListener, stopRequested);
       }
     } catch (IOException e) {

@@ -27,12 +27,16 @@ record PublishedState(ReplayFilter replayFilter, List<PointId> names) {
         Math.min(
             Math.max(unverifiedCount, MIN_REPORT_COUNT),
             GridQuery.ListGatewayReports.RETAINED_COUNT);
-    return loadFingerprints(
-            group, Math.max(1, reportCount - count + 1), reportCount, new ArrayList<>())
+    return loadFingerprints(group, Math.max(1, reportCount - count + 1), reportCount)
         .thenCombine(
             loadNames(group, PointId.ofNumber(Integer.MAX_VALUE), new ArrayList<>()),
             (fingerprints, names) ->
                 new PublishedState(new ReplayFilter(fingerprints, unverifiedCount), names));
+  }
+
+  static CompletableFuture<List<Long>> loadFingerprints(
+      GroupCalls group, long fromNumber, long lastNumber) {
+    return loadFingerprints(group, fromNumber, lastNumber, new ArrayList<>());
   }
 
   private static CompletableFuture<List<Long>> loadFingerprints(

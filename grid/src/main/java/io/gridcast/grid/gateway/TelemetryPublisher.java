@@ -216,9 +216,11 @@ final class TelemetryPublisher {
 
   /**
    * Commits the received reports after the connection has ended, since not every outstation replays
-   * them. It gives up when {@code isCancelled}, or when the lease has been replaced.
+   * them. It gives up when {@code isCancelled}. Once the lease has been replaced, {@code
+   * lateAlarms} gets the rest.
    */
-  void drainReports(BooleanSupplier isCancelled) throws InterruptedException {
+  void drainReports(BooleanSupplier isCancelled, LateAlarmPublisher lateAlarms)
+      throws InterruptedException {
     queue.limitToReports();
     while (hasBacklog() && !isCancelled.getAsBoolean()) {
       try {
@@ -228,12 +230,26 @@ final class TelemetryPublisher {
           Thread.sleep(GroupCalls.RETRY_DELAY_MILLIS);
           GatewayLeaseState state = group.callQuery(GridQuery.ReadGatewayLease::new);
           if (state.leaseId() != lease.getLeaseId()) {
+            finishWaitingFrames(isCancelled);
+            lateAlarms.addReports(queue.listUncommittedAlarms(), queue.getCommittedReportCount());
             return;
           }
           queue.resolveFailure(state.reportCount());
         }
       }
       Thread.sleep(DRAIN_POLL_MILLIS);
+    }
+  }
+
+  /** Queues the updates of the frames that still wait for stored values. */
+  private void finishWaitingFrames(BooleanSupplier isCancelled) throws InterruptedException {
+    while (loader.hasTasks() && !isCancelled.getAsBoolean()) {
+      try {
+        loader.runTasks();
+        Thread.sleep(DRAIN_POLL_MILLIS);
+      } catch (IOException e) {
+        Thread.sleep(GroupCalls.RETRY_DELAY_MILLIS);
+      }
     }
   }
 
@@ -271,8 +287,9 @@ final class TelemetryPublisher {
         // A replayed cyclic value may be older than the stored one, so an interrogation decides.
         staleValues.recordReplay(update, BootClock.getNanos());
       } else {
-        Kind alarmKind =
-            alarms.mayBeReplayed(update.point()) ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
+        boolean mayRepeat =
+            alarms.mayBeReplayed(update.point()) || alarms.isInferred(update, clock.getNanos());
+        Kind alarmKind = mayRepeat ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
         boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
         commits.add(publishValue(update.withAlarm(alarm), alarm ? alarmKind : Kind.ALARM_BASELINE));
       }
@@ -297,7 +314,9 @@ final class TelemetryPublisher {
     }
     boolean mayRepeat = isOutdated || verdict != Verdict.NEW || replayVerdict != Verdict.NEW;
     boolean alarm = verdict != Verdict.REPEAT;
-    alarms.setMayBeReplayed(update.point(), alarm && mayRepeat);
+    // The late replay of an uncommitted report is a new alarm, but may be older than the last one.
+    boolean mayBeOlder = !ChangeReport.isUnique(report.fingerprint()) && isLateReplayPossible();
+    alarms.setMayBeReplayed(update.point(), alarm && (mayRepeat || mayBeOlder));
     CompletableFuture<Long> commit =
         publishChange(
             update.withAlarm(alarm),

@@ -10,11 +10,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +84,8 @@ final class UpdateQueue {
   /** The updates other than reports that may still be submitted. */
   private long remainingValueCount = Long.MAX_VALUE;
 
+  private boolean isDisconnected;
+
   /** {@code wakeup} is called on any thread when {@link #submitUpdates} can make progress. */
   UpdateQueue(LeaseHolder lease, Consumer<String> log, Runnable wakeup) {
     this.lease = lease;
@@ -134,9 +138,25 @@ final class UpdateQueue {
     }
   }
 
-  /** Limits the other updates to a few, since the next connection interrogates their points. */
+  /**
+   * Records the end of the connection. Limits the other updates to a few, since the next connection
+   * interrogates their points.
+   */
   void limitToReports() {
     remainingValueCount = MAX_DRAINED_VALUES;
+    isDisconnected = true;
+  }
+
+  long getCommittedReportCount() {
+    return committedReportCount;
+  }
+
+  /** Returns the reported alarms that may be uncommitted, in order. None may be in flight. */
+  List<LateAlarmPublisher.Report> listUncommittedAlarms() {
+    return Stream.concat(retries.stream().map(Submission::entry), waiting.stream())
+        .filter(entry -> entry.update().alarm() && entry.fingerprint() != 0)
+        .map(entry -> new LateAlarmPublisher.Report(entry.update(), entry.fingerprint()))
+        .toList();
   }
 
   boolean hasWaitingUpdates() {
@@ -171,7 +191,8 @@ final class UpdateQueue {
   private void submitEntry(Entry entry, long nowNanos) {
     long number = entry.kind().isNumbered() ? ++submittedReportCount : 0;
     GatewayOrigin origin =
-        new GatewayOrigin(lease.getLeaseId(), entry.kind(), number, entry.fingerprint());
+        new GatewayOrigin(
+            lease.getLeaseId(), entry.kind(), number, entry.fingerprint(), isDisconnected);
     CompletableFuture<PointUpdate.Receipt> result =
         lease.submitPointUpdate(entry.update().withOrigin(origin));
     Submission submission = new Submission(entry, number, result, nowNanos, inFlight.size() + 1);

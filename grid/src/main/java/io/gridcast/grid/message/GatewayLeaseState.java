@@ -39,7 +39,7 @@ public record GatewayLeaseState(
   public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
 
   /**
-   * Returns whether {@code update}, from the group stream, has extended its sender's lease. A
+   * Returns whether {@code update}, from the group stream, has kept its sender's points topical. A
    * lease's points are no longer topical after the sender's next {@code ACQUIRE} or {@code
    * RELEASE}.
    */
@@ -49,7 +49,7 @@ public record GatewayLeaseState(
       return lease.action() == GatewayLeaseUpdate.Action.ACQUIRE
           || lease.action() == GatewayLeaseUpdate.Action.RENEW;
     } else if (update instanceof PointUpdate point && point.origin() != null) {
-      leaseId = point.origin().leaseId();
+      leaseId = point.origin().isDisconnected() ? 0 : point.origin().leaseId();
     } else if (update instanceof CommandClaim claim) {
       leaseId = claim.leaseId();
     }

@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.List;
 
 /**
  * Binds a point update to a gateway's lease. The group refuses the update once the lease has been
@@ -11,9 +12,17 @@ import io.gridcast.wormhole.api.Encoder;
  * @param reportNumber counts the substation's updates of a numbered {@link Kind}, from 1; 0 for any
  *     other. The group accepts them only in sequence.
  * @param fingerprint identifies a change report if the outstation sends it again; otherwise 0
+ * @param isDisconnected whether the lease's connection has ended, so that its points are not
+ *     topical
  */
-public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fingerprint)
+public record GatewayOrigin(
+    long leaseId, Kind kind, long reportNumber, long fingerprint, boolean isDisconnected)
     implements Encodable {
+  /** It shares a byte with the kind. */
+  private static final int DISCONNECTED_FLAG = 0x80;
+
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
   public static final GatewayOrigin INVALIDATION =
       new GatewayOrigin(GatewayLeaseState.NO_LEASE_ID, Kind.INVALIDATION, 0, 0);
 
@@ -45,6 +54,10 @@ public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fin
         "reportNumber", reportNumber, kind.isNumbered() ? 1 : 0, kind.isNumbered() ? 1L << 62 : 0);
   }
 
+  public GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fingerprint) {
+    this(leaseId, kind, reportNumber, fingerprint, false);
+  }
+
   public GatewayOrigin(long leaseId, long reportNumber, long fingerprint) {
     this(leaseId, reportNumber == 0 ? Kind.VALUE : Kind.REPORT, reportNumber, fingerprint);
   }
@@ -55,7 +68,9 @@ public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fin
 
   @Override
   public void writeTo(Encoder encoder) {
-    encoder.putLong(leaseId).putEnum(kind);
+    encoder
+        .putLong(leaseId)
+        .putByte(KINDS.indexOf(kind) | (isDisconnected ? DISCONNECTED_FLAG : 0));
     if (kind.isNumbered()) {
       encoder.putLong(reportNumber).putLong(fingerprint);
     }
@@ -63,9 +78,12 @@ public record GatewayOrigin(long leaseId, Kind kind, long reportNumber, long fin
 
   static GatewayOrigin readFrom(Decoder decoder) {
     long leaseId = decoder.getCounter();
-    Kind kind = decoder.getEnum(Kind.values());
+    int code = decoder.getByte();
+    GridFormat.checkRange("kind", code & ~DISCONNECTED_FLAG, 0, KINDS.size() - 1);
+    Kind kind = KINDS.get(code & ~DISCONNECTED_FLAG);
+    boolean isDisconnected = (code & DISCONNECTED_FLAG) != 0;
     return kind.isNumbered()
-        ? new GatewayOrigin(leaseId, kind, decoder.getCounter(), decoder.getLong())
-        : new GatewayOrigin(leaseId, kind, 0, 0);
+        ? new GatewayOrigin(leaseId, kind, decoder.getCounter(), decoder.getLong(), isDisconnected)
+        : new GatewayOrigin(leaseId, kind, 0, 0, isDisconnected);
   }
 }

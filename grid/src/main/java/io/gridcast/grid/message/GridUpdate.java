@@ -17,7 +17,8 @@ public sealed interface GridUpdate<R> extends Encodable
         CommandResult,
         RecordWrite,
         RecordDeletion,
-        GatewayLeaseUpdate {
+        GatewayLeaseUpdate,
+        LateAlarm {
   R decodeResult(byte[] bytes);
 
   /**
@@ -42,6 +43,7 @@ public sealed interface GridUpdate<R> extends Encodable
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));
       case RECORD_DELETION -> new RecordDeletion(decoder.getCounter());
       case GATEWAY_LEASE_UPDATE -> GatewayLeaseUpdate.readBody(decoder);
+      case LATE_ALARM -> LateAlarm.readBody(decoder);
       default -> throw new MalformedDataException("type=" + type + " is not an update");
     };
   }

@@ -22,7 +22,8 @@ enum RequestType {
   LIST_GATEWAY_REPORTS,
   READ_STORED_READINGS,
   LIST_STALE_POINTS,
-  LIST_STORED_READINGS;
+  LIST_STORED_READINGS,
+  LATE_ALARM;
 
   private static final RequestType[] VALUES = values();
 

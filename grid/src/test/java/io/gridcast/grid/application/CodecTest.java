@@ -12,6 +12,7 @@ import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
@@ -59,6 +60,9 @@ class CodecTest {
           new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5, 1, false),
           new PointUpdate(NUMBER, 0.1).withOrigin(GatewayOrigin.INVALIDATION),
           new CommandResult(1, CommandResult.Status.UNKNOWN, "détail"),
+          new PointUpdate(NUMBER, 0.1)
+              .withOrigin(new GatewayOrigin(5, GatewayOrigin.Kind.REPORT, 1, 2, true)),
+          new LateAlarm(new PointUpdate(NUMBER, 0.1).withAlarm(true)),
           new RecordWrite(4, new byte[] {3}),
           new RecordDeletion(4));
   private static final List<GridQuery<?>> QUERIES =

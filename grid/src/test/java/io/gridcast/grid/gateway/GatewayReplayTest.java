@@ -192,6 +192,19 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void flagsSecondInterrogationThatOvertakesReportOfInferredAlarm() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(5, 20, 500, "0000"));
+    startActiveGateway().gateway.close();
+    outstation.interrogatedAsdus = List.of(createAsdu(5, 20, 500, "0800"));
+    startActiveGateway();
+    outstation.sendEvents(
+        createAsdu(32, 3, 500, "0100" + createTimeTag(0)), createAsdu(5, 20, 500, "0800"));
+    waitUntilPublished();
+
+    assertThat(listAlarms()).containsExactly("500=8.0", "500=1.0", "500=8.0?");
+  }
+
+  @Test
   void interrogationDoesNotOvertakeBufferedEvents() throws Exception {
     outstation.sendWindow = 12;
     outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
@@ -421,6 +434,19 @@ class GatewayReplayTest extends ScriptedGatewayFixture {
     outstation.sendEvents(createAsdu(1, 3, 7, "00"));
     waitUntilPublished();
     assertWithinTimeout("the position is interrogated", () -> hasGoodValue(7, 1));
+  }
+
+  @Test
+  void flagsPolledChangeThatUndoesLateReplayOfUncommittedReport() throws Exception {
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "02"));
+    startActiveGateway().killProcess();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    outstation.interrogatedAsdus = List.of(createAsdu(3, 20, 500, "01"));
+    startActiveGateway();
+    outstation.sendEvents(createAsdu(3, 3, 500, "01"), createAsdu(3, 3, 500, "00"));
+    assertWithinTimeout("the position is interrogated", () -> listAlarms().size() == 3);
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0?");
   }
 
   @Test

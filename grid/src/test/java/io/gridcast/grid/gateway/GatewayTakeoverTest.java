@@ -6,6 +6,7 @@ import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.Command.Action;
+import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.PointId;
@@ -98,6 +99,16 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     outstation.sendTestFrame();
     assertWithinTimeout(
         "the test frame is confirmed", () -> outstation.testConfirmationCount.get() == 1);
+  }
+
+  @Test
+  void commandWaitsWhileStateLoads() throws Exception {
+    GatewayProcess process = startLoadingGateway();
+    long number = issueCommand(1, Action.DIRECT_OPERATE);
+    Thread.sleep(3_500); // Without an outstation, a command fails after 2 s.
+    process.pointQueryGate.complete(null);
+
+    assertThat(awaitStatus(number)).isEqualTo(CommandResult.Status.SUCCEEDED);
   }
 
   @Test

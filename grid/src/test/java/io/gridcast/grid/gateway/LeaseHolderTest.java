@@ -3,6 +3,9 @@ package io.gridcast.grid.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayOrigin;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.wormhole.api.BootClock;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -23,5 +26,20 @@ class LeaseHolderTest extends ScriptedGatewayFixture {
     assertThat(readLease().remainingMicros()).isEqualTo(GatewayLeaseState.DURATION_MICROS - 1);
     lease.renewLease(endNanos + intervalNanos);
     assertThat(readLease().remainingMicros()).isEqualTo(GatewayLeaseState.DURATION_MICROS);
+  }
+
+  @Test
+  void commitsAcknowledgedCountAlthoughUpdatesExtendLease() throws Exception {
+    GroupCalls calls = new GroupCalls(createIdlePort(), logLines::add);
+    long startNanos = BootClock.getNanos();
+    LeaseHolder lease = LeaseHolder.acquireLease(calls);
+    for (int number = 1; number <= 1_100; number++) {
+      GatewayOrigin origin = new GatewayOrigin(lease.getLeaseId(), number, number);
+      lease.submitPointUpdate(new PointUpdate(PointId.ofNumber(1), 1).withOrigin(origin)).join();
+      lease.setAcknowledgedReportCount(number);
+      lease.renewLease(startNanos);
+    }
+
+    assertThat(readLease().acknowledgedReportCount()).isEqualTo(1_024);
   }
 }

@@ -12,6 +12,7 @@ import io.gridcast.grid.iec104.MonitorType;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.BootClock;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -47,6 +48,26 @@ class TelemetryPublisherTest implements GroupPort {
       roundTrip = new CompletableFuture<>();
     }
     assertThat(publisher.prefetchReadings()).as("the last page is requested").isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("prefetch-delays-reported-trip")
+  void reportOfLoadedPointDoesNotWaitForPrefetchedPage() throws Exception {
+    TelemetryPublisher publisher = createPublisher();
+    Asdu asdu = new Asdu(1, 1, Asdu.CAUSE_SPONTANEOUS, 1, new byte[] {7, 0, 0, 1});
+    CompletableFuture<Long> first = publisher.publishAsdu(MonitorType.SINGLE_POINT, asdu);
+    roundTrip.complete(true);
+    while (!first.isDone()) {
+      publisher.submitUpdates(BootClock.getNanos(), false);
+    }
+    roundTrip = new CompletableFuture<>();
+    publisher.prefetchReadings();
+    CompletableFuture<Long> second = publisher.publishAsdu(MonitorType.SINGLE_POINT, asdu);
+    for (int count = 0; count < 3; count++) {
+      publisher.submitUpdates(BootClock.getNanos(), false);
+    }
+
+    assertThat(second).isDone();
   }
 
   private TelemetryPublisher createPublisher() throws InterruptedException {
