@@ -10,7 +10,6 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.api.Digest;
@@ -124,7 +123,6 @@ class MissingBatchScenarioTest {
 
   /** The log orders a wipe of the directory that holds the only copy of the checkpoint. */
   @Test
-  @ExpectedFailure("restore-wipes-only-copy")
   void restoreDuringASecondRebuildKeepsTheOnlyCopy() {
     commitCheckpoints(2);
     saveReplicaBackups();
@@ -139,6 +137,45 @@ class MissingBatchScenarioTest {
     recoverGroup();
 
     assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertGroupServes();
+  }
+
+  /**
+   * Slot 6 alone has the checkpoint, beside an empty successor's directory. The log is read during
+   * the slot's second swap, before or after the successor has joined.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDuringASecondSwapKeepsTheOnlyCopy(boolean hasJoined) {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    commitCheckpoints(3);
+    // In a view that lacks a member, an order starts a swap.
+    Fault absence = scenario.faults.killWormhole(0);
+    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(0));
+    scenario.faults.orderRebuild(6, 0, 6);
+    scenario.waitUntil("the first swap", () -> scenario.group.getReplicas(6).size() == 2);
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
+    scenario.waitForSuccessor(scenario.getReplica(6));
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    scenario.faults.orderRebuild(6, 0, 6);
+    scenario.waitUntil("the second swap", () -> scenario.group.getReplicas(6).size() == 2);
+    scenario.waitUntil(
+        "the join", () -> scenario.group.getLog().getView().hasSuccessor(6) == hasJoined);
+    List<Fault> outages = cutPowerOfAllHosts();
+    Faults.ALL_HOSTS.forEach(slot -> scenario.faults.loseReplicaDisk(0, slot, true));
+    absence.end();
+    outages.subList(0, 6).forEach(Fault::end);
+    // The first hosts to launch end their swaps, since the view still has a quorum.
+    scenario.cell.runFor(10 * Nanos.SECOND);
+    outages.get(6).end();
+    scenario.cell.runFor(START_NANOS);
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertGroupServes();
   }
 
   /** No machine reboots, so the agreed time runs on. A kept command may have lost its claim. */

@@ -64,6 +64,9 @@ public interface WormholePorts {
    */
   void eraseDirectory(int group, int endpoint);
 
+  /** Returns whether {@code endpoint} has a directory. */
+  boolean hasDirectory(int group, int endpoint);
+
   /** Reports a committed event. After a restart, events since the last snapshot are repeated. */
   void recordAudit(AuditEvent event);
 

@@ -232,6 +232,11 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public boolean hasDirectory(int group, int endpoint) {
+    return host.getReplicaDirectories(group).get(endpoint).exists();
+  }
+
+  @Override
   public void recordAudit(AuditEvent event) {
     cell.getGroup(event.group()).recordAudit(event);
   }

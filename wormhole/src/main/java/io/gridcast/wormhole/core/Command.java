@@ -80,12 +80,13 @@ sealed interface Command extends Encodable {
     }
   }
 
-  record Join(int group, int slot, long incarnation, VerificationKey key, long settings)
+  /** Unless {@code isWipeDeferred}, it proves that the host has done a pending wipe. */
+  record Join(int group, int slot, long incarnation, VerificationKey key, long settings, boolean isWipeDeferred)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
       encoder
-          .putByte(3)
+          .putByte(isWipeDeferred ? 52 : 3)
           .putInt(group)
           .putByte(slot)
           .putLong(incarnation)
@@ -321,9 +322,9 @@ sealed interface Command extends Encodable {
       case 0 -> new Batch(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 1 -> new CommitCheckpoint(in.getInt(), in.getLong(), Checkpoint.readFrom(in));
       case 2 -> new Launch(in.getInt(), in.getSlot(), in.getByte(), in.getLong(), in.getLong());
-      case 3 ->
+      case 3, 52 ->
           new Join(
-              in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in), in.getLong());
+              in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in), in.getLong(), type == 52);
       case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
       case 5 -> new Stop(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(StopCause.values()));
       case 6 ->

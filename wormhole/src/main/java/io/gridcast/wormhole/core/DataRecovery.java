@@ -126,14 +126,17 @@ final class DataRecovery {
     return findOlderCheckpoint().isPresent() ? Step.RESTORE_OLDER_CHECKPOINT : Step.IMPOSSIBLE;
   }
 
-  /** Returns 0 unless the slot's occupant, and a successor that has data, lack the same entry. */
+  /**
+   * Returns 0 unless the slot's occupant, and a successor that has data, lack the same entry. The
+   * occupant searches the directory of a successor that its host has not launched.
+   */
   private long getMissingIndex(int slotIndex) {
     SlotState slot = group.slots[slotIndex];
     long checkpointIndex = group.getJoinCheckpoint().index();
     // A replica that is stuck before the checkpoint lacks that checkpoint too.
     long[] indexes =
         slot.listOccupants().stream()
-            .filter(occupant -> occupant.equals(slot.current) || !occupant.wipePending)
+            .filter(occupant -> occupant.equals(slot.current) || (!occupant.wipePending && slot.hasLaunchedSuccessor()))
             .mapToLong(occupant -> occupant.missingIndex)
             .map(index -> index == 0 ? 0 : Math.max(index, checkpointIndex))
             .distinct()

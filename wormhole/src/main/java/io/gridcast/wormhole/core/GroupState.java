@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /** What the cell has agreed about one group. */
@@ -201,6 +202,17 @@ final class GroupState implements Encodable {
 
   boolean hasQuorumExcept(int excludedSlot) {
     return countMembersExcept(excludedSlot) >= Thresholds.QUORUM;
+  }
+
+  /** After a cold start, the view still names the members that ended with their hosts' boots. */
+  boolean hasRunningQuorum(IntToLongFunction getLastBootId) {
+    int memberCount = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (view.isMember(slot) && slots[slot].current.bootId == getLastBootId.applyAsLong(slot)) {
+        memberCount++;
+      }
+    }
+    return memberCount >= Thresholds.QUORUM;
   }
 
   int countMembersExcept(int excludedSlot) {

@@ -19,6 +19,7 @@ final class LocalEndpoint {
   @Nullable ReplicaSession session;
 
   private final HostContext context;
+  private final WipeDeferral deferral;
   private final int groupId;
   private final int endpoint;
   private final RepeatedCommand lifecycleCommand;
@@ -29,8 +30,9 @@ final class LocalEndpoint {
   private long backoffNanos;
   private long launchAtNanos = Long.MIN_VALUE;
 
-  LocalEndpoint(HostContext context, int groupId, int endpoint) {
+  LocalEndpoint(HostContext context, WipeDeferral deferral, int groupId, int endpoint) {
     this.context = context;
+    this.deferral = deferral;
     this.groupId = groupId;
     this.endpoint = endpoint;
     lifecycleCommand = new RepeatedCommand(context.outbox());
@@ -59,10 +61,11 @@ final class LocalEndpoint {
     Occupant occupant = slot.findOnEndpoint(endpoint);
     if (occupant == null || occupant.bootId != context.bootId()) {
       killProcess();
-      erasePartialCopy(occupant);
+      erasePartialCopy(group, occupant);
       return occupant != null
               && slot.mayLaunch(endpoint, context.bootId())
               && !group.isRestartSuppressed(context.host())
+              && !deferral.defersSuccessor(group, occupant)
           ? requestLaunch(group, occupant, nowNanos)
           : Long.MAX_VALUE;
     }
@@ -72,13 +75,18 @@ final class LocalEndpoint {
         && (session.hasFallenBehind(group, occupant)
             || !session.historyId.equals(context.historyId().get()))) {
       onFailure(session.incarnation, StopCause.FELL_BEHIND, nowNanos);
+    } else if (session != null && session.isWipeDeferred && deferral.hasRunningQuorum(group)) {
+      onFailure(session.incarnation, StopCause.DATA_RECOVERY, nowNanos);
     }
     if (occupant.incarnation > startedIncarnation) {
       startedIncarnation = occupant.incarnation;
       startedAtNanos = nowNanos;
-      session = new ReplicaSession(context, occupant.incarnation, nowNanos);
+      boolean wipesDirectory = deferral.decideWipe(group, occupant);
+      session =
+          new ReplicaSession(
+              context, occupant.incarnation, occupant.wipePending && !wipesDirectory, nowNanos);
       // After a restore, the other directory may hold the data although no rebuild is under way.
-      boolean readsKeptDirectory = occupant.equals(slot.getNewest());
+      boolean readsKeptDirectory = occupant.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
       context
           .ports()
           .startReplica(
@@ -86,7 +94,7 @@ final class LocalEndpoint {
                   groupId,
                   occupant.incarnation,
                   endpoint,
-                  occupant.wipePending,
+                  wipesDirectory,
                   readsKeptDirectory,
                   occupant.image.digest()));
     }
@@ -100,12 +108,13 @@ final class LocalEndpoint {
    * Frees the space of a rebuild that filled the disk, so that another can finish. It must be this
    * boot's, since a booting host passes through old states.
    */
-  private void erasePartialCopy(@Nullable Occupant occupant) {
+  private void erasePartialCopy(GroupState group, @Nullable Occupant occupant) {
     if (occupant != null
         && occupant.wipePending
         && occupant.stopCause == StopCause.DISK_FULL
         && occupant.lastBootId == context.bootId()
-        && occupant.incarnation != erasedIncarnation) {
+        && occupant.incarnation != erasedIncarnation
+        && !deferral.defersErasureOnFullDisk(group, occupant)) {
       erasedIncarnation = occupant.incarnation;
       context.ports().eraseDirectory(groupId, endpoint);
     }

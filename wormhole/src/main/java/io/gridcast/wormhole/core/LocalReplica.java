@@ -49,7 +49,8 @@ final class LocalReplica {
   LocalReplica(HostContext context, int groupId) {
     this.context = context;
     this.groupId = groupId;
-    Arrays.setAll(endpoints, endpoint -> new LocalEndpoint(context, groupId, endpoint));
+    WipeDeferral deferral = new WipeDeferral(context);
+    Arrays.setAll(endpoints, endpoint -> new LocalEndpoint(context, deferral, groupId, endpoint));
   }
 
   void onCall(long incarnation, WormholeCall call, long nowNanos) {

@@ -153,7 +153,7 @@ final class RebuildScheduler {
       if (state.rollout.canActivate(group)) {
         proposeCommand(new Command.Activate(group.id));
       }
-      if (countRunningMembers(group) >= Thresholds.QUORUM) {
+      if (group.hasRunningQuorum(log::getLastBootId)) {
         addPlannedCandidates(group, candidates);
         addUnplannedCandidates(group, candidates);
       }
@@ -166,18 +166,6 @@ final class RebuildScheduler {
         proposeRebuild(candidate);
       }
     }
-  }
-
-  /** After a cold start, the view still names the members that ended with their hosts' boots. */
-  private int countRunningMembers(GroupState group) {
-    int memberCount = 0;
-    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      if (group.view.isMember(slot)
-          && group.slots[slot].current.bootId == log.getLastBootId(slot)) {
-        memberCount++;
-      }
-    }
-    return memberCount;
   }
 
   /** Nobody can join without a coordinator, so an outage restarts the time. */

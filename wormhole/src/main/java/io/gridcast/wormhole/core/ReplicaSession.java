@@ -42,6 +42,10 @@ final class ReplicaSession {
   private record WaitingCertificate(Digest nonceRoot, long barrierNumber) {}
 
   final long incarnation;
+
+  /** See {@link WipeDeferral}. Such an incarnation supplies data, but never becomes a member. */
+  final boolean isWipeDeferred;
+
   final HistoryId historyId;
   final long[] counters = new long[CounterReport.MAX_COUNTERS];
   AppliedReport appliedReport = new AppliedReport(0, Digest.ZERO);
@@ -72,8 +76,9 @@ final class ReplicaSession {
 
   private long helloAtNanos;
 
-  ReplicaSession(HostContext context, long incarnation, long nowNanos) {
+  ReplicaSession(HostContext context, long incarnation, boolean isWipeDeferred, long nowNanos) {
     this.context = context;
+    this.isWipeDeferred = isWipeDeferred;
     this.incarnation = incarnation;
     heartbeatDueNanos = nowNanos + START_TIMEOUT_NANOS;
     historyId = context.historyId().get();
@@ -172,7 +177,7 @@ final class ReplicaSession {
       return key == null
           ? Long.MAX_VALUE
           : joinCommand.sendIfDue(
-              new Command.Join(group.id, context.host(), incarnation, key, settings), nowNanos);
+              new Command.Join(group.id, context.host(), incarnation, key, settings, isWipeDeferred), nowNanos);
     }
     for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
       onVote(group, vote);

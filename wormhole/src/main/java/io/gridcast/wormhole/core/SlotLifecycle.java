@@ -47,7 +47,9 @@ final class SlotLifecycle {
     } else if (command instanceof Command.Admit admit
         && state == Member.State.JOINING
         && admit.syncedIndex() >= occupant.requiredIndex) {
-      if (occupant.equals(slot.current)) {
+      if (occupant.wipePending) {
+        moveRebuildToOtherEndpoint(occupant);
+      } else if (occupant.equals(slot.current)) {
         admitJoiner();
       } else {
         replaceOccupant(occupant, StopCause.SWAPPED);
@@ -161,7 +163,7 @@ final class SlotLifecycle {
       selectFirstApplication(occupant);
     }
     if (occupant.isRunning(join.incarnation())) {
-      occupant.wipePending = false;
+      occupant.wipePending &= join.isWipeDeferred();
       occupant.joinIndex = group.getNextIndex();
       occupant.requiredIndex = occupant.joinIndex;
       occupant.joinCheckpoint = group.getJoinCheckpoint();
@@ -197,6 +199,16 @@ final class SlotLifecycle {
         new SlotLifecycle(cell, group, otherIndex).stopIncarnation(other, StopCause.REBUILD);
       }
     }
+  }
+
+  /**
+   * The directory whose wipe was deferred now holds all committed data, so the other one is
+   * obsolete, as after an admission. The rebuild wipes that one, and reads this one.
+   */
+  private void moveRebuildToOtherEndpoint(Occupant joiner) {
+    Occupant successor = new Occupant(1 - joiner.endpoint, cell.nowMicros);
+    successor.wipePending = true;
+    replaceOccupant(successor, StopCause.DATA_RECOVERY);
   }
 
   private void admitJoiner() {

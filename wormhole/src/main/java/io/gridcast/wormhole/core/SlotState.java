@@ -72,6 +72,11 @@ final class SlotState implements Encodable {
     return current.endpoint == endpoint ? current : successor;
   }
 
+  /** Returns whether a successor has run in the boot that last ran {@code current}. */
+  boolean hasLaunchedSuccessor() {
+    return successor != null && successor.lastBootId == current.lastBootId;
+  }
+
   /** Returns whether a rebuild has removed the slot's member, and has not yet replaced it. */
   boolean isVacated() {
     return rebuildKind != RebuildKind.NONE && successor == null;

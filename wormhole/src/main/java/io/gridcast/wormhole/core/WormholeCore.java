@@ -73,6 +73,7 @@ public final class WormholeCore {
             log.getBootId(),
             settings.getSwapDelay().toNanos(),
             log::getHistoryId,
+            log::getLastBootId,
             ports,
             state,
             outbox,

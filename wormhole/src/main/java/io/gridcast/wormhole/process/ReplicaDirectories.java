@@ -70,6 +70,10 @@ final class ReplicaDirectories {
     DataFile.syncDirectory(config.replicasDirectory());
   }
 
+  boolean hasDirectory(ReplicaEndpoint endpoint) {
+    return Files.exists(config.getReplicaDirectory(endpoint));
+  }
+
   long getFreeBytes() {
     return config.replicasDirectory().toFile().getUsableSpace();
   }

@@ -186,6 +186,11 @@ final class SystemPorts implements WormholePorts {
   }
 
   @Override
+  public boolean hasDirectory(int group, int endpoint) {
+    return supervisor.directories.hasDirectory(new ReplicaEndpoint(group, endpoint));
+  }
+
+  @Override
   public void recordAudit(AuditEvent event) {
     auditLog.recordEvent(event);
   }

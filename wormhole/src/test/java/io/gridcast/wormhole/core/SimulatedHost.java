@@ -14,12 +14,15 @@ import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.log.Watermark;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -34,6 +37,7 @@ final class SimulatedHost implements WormholePorts {
   final Map<Integer, ScriptedReplica> successors = new TreeMap<>();
   final List<ReplicaLaunch> launches = new ArrayList<>();
   final List<AuditEvent> auditEvents = new ArrayList<>();
+  final Set<ReplicaEndpoint> directories = new HashSet<>();
   MemoryStorage storage;
   WormholeCore core;
   long clockOffsetMicros;
@@ -193,6 +197,7 @@ final class SimulatedHost implements WormholePorts {
     assertThat(findReplica(launch.group(), launch.endpoint())).isNull();
     (replicas.containsKey(launch.group()) ? successors : replicas).put(launch.group(), replica);
     launches.add(launch);
+    directories.add(new ReplicaEndpoint(launch.group(), launch.endpoint()));
     onReplicaStarted.accept(replica);
     VerificationKey key = new VerificationKey(new Digest(getRandomLong(), 0, 0, 0));
     scheduleEvent(cell.replicaStartNanos, () -> replica.sendCall(new WormholeCall.Hello(key, 0)));
@@ -230,6 +235,12 @@ final class SimulatedHost implements WormholePorts {
   @Override
   public void eraseDirectory(int group, int endpoint) {
     erasedCount++;
+    directories.remove(new ReplicaEndpoint(group, endpoint));
+  }
+
+  @Override
+  public boolean hasDirectory(int group, int endpoint) {
+    return directories.contains(new ReplicaEndpoint(group, endpoint));
   }
 
   @Override
