@@ -1,14 +1,30 @@
-# After the rollback of all hosts' snapshots, a claim can be granted twice
+# After the rollback of all hosts' snapshots, a claim was granted twice
 
-**Open.** Found by a developer (a model), while fixing [the truncation's case](bug-truncation-grants-claim-twice.md). Shown on the wormhole's cores, not on a real volume.
+**Found by.** A developer (a model), while fixing [the truncation's case](bug-truncation-grants-claim-twice.md).
 
-**How it shows.** The snapshots hold a command without its claim. They are rolled back within the command's lifetime (10 s by default, at most 600 s), and one machine has not rebooted.
-No epoch begins, so the command is still valid. A restore that skips unchanged files, or that sets new modification times, has the same effect.
+**How it showed.** The snapshots held a command without its claim. They were rolled back within the command's lifetime, and one machine had not rebooted.
+No epoch began, so the command was granted again. A restore that skips unchanged files, or that sets new modification times, had the same effect.
 
-**Cause.** Two executions leave the same files, times and boot id: stop, wait, start; and stop, snapshot, start, claim, stop, roll back, start.
-The first must keep its pending commands and events, and the second must expire them.
+**Cause.** All that a host knew of its past was in `state`.
 
-**Not built.** An epoch at every restart of the whole cell would expire the pending events at each ordinary restart and upgrade. A record outside `state`, such as in `/run`,
-could tell the two apart, but a host has no such directory today. The runbook's restore deletes `clock-v1` instead.
+**Fix.** After each sync of the cell log, and before its acknowledgement, the host writes the record's timestamp to a file in `/dev/shm` (`SyncMarker`). Probes carry it, and
+a cold start begins an epoch if any host's is later than the log's last. The saved clock is bound to a random id in that file, so a lost file counts as a reboot.
 
-**Test.** `AgreedTimeTest.rollbackOfSnapshotsWithoutRebootBeginsAnEpoch`, expected to fail.
+- A marker that is written once for each start would miss a snapshot of a running host.
+- If each host only distrusted its own clock, one that had been stopped since the snapshots would supply the time to the others.
+- `/run` is writable for root alone. `/dev/shm` also serves `dev` and other users, and the service unit does not hide it. The name is a digest of the control key and the boot id, so
+  no other user can create the file first.
+
+**Cost.** Three system calls in memory for each sync, 8 bytes in a probe, and one page for each host until the reboot. A restart of the whole cell expires what had an expiry if every
+host's file is gone, as in new containers. So does one that discards an uncommitted record with a later timestamp than the best log's.
+
+**What no host can notice.** In each pair, every host starts from the same disk and memory, but only the second execution needs an epoch.
+
+| no loss | loss |
+| --- | --- |
+| All virtual machines are paused and resumed. | All are paused and snapshotted with their memory, grant a claim, and are resumed from the snapshots. |
+| All hosts stop, 6 reboot, and all start. | All stop and are snapshotted. Those 6 start, grant a claim, are rolled back and reboot, and all start. |
+
+An epoch in both would give up that the agreed time runs on through a pause, and while one machine has not rebooted. The runbook excludes both restores.
+
+**Tests.** `AgreedTimeTest.rollbackOfSnapshotsWithoutRebootBeginsAnEpoch`, `rollbackBeginsAnEpochAlthoughOneHostLostNothing` and `rollbackOfOneHostBeginsNoEpoch`, and `SyncMarkerTest`.

@@ -17,6 +17,12 @@ public interface WormholePorts {
   /** Identifies this boot of the machine. */
   long getMachineBootId();
 
+  /** Returns the highest value passed to {@link #recordSync} in this boot of the machine, or 0. */
+  long getSyncedMicros();
+
+  /** Keeps the timestamp of a synced record where no rollback of the storage changes it. */
+  void recordSync(long timestampMicros);
+
   /** Returns the local time since the Unix epoch, which may be wrong and may jump. */
   long getWallMicros();
 

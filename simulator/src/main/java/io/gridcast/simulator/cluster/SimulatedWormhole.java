@@ -116,6 +116,16 @@ public final class SimulatedWormhole implements WormholePorts {
   }
 
   @Override
+  public long getSyncedMicros() {
+    return process.getMachine().getSyncedMicros();
+  }
+
+  @Override
+  public void recordSync(long timestampMicros) {
+    process.getMachine().recordSync(timestampMicros);
+  }
+
+  @Override
   public long getWallMicros() {
     return process.getEpochMicros();
   }

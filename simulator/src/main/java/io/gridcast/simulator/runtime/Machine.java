@@ -19,6 +19,7 @@ public final class Machine {
   private long maxWallSkewMicros;
   private long suspendedNanos;
   private long bootCount;
+  private long syncedMicros;
   private boolean isPowered = true;
   private @Nullable SimulatedProcess runningProcess;
 
@@ -54,6 +55,7 @@ public final class Machine {
   }
 
   public void powerOff() {
+    syncedMicros = 0;
     isPowered = false;
   }
 
@@ -64,6 +66,15 @@ public final class Machine {
 
   public long getBootId() {
     return bootCount << Integer.SIZE | index;
+  }
+
+  /** Returns the wormhole's sync marker, which is in this machine's memory. */
+  public long getSyncedMicros() {
+    return syncedMicros;
+  }
+
+  public void recordSync(long timestampMicros) {
+    syncedMicros = Math.max(syncedMicros, timestampMicros);
   }
 
   /** Steps the wall clock. The monotonic clock is not affected. */

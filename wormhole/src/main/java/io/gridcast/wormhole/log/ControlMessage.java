@@ -20,12 +20,14 @@ sealed interface ControlMessage extends Encodable {
    * @param coldCandidate whether a rule lets the sender form a term
    * @param stalled see {@link CommitMonitor}
    * @param heardHostMask bit i is set if the sender has a recent probe from host i
+   * @param syncedMicros see {@link WormholePorts#getSyncedMicros}
    * @param earlierStored what the sender had synced before its log was rolled back, if it was
    */
   record Probe(
       long wallMicros,
       long epochMicros,
       long cellMicros,
+      long syncedMicros,
       boolean voter,
       boolean diskEmpty,
       boolean hasCoordinator,
@@ -43,7 +45,7 @@ sealed interface ControlMessage extends Encodable {
     @Override
     public void writeTo(Encoder encoder) {
       encoder.putByte(0).putLong(wallMicros).putLong(epochMicros).putLong(cellMicros);
-      encoder.putBoolean(voter).putBoolean(diskEmpty);
+      encoder.putLong(syncedMicros).putBoolean(voter).putBoolean(diskEmpty);
       encoder.putBoolean(hasCoordinator).putBoolean(forced);
       encoder.putBoolean(syncingPromise).putBoolean(coldCandidate).putBoolean(halted);
       encoder.putBoolean(syncHung).putBoolean(stalled);
@@ -181,6 +183,7 @@ sealed interface ControlMessage extends Encodable {
     return switch (type) {
       case 0 ->
           new Probe(
+              decoder.getLong(),
               decoder.getLong(),
               decoder.getLong(),
               decoder.getLong(),

@@ -90,6 +90,7 @@ final class Election {
         node.ports.getWallMicros(),
         node.clock.getEpochMicros(),
         node.clock.getMicros(),
+        node.ports.getSyncedMicros(),
         node.voter,
         node.store.isDiskEmpty(),
         hasCoordinator(nowNanos),

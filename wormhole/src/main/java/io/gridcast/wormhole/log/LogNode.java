@@ -168,7 +168,8 @@ final class LogNode {
     if (store.files.startSync(
         earlierStored.index() > 0
             ? earlierStored
-            : new StoredPosition(last.getHistoryId(), last.term(), last.index()))) {
+            : new StoredPosition(last.getHistoryId(), last.term(), last.index()),
+        () -> ports.recordSync(last.timestampMicros()))) {
       syncStartNanos = nowNanos;
       syncEndNanos = Long.MAX_VALUE;
       store.files.runWhenSynced(
@@ -237,17 +238,25 @@ final class LogNode {
   /**
    * At a cold start, begins an epoch if no participant knows how long the outage was, or if the
    * cell's time lags the wall clocks. An epoch expires everything, so a step is safe then. A new
-   * history begins one too: it may have kept a command and lost its claim.
+   * history or a rollback begins one too: it may have kept a command and lost its claim.
    */
   void beginEpochIfNeeded(LogRecord.Kind kind) {
     long startMicros = Math.max(store.getLast().timestampMicros() + 1, getMedianWallMicros());
     if (!clock.isKnown()
         || startMicros - clock.getMicros() > settings.maxClockSkew().toMillis() * 1000) {
       clock.adoptReading(startMicros, startMicros);
-    } else if (kind == LogRecord.Kind.NEW_HISTORY) {
+    } else if (kind == LogRecord.Kind.NEW_HISTORY || lacksSyncedRecord()) {
       long agreedMicros = Math.max(store.getLast().timestampMicros() + 1, clock.getMicros());
       clock.adoptReading(agreedMicros, agreedMicros);
     }
+  }
+
+  /** Returns whether a host has synced a later record than this log's last, in any of its boots. */
+  private boolean lacksSyncedRecord() {
+    long lastMicros = store.getLast().timestampMicros();
+    return ports.getSyncedMicros() > lastMicros
+        || peers.getProbesSince(Long.MIN_VALUE).values().stream()
+            .anyMatch(probe -> !probe.halted() && probe.syncedMicros() > lastMicros);
   }
 
   /** The result encodes the present state, on any thread and at any later time. */

@@ -112,9 +112,15 @@ final class SegmentFiles {
    * @return whether a write began
    */
   boolean startSync(StoredPosition stored) {
+    return startSync(stored, () -> {});
+  }
+
+  /** The same, and {@code firstCallback} runs before all other callbacks of that write. */
+  boolean startSync(StoredPosition stored, Runnable firstCallback) {
     if (writing || unwrittenCallbacks.isEmpty()) {
       return false;
     }
+    unwrittenCallbacks.add(0, firstCallback);
     submitWrite(stored);
     return true;
   }

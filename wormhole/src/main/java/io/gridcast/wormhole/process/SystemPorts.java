@@ -11,9 +11,6 @@ import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.core.WormholeCore;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -43,7 +39,7 @@ final class SystemPorts implements WormholePorts {
   private final ReplicaSupervisor supervisor;
   private final AuditLog auditLog;
   private final Signer signer;
-  private final long machineBootId;
+  private final SyncMarker syncMarker;
   private final Executor signingWorker;
   private final Semaphore signingPermits = new Semaphore(MAX_QUEUED_SIGNATURES);
   private final SecureRandom random = new SecureRandom();
@@ -60,11 +56,9 @@ final class SystemPorts implements WormholePorts {
       ControlChannel channel,
       ReplicaSupervisor supervisor,
       AuditLog auditLog,
-      Signer signer)
-      throws IOException {
-    machineBootId =
-        UUID.fromString(Files.readAllLines(Path.of("/proc/sys/kernel/random/boot_id")).get(0))
-            .getLeastSignificantBits();
+      Signer signer,
+      SyncMarker syncMarker) {
+    this.syncMarker = syncMarker;
     this.images = images;
     this.loop = loop;
     this.channel = channel;
@@ -103,7 +97,17 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public long getMachineBootId() {
-    return machineBootId;
+    return syncMarker.getId();
+  }
+
+  @Override
+  public long getSyncedMicros() {
+    return syncMarker.getSyncedMicros();
+  }
+
+  @Override
+  public void recordSync(long timestampMicros) {
+    syncMarker.recordSync(timestampMicros);
   }
 
   @Override

@@ -62,7 +62,8 @@ public final class Wormhole {
             channel,
             supervisor,
             new AuditLog(config.getAuditFile(), diskWorker),
-            keys);
+            keys,
+            new SyncMarker(SyncMarker.getFile(keys.getControlKey(), config.core().host())));
     storage =
         new FileStorage(
             config.dataDirectory(),

@@ -2,7 +2,6 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.Budgets;
@@ -106,9 +105,40 @@ class AgreedTimeTest {
   }
 
   @Test
-  @ExpectedFailure("snapshot-rollback-grants-claim-twice")
   void rollbackOfSnapshotsWithoutRebootBeginsAnEpoch() {
     assertRestoreBeginsAnEpoch(false);
+  }
+
+  /** The snapshots are of running hosts. A host that was stopped since still knows the time. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+  void rollbackBeginsAnEpochAlthoughOneHostLostNothing(int stoppedHost) {
+    long epochMicros = getEpochMicros();
+    cell.runFor(1000);
+    cell.hosts.get(stoppedHost).crash();
+    List<MemoryStorage> backups =
+        cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
+    cell.runTraffic(0, 500);
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.hosts.forEach(host -> host.storage = backups.get(host.index));
+    cell.entries.get(0).clear();
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros);
+  }
+
+  @Test
+  void rollbackOfOneHostBeginsNoEpoch() {
+    long epochMicros = getEpochMicros();
+    MemoryStorage backup = cell.hosts.get(0).storage.copySynced();
+    cell.runTraffic(0, 500);
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.hosts.get(0).storage = backup;
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isEqualTo(epochMicros);
   }
 
   private void assertRestoreBeginsAnEpoch(boolean isCopy) {

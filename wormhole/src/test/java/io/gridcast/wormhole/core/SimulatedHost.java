@@ -59,6 +59,7 @@ final class SimulatedHost implements WormholePorts {
 
   private final SimulatedCell cell;
   private final CoreSettings settings;
+  private final Map<Long, Long> syncedMicrosByBoot = new TreeMap<>();
   private long pollAtNanos;
 
   SimulatedHost(SimulatedCell cell, CoreSettings settings) {
@@ -135,6 +136,16 @@ final class SimulatedHost implements WormholePorts {
   @Override
   public long getMachineBootId() {
     return machineBootCount * 7 + index;
+  }
+
+  @Override
+  public long getSyncedMicros() {
+    return syncedMicrosByBoot.getOrDefault(machineBootCount, 0L);
+  }
+
+  @Override
+  public void recordSync(long timestampMicros) {
+    syncedMicrosByBoot.merge(machineBootCount, timestampMicros, Math::max);
   }
 
   @Override

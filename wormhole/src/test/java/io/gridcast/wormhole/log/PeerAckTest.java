@@ -43,6 +43,7 @@ class PeerAckTest {
                   case "getNanos" -> nowNanos;
                   case "getWallMicros" -> nowNanos / 1000;
                   case "getRandomLong", "getMachineBootId" -> BOOT_ID;
+                  case "getSyncedMicros" -> 0L;
                   case "sendControl" -> sentFrames.add((byte[]) arguments[1]);
                   default -> null;
                 });

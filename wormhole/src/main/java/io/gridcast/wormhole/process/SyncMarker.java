@@ -1,0 +1,95 @@
+package io.gridcast.wormhole.process;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.gridcast.wormhole.api.Digest;
+import io.gridcast.wormhole.api.Encoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
+import java.util.Set;
+
+/**
+ * The timestamp of the newest record that this host has synced since its machine booted. The file
+ * is in memory, so a rollback of the data directory does not change it, and a reboot removes it.
+ */
+final class SyncMarker {
+  private static final int FILE_BYTES = 2 * Long.BYTES;
+
+  private final Path file;
+  private long id = new SecureRandom().nextLong();
+  private long syncedMicros;
+  private boolean hasFailed;
+
+  SyncMarker(Path file) {
+    this.file = file;
+    try (FileChannel channel = openFile()) {
+      ByteBuffer content = ByteBuffer.allocate(FILE_BYTES);
+      if (channel.read(content, 0) == FILE_BYTES) {
+        id = content.getLong(0);
+        syncedMicros = content.getLong(Long.BYTES);
+      }
+    } catch (IOException e) {
+      handleFailure(e);
+    }
+    writeFile();
+  }
+
+  /** Every user can write to /dev/shm, but without the key none can predict the name. */
+  static Path getFile(byte[] controlKey, int host) throws IOException {
+    byte[] bootId = Files.readAllBytes(Path.of("/proc/sys/kernel/random/boot_id"));
+    Digest name =
+        Digest.compute(
+            new Encoder(128).putBytes(controlKey).putByte(host).putBytes(bootId).toBytes());
+    return Path.of("/dev/shm", "gridcast-sync-" + name);
+  }
+
+  /** Returns a number that changes whenever the file is lost, as at a reboot. */
+  long getId() {
+    return id;
+  }
+
+  long getSyncedMicros() {
+    return syncedMicros;
+  }
+
+  void recordSync(long timestampMicros) {
+    if (timestampMicros > syncedMicros) {
+      syncedMicros = timestampMicros;
+      writeFile();
+    }
+  }
+
+  private void writeFile() {
+    if (!hasFailed) {
+      try (FileChannel channel = openFile()) {
+        channel.write(ByteBuffer.allocate(FILE_BYTES).putLong(id).putLong(syncedMicros).flip(), 0);
+      } catch (IOException e) {
+        handleFailure(e);
+      }
+    }
+  }
+
+  private FileChannel openFile() throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
+  /** The next boot must not trust an outdated file. Without one it gets another id. */
+  private void handleFailure(IOException failure) {
+    hasFailed = true;
+    boolean isDeleted = file.toFile().delete();
+    System.err.println(
+        "wormhole: cannot use file=%s (isDeleted=%b), so a restart counts as a reboot: %s"
+            .formatted(file, isDeleted, failure));
+  }
+}
