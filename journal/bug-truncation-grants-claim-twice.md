@@ -10,5 +10,6 @@
 `cp -a` or `tar`, so a restore of all hosts begins one too. [A snapshot's rollback](bug-snapshot-rollback-grants-claim-twice.md) needed another fix.
 
 **Cost.** Requests, events and leases with an expiry end at these operations, as at a reboot of all hosts. So they do at a restart of the whole cell after a `chown` or `chmod` of every `clock-v1`.
+That stays: a `cp -a` over the file changes only its ctime too, and the ctime is the only evidence of a restore on a host that had synced nothing since its backup.
 
 **Tests.** `MissingBatchScenarioTest.truncationBeginsAnEpoch`, `AgreedTimeTest.forcedStartWithoutRebootBeginsAnEpoch` and `restoreOfCopiedFilesWithoutRebootBeginsAnEpoch`, `FileStorageTest`.

@@ -83,6 +83,14 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
     long nextIndex = (long) group.callMethod("getNextIndex").value();
     for (long index = checkpointIndex + 1; index < nextIndex; index++) {
       ReleasedObject entry = group.getField("history").callMethod("getEntry", index);
+      if (entry.getType().getSimpleName().equals("ApplicationActivated")) {
+        // A replay may have replaced the version.
+        entry =
+            entry.createInstance(
+                index,
+                entry.getField("timestampMicros"),
+                group.callMethod("getApplicationAfter", index));
+      }
       ReleasedObject encoder = encoderClass.createInstance(128).callMethod("put", entry);
       boolean hasBatch = entry.getType().getSimpleName().equals("BatchCommitted");
       entries.add(

@@ -100,6 +100,40 @@ class ReleasedLogTest {
     assertThat(roots).containsExactly(expected.root());
   }
 
+  /** The release keeps the entry, and its wormhole replaces the version on delivery. */
+  @Test
+  void activationThatAReplayReplacedHasTheCorrectedVersion() throws Exception {
+    openCell(ReleaseFixture.V0_2_0);
+    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
+      ReleasedObject state = reader.createState();
+      ReleasedObject store = reader.recoverStore(hosts.get(0), state);
+      reader.applyRecords(
+          store.getField("records").listElements().stream()
+              .map(element -> element.getField("record"))
+              .toList(),
+          state);
+      ReleasedObject group = state.getField("groups").listElements().get(0);
+      Digest correctedVersion = new Digest(3, 0, 0, 0);
+      state.callMethod("activateApplication", group);
+      state.callMethod(
+          "replayGroup",
+          group,
+          reader.loadClass("api.Digest").decodeValue(correctedVersion.encode()));
+
+      List<ReleasedLog.Entry> entries =
+          ReleasedLog.extractLog(Release.V0_2_0, state, store.callMethod("getLast"))
+              .groups()
+              .get(0)
+              .entries();
+
+      assertThat(entries)
+          .map(entry -> reader.loadClass("api.WormholeNotice").decodeValue(entry.encoding()))
+          .filteredOn(entry -> entry.getType().getSimpleName().equals("ApplicationActivated"))
+          .map(entry -> entry.getField("version").value().toString())
+          .containsExactly(correctedVersion.toString());
+    }
+  }
+
   private void openCell(ReleaseFixture fixture) throws Exception {
     for (HostBundle host :
         Deployment.open(fixture.unpackInto(directory).resolve("grid")).getHostBundles()) {
