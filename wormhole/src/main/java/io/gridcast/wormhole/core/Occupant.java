@@ -57,7 +57,7 @@ final class Occupant implements Encodable {
   long missingIndex;
 
   /**
-   * Whether the last incarnation was a joiner without progress at its join timeout. Stored
+   * Whether the last incarnation was a blocked joiner at its join timeout. Stored
    * likewise.
    */
   boolean wasBlockedAtTimeout;

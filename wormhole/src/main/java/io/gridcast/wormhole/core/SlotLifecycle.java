@@ -279,7 +279,7 @@ final class SlotLifecycle {
     occupant.wasBlockedAtTimeout =
         cause == StopCause.JOIN_TIMEOUT
             && group.getMemberState(index, occupant) == Member.State.JOINING
-            && occupant.progress != Progress.ACTIVE;
+            && occupant.progress == Progress.BLOCKED;
     occupant.progress = Progress.ACTIVE;
     if (group.getMemberState(index, occupant) == Member.State.MEMBER) {
       slot.stateBytes = group.getStateBytes(); // A false size must not outlast its sender.

@@ -454,6 +454,23 @@ class RebuildTest {
     assertThat(cell.getGroup(0).slots().get(6).progress() == Progress.BLOCKED).isEqualTo(isBlocked);
   }
 
+  /** A joiner that hangs in the application sends no heartbeat, and lacks no data. */
+  @Test
+  void silentJoinerThatTimedOutDoesNotCountAsBlocked() {
+    SimulatedCell cell = SimulatedCell.startCell(1, 1, 30);
+    SimulatedHost host = cell.hosts.get(6);
+    host.onReplicaStarted = replica -> replica.silent = true;
+    host.core.onReplicaExited(0, 1);
+    cell.runFor(1000);
+    host.core.onReplicaCall(0, 2, new WormholeCall.Hello(VerificationKey.NONE, 0));
+
+    cell.runFor(11_000);
+
+    assertThat(host.core.getStatus().diagnostics().groups().get(0).slots().get(6).lastStop())
+        .isEqualTo("JOIN_TIMEOUT");
+    assertThat(cell.getGroup(0).slots().get(6).progress()).isNotEqualTo(Progress.BLOCKED);
+  }
+
   @Test
   void acceptsOrderDuringElectionButNotDuringOutage() {
     SimulatedCell cell = SimulatedCell.startCell(1, 1, 0);
