@@ -3,6 +3,7 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -99,6 +100,27 @@ class RolloutTest {
 
     cell.hosts.forEach(host -> host.onReplicaStarted = replica -> {});
     activateNewVersion();
+  }
+
+  /** Only the first incarnation on the new image exits, and no correct one does. */
+  @Test
+  @ExpectedFailure("hostile-exit-halts-rollout")
+  void oneHostileExitDoesNotKeepTheOldImageInTheOtherSlots() {
+    for (SimulatedHost host : cell.hosts) {
+      failNewImage(host, 100_000_000);
+      host.onReplicaStarted =
+          host.onReplicaStarted.andThen(
+              replica -> {
+                if (replica.launch.image().equals(NEW_IMAGE.digest())) {
+                  cell.hosts.forEach(other -> other.onReplicaStarted = later -> {});
+                }
+              });
+    }
+    pinImage(NEW_IMAGE);
+
+    cell.runFor(45_000);
+
+    assertThat(countSlots(NEW_IMAGE)).isEqualTo(7);
   }
 
   @Test
