@@ -47,6 +47,12 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
       description = "The detail of a replay: ${COMPLETION-CANDIDATES}.")
   Trace.Level traceLevel = Trace.Level.EVENTS;
 
+  @Option(
+      names = "--restore",
+      description =
+          "Each seed also restores outdated replica directories, and accepts the data loss.")
+  boolean restoresBackups;
+
   @Override
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
@@ -65,7 +71,8 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
   }
 
   private boolean replaySeed(long seed, PrintWriter output) {
-    SimulationResult result = Simulation.runSeed(seed, traceLevel, output::println);
+    SimulationResult result =
+        Simulation.runSeed(seed, restoresBackups, traceLevel, output::println);
     output.println(result.formatSummary());
     Throwable failure = result.failure();
     if (failure != null) {
@@ -80,6 +87,7 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
         SimulationSuite.runSeeds(
             firstSeed,
             seedCount,
+            restoresBackups,
             threadCount,
             result -> {
               if (result.failure() != null) {

@@ -13,6 +13,7 @@ import io.gridcast.simulator.cluster.Workload;
 import io.gridcast.simulator.fault.BoundedFaultSchedule;
 import io.gridcast.simulator.fault.FaultSchedule;
 import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.fault.RestoreSchedule;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
@@ -61,8 +62,14 @@ public final class Simulation {
 
   public static SimulationResult runSeed(
       long seed, Trace.Level traceLevel, Consumer<String> traceOutput) {
+    return runSeed(seed, false, traceLevel, traceOutput);
+  }
+
+  /** With {@code restoresBackups}, the seed also has a {@link RestoreSchedule}. */
+  public static SimulationResult runSeed(
+      long seed, boolean restoresBackups, Trace.Level traceLevel, Consumer<String> traceOutput) {
     SeededRandom random = new SeededRandom(seed);
-    boolean isTimely = random.nextBoolean(TIMELY_PROBABILITY);
+    boolean isTimely = !restoresBackups && random.nextBoolean(TIMELY_PROBABILITY);
     Environment environment =
         new Environment(drawSettings(random, isTimely), random, traceLevel, traceOutput);
     environment
@@ -74,7 +81,7 @@ public final class Simulation {
       if (isTimely) {
         simulation.runTimelyPhase();
       } else {
-        simulation.runFaultPhase();
+        simulation.runFaultPhase(restoresBackups);
       }
       simulation.runConvergencePhase();
     } catch (InvariantViolation | RuntimeException e) {
@@ -106,11 +113,14 @@ public final class Simulation {
         random.nextBoolean(0.3) ? 0 : (int) random.nextLogUniform(16, 800));
   }
 
-  private void runFaultPhase() {
+  private void runFaultPhase(boolean restoresBackups) {
     workload.setRate((int) random.nextLogUniform(5, 30));
     FaultSchedule schedule = new FaultSchedule(cell, workload, random.split());
     for (int group = 0; group < attacks.size(); group++) {
       attacks.get(group).startAttack(Faults.ALL_HOSTS, workload.getClients(group));
+    }
+    if (restoresBackups) {
+      new RestoreSchedule(cell, random.split()).runThroughRestore();
     }
     cell.runFor(random.nextLogUniform(4 * Nanos.SECOND, 30 * Nanos.SECOND));
     cell.checkResources();

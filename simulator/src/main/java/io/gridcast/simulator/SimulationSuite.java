@@ -2,6 +2,7 @@ package io.gridcast.simulator;
 
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.simulator.fault.FaultKind;
+import io.gridcast.simulator.runtime.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,16 @@ public final class SimulationSuite {
   /** Blocks until all seeds have run. {@code listener} gets the results one at a time. */
   public static SimulationSuite runSeeds(
       long firstSeed, long seedCount, int threadCount, Consumer<SimulationResult> listener) {
+    return runSeeds(firstSeed, seedCount, false, threadCount, listener);
+  }
+
+  /** The same, with {@code restoresBackups} as in {@link Simulation#runSeed}. */
+  public static SimulationSuite runSeeds(
+      long firstSeed,
+      long seedCount,
+      boolean restoresBackups,
+      int threadCount,
+      Consumer<SimulationResult> listener) {
     SimulationSuite suite = new SimulationSuite(listener);
     AtomicLong nextOffset = new AtomicLong();
     Runnable worker =
@@ -59,7 +70,9 @@ public final class SimulationSuite {
           for (long offset = nextOffset.getAndIncrement();
               offset < seedCount;
               offset = nextOffset.getAndIncrement()) {
-            suite.addResult(Simulation.runSeed(firstSeed + offset));
+            suite.addResult(
+                Simulation.runSeed(
+                    firstSeed + offset, restoresBackups, Trace.Level.NONE, line -> {}));
           }
         };
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);

@@ -31,6 +31,15 @@ class SimulationTest {
   }
 
   @Test
+  void seedsWithARestorePassAndReachBothStepsOfTheRecovery() {
+    SimulationSuite suite = SimulationSuite.runSeeds(1, 20, true, 3, result -> {});
+
+    assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --restore`").isEmpty();
+    assertThat(suite.getSeedCounts())
+        .containsKeys("STEP_RESTORE_OLDER_CHECKPOINT", "STEP_TRUNCATE_LOG");
+  }
+
+  @Test
   void seedReplaysIdenticallyWithAndWithoutTrace() {
     for (long seed = 1; seed <= 4; seed++) {
       List<String> firstTrace = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.gridcast.client.ClientStatus;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.GridcastException;
 import io.gridcast.client.GroupAccess;
+import io.gridcast.client.InvalidCursorException;
 import io.gridcast.client.Operations;
 import io.gridcast.client.OutcomeUnknownException;
 import io.gridcast.client.RejectedException;
@@ -190,17 +191,27 @@ public final class SimulatedClient {
             environment.getKeys(),
             new SplittableRandom(environment.getRandom().nextLong()),
             process.getMonotonicNanos());
-    streams.forEach(
-        (stream, checker) ->
-            core.subscribe(
-                stream,
-                StreamStart.at(checker.getNextSequence()),
-                new EventChecker(stream, checker),
-                denial -> {
-                  throw Invariant.RIGHT_ANSWERS.createViolation(
-                      "%s was denied stream=%s", process, stream);
-                }));
+    streams.forEach(this::subscribeToStream);
     process.setPoller(core::poll);
+  }
+
+  private void subscribeToStream(StreamId stream, StreamChecker checker) {
+    long firstSequence = checker.getNextSequence();
+    core.subscribe(
+        stream,
+        StreamStart.at(firstSequence),
+        new EventChecker(stream, checker),
+        failure -> {
+          // A truncation may have discarded the events before the cursor.
+          if (!(failure instanceof InvalidCursorException)
+              || firstSequence == 1
+              || group.getTruncationIndexes().isEmpty()) {
+            throw Invariant.RIGHT_ANSWERS.createViolation(
+                "%s was denied stream=%s: %s", process, stream, failure);
+          }
+          checker.restartAt(1);
+          process.submitEvent(() -> subscribeToStream(stream, checker));
+        });
   }
 
   private final class ResultChecker implements ResultListener {

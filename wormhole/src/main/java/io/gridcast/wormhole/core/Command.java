@@ -81,7 +81,13 @@ sealed interface Command extends Encodable {
   }
 
   /** Unless {@code isWipeDeferred}, it proves that the host has done a pending wipe. */
-  record Join(int group, int slot, long incarnation, VerificationKey key, long settings, boolean isWipeDeferred)
+  record Join(
+      int group,
+      int slot,
+      long incarnation,
+      VerificationKey key,
+      long settings,
+      boolean isWipeDeferred)
       implements IncarnationCommand {
     @Override
     public void writeTo(Encoder encoder) {
@@ -324,7 +330,12 @@ sealed interface Command extends Encodable {
       case 2 -> new Launch(in.getInt(), in.getSlot(), in.getByte(), in.getLong(), in.getLong());
       case 3, 52 ->
           new Join(
-              in.getInt(), in.getSlot(), in.getLong(), VerificationKey.readFrom(in), in.getLong(), type == 52);
+              in.getInt(),
+              in.getSlot(),
+              in.getLong(),
+              VerificationKey.readFrom(in),
+              in.getLong(),
+              type == 52);
       case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
       case 5 -> new Stop(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(StopCause.values()));
       case 6 ->

@@ -136,7 +136,10 @@ final class DataRecovery {
     // A replica that is stuck before the checkpoint lacks that checkpoint too.
     long[] indexes =
         slot.listOccupants().stream()
-            .filter(occupant -> occupant.equals(slot.current) || (!occupant.wipePending && slot.hasLaunchedSuccessor()))
+            .filter(
+                occupant ->
+                    occupant.equals(slot.current)
+                        || (!occupant.wipePending && slot.hasLaunchedSuccessor()))
             .mapToLong(occupant -> occupant.missingIndex)
             .map(index -> index == 0 ? 0 : Math.max(index, checkpointIndex))
             .distinct()

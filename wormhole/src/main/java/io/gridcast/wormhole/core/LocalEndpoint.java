@@ -86,7 +86,8 @@ final class LocalEndpoint {
           new ReplicaSession(
               context, occupant.incarnation, occupant.wipePending && !wipesDirectory, nowNanos);
       // After a restore, the other directory may hold the data although no rebuild is under way.
-      boolean readsKeptDirectory = occupant.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
+      boolean readsKeptDirectory =
+          occupant.equals(slot.getNewest()) || !slot.hasLaunchedSuccessor();
       context
           .ports()
           .startReplica(

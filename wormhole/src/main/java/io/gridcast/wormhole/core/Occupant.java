@@ -56,10 +56,7 @@ final class Occupant implements Encodable {
    */
   long missingIndex;
 
-  /**
-   * Whether the last incarnation was a blocked joiner at its join timeout. Stored
-   * likewise.
-   */
+  /** Whether the last incarnation was a blocked joiner at its join timeout. Stored likewise. */
   boolean wasBlockedAtTimeout;
 
   Occupant(int endpoint, long createdAtMicros) {

@@ -177,7 +177,9 @@ final class ReplicaSession {
       return key == null
           ? Long.MAX_VALUE
           : joinCommand.sendIfDue(
-              new Command.Join(group.id, context.host(), incarnation, key, settings, isWipeDeferred), nowNanos);
+              new Command.Join(
+                  group.id, context.host(), incarnation, key, settings, isWipeDeferred),
+              nowNanos);
     }
     for (Vote vote; (vote = heldVotes.takeFlushedVote()) != null; ) {
       onVote(group, vote);

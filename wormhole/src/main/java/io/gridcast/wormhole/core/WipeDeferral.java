@@ -33,7 +33,9 @@ final class WipeDeferral {
 
   /** Returns whether the launch of {@code occupant} wipes its directory, and records the answer. */
   boolean decideWipe(GroupState group, Occupant occupant) {
-    if (occupant.wipePending && occupant.equals(group.slots[context.host()].current) && mayHoldOnlyCopy(group, occupant.endpoint)) {
+    if (occupant.wipePending
+        && occupant.equals(group.slots[context.host()].current)
+        && mayHoldOnlyCopy(group, occupant.endpoint)) {
       deferredEndpoint = occupant.endpoint;
       return false;
     }
