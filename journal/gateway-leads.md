@@ -12,3 +12,8 @@ refusal would break ordinary values. The manual now says so.
 
 **Type 20 in a sequence advances the address by 1.** lib60870 decodes it in the same way (`case M_PS_NA_1` adds the
 element's index to the first address). The standard's text was not available. It is unchanged.
+
+**At 64 kbit/s, the command behind an unconfirmed one expires.** Reproduced on a `gridcast dev` cell, during an interrogation of 25,000 points. A command that
+followed the unconfirmed one by 4 s expired in 3 of 3 rounds with the default lifetime of 10 s. With 20 s it was written after 11.9 s, in 2 of 2. Each result was true.
+Commands go one at a time, and the first has 10 s from its write, so its result came 7.7 to 9.4 s into the second's lifetime. The rest did not cover a claim on that
+link. The manual now states this limit.

@@ -9,4 +9,3 @@ Independent testers (models) found these by reading, or saw them once. Each stil
 | `init`, `format`, `image`, `client` | No tester has killed them part of the way. |
 | `upgrade` | A symbolic link at `state/wormhole` in a copy. A 0.1.0 installation with a patched `gridcast-grid.jar` counts as bundled. |
 | checkpoints | With a host down, a checkpoint at every view may stall the group. |
-| the gateway | At 64 kbit/s, the command behind an abandoned one expired in 2 of 3 runs. |
