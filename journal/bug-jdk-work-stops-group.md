@@ -13,17 +13,25 @@
 - `BigInteger`, `BigDecimal`, `repeat`, `replace`, `join` and format widths are estimated before the call, also before a reflective one.
 - Ranges of numbers count each element, and inflating streams each byte. Hashing or printing a collection first walks it, to a depth of 2,000.
 - XML has a price by its size, and the same limits on entities and depth on every JDK.
+- An XPath evaluation is estimated from the document's nodes and the expression's nested loops (`XPathCosts`).
+- `ObjectInputStream` is replaced with a subclass that charges for each announced array, and for each collection before the JDK hashes it.
+- A call that gives the JDK's XSLT engine a stylesheet is rejected. The image is not refused, since a library that merely contains such a call must still load.
+- The walk before hashing or printing includes map entries and `Optional`s, so cycles and chains of them are rejected at any point of a call.
 - A real stack overflow within a call's first 200,000 steps rejects it. So few steps cannot build a structure of that depth, so the recursion is endless
   at every member.
 
 **Cost.** A regular expression is slower by a probe for each character, and counting 420,000 frames takes about 0.3 s. The applying thread's stack grew from 64 to
-96 MiB of address space. Numbers of more than about 90,000 digits are rejected, as are more than 25 MB of inflated data, and XML beyond the limits.
+96 MiB of address space. Numbers of more than about 90,000 digits are rejected, as are more than 25 MB of inflated data, XML beyond the limits, and XSLT. The estimate
+for XPath is an upper bound: two nested loops, as in `//a//b`, are rejected beyond 3,500 nodes, and three beyond 230.
 
-**Test.** In `CallBudgetTest`: `rejectsACallThatOverflowsTheStackInsideTheJdk`, the cases from `backtracking` to `XML loop`, `cyclic list`, `XML entities` and `XML nesting`.
+**Test.** In `CallBudgetTest`: `rejectsACallThatOverflowsTheStackInsideTheJdk`, the cases from `backtracking` to `XML loop`, `cyclic list`, `XML entities` and `XML nesting`,
+those from `XPath loops` to `deserialized array`, and `rejectsAndNamesWorkThatStepsCannotBound`.
 
 ## What is still open
 
-A real stack overflow later in a call, and work that no estimate covers, such as XPath, XSLT, deserialization or a call through a method handle.
+A real stack overflow later in a call, through the JDK's other holders, such as an `AtomicReference` that contains itself or a chain of composed functions.
+Also work that no estimate covers: a call through a method handle, XPath or XSLT through reflection, or a stream that makes the JDK hash a collection
+that it has not finished reading.
 `CallBudgetTest.rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk` is expected to fail. The group stops with `application_failed`, and no client has an
 answer to that entry or a later one. `gridcast replay` keeps every message, and tells each client that has seen an entry after the checkpoint.
 

@@ -40,7 +40,7 @@ and `callsOneInstanceForTheLogAloneAndResetsItAtEachCheckpoint`. In `CallBudgetT
 A count still differs if the application breaks the manual's rule on identity hashes. One likely way is to search a `HashSet`, `HashMap` or
 `ConcurrentHashMap` of enums or lambdas by iteration. Another is a library's own table with enum keys: a call that
 built one Guava `ImmutableSet` of 5 enum constants took 1,631 to 1,659 steps. Keys that collide and are not `Comparable` are another, since the JDK orders
-them by identity. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
+them by identity. By the source, a `Set.of` or `Map.of` that Java serialization has read is the JDK's own, with a random order. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
 at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder`, `iteratesATableOfIdentityHashesInOneOrder` and
 `takesEqualStepsInALibraryTableWithEnumKeys` are expected to fail.
 

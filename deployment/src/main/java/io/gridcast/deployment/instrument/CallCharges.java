@@ -77,7 +77,7 @@ final class CallCharges {
       compilePatterns(
           "java/util/[\\w/$]*(Set|Map|Hashtable)#(get|put|add|contains|remove|compute|merge|replace)\\w*"
               + "\\(Ljava/lang/Object;",
-          "(java/lang/Object|java/util/Objects|" + COLLECTION + ")#equals\\(");
+          "(java/lang/Object|java/util/(Objects|Optional|\\w*Map\\$\\w*Entry)|" + COLLECTION + ")#equals\\(");
 
   private static final Pattern SEARCHES =
       compilePatterns(COLLECTION + "#(contains|remove)\\(Ljava/lang/Object;");
@@ -141,7 +141,17 @@ final class CallCharges {
           "java/lang/reflect/Array#newInstance",
           "(javax/xml/(parsers|transform|validation|stream)|org/xml/sax)/\\w+"
               + "#(parse|transform|validate|createXML(Stream|Event)Reader)\\(",
+          "javax/xml/xpath/XPath(Expression)?#evaluate",
           "java/util/BitSet#(set|flip)\\(");
+
+  /** A transformer without a stylesheet only copies a document. */
+  private static final Pattern STYLESHEETS =
+      compilePatterns(
+          "javax/xml/transform/(sax/SAX)?TransformerFactory#new(Transformer|Templates|XMLFilter)\\w*\\(L");
+
+  /** The types that hold other values and have no size. */
+  private static final Pattern HOLDER_TYPES =
+      compilePatterns("Ljava/(lang/Object|util/(Optional|\\w*Map\\$\\w*Entry));");
 
   private static final Pattern ARITHMETIC =
       compilePatterns(
@@ -176,6 +186,9 @@ final class CallCharges {
       probes.add(callProbe("chargeSteps", SLOW_METHOD_STEPS));
     } else if (target.matchesPattern(PUBLIC_KEY_METHODS)) {
       probes.add(callProbe("chargeSteps", PUBLIC_KEY_STEPS));
+    }
+    if (target.matchesPattern(STYLESHEETS)) {
+      probes.add(operands.callProbe("checkStylesheetEngine", 0));
     }
     chargeCount(probes);
     if (target.getQualifiedName().equals("java.lang.reflect.Method.invoke")) {
@@ -281,8 +294,8 @@ final class CallCharges {
 
   private void chargeOperand(int index, InsnList probes) {
     Type type = operands.getType(index);
-    boolean isObject = type.getDescriptor().equals("Ljava/lang/Object;");
-    if ((isObject || isSized(type)) && target.matchesPattern(VISITS)) {
+    boolean isHolder = HOLDER_TYPES.matcher(type.getDescriptor()).matches();
+    if ((isHolder || isSized(type)) && target.matchesPattern(VISITS)) {
       probes.add(operands.callProbe("chargeContent", index));
     } else if (isSized(type)) {
       probes.add(

@@ -113,6 +113,11 @@ class CallBudgetTest {
         "reflective repeat",
         "reflective list",
         "XML loop",
+        "XPath loops",
+        "compiled XPath loops",
+        "deserialized sets",
+        "deserialized references",
+        "deserialized array",
         "serialized allocation"
       })
   void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
@@ -166,13 +171,24 @@ class CallBudgetTest {
   @Test
   void rejectsACallThatOverflowsTheStackInsideTheJdk() throws Exception {
     assertThat(runCase("JDK recursion")).matches("rejected: .* (frameCount|steps)=\\d+");
-    assertThat(runCase("cyclic entry")).endsWith("recursed without end inside the JDK");
+    assertThat(runCase("cyclic reference")).endsWith("recursed without end inside the JDK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "expensive cyclic entry, nestingDepth=2000",
+    "nested optionals, nestingDepth=2000",
+    "deserialized chain, nestingDepth=2000",
+    "XSLT, XSLT engine"
+  })
+  void rejectsAndNamesWorkThatStepsCannotBound(String caseName, String reason) throws Exception {
+    assertThat(runCase(caseName)).startsWith("rejected: ").contains(reason);
   }
 
   @Test
   @ExpectedFailure("jdk-work-stops-group")
   void rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk() {
-    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic entry"))
+    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
         .doesNotThrowAnyException();
   }
 
@@ -226,7 +242,7 @@ class CallBudgetTest {
   @Test
   void propagatesARealStackOverflowThatTheApplicationCatches() {
     assertThatThrownBy(
-            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic entry"))
+            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
         .hasCauseInstanceOf(StackOverflowError.class);
   }
 
@@ -251,6 +267,10 @@ class CallBudgetTest {
     "inflated text, inflated text",
     "reflective split, 2",
     "XML, x & y",
+    "XML output, true",
+    "XPath, '[400/400, 801/801, 200/200, xxx/xxx]'",
+    "deserialized table, true",
+    "own input filter, refused",
     "XML entities, 7",
     "XML nesting, refused",
     "largest payload match, true",

@@ -16,6 +16,7 @@ import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.replica.budget.Metered;
 import io.gridcast.replica.process.ApplicationLoader;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -329,6 +330,16 @@ public class InstanceReplacementTest {
     assertThat(CALLED_LOADERS.get(3).get()).isNotNull().isSameAs(CALLED_LOADERS.get(0).get());
     assertThat(stepCounts.subList(2, 4)).isEqualTo(stepCounts.subList(0, 2));
     assertThat(stepCounts.get(1)).isLessThan(stepCounts.get(0));
+  }
+
+  @Test
+  @ExpectedFailure("bulk-writer-forces-reloads")
+  void resetsACipherWithoutLoadingItAgain() throws IOException {
+    resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt(
+        "Object cipher = javax.crypto.Cipher.getInstance(\"AES\"); int count;"
+            + " public Sample() throws Exception {}",
+        "count++ == 0",
+        1);
   }
 
   @Test

@@ -92,7 +92,7 @@ public final class CallBudget {
     return isInitializing;
   }
 
-  int getUsedSteps() {
+  public int getUsedSteps() {
     return rejection != null ? stepsBeforeFailure : stepLimit - Math.max(0, remainingSteps);
   }
 

@@ -270,10 +270,14 @@ public final class Probes {
 
   /** Precedes the use of a thread, I/O or an exit. An initializer may catch this and continue. */
   public static void rejectEffect(String method) {
-    String reason = "the application called " + method + ", but may not use threads, I/O or exits";
-    throw BUDGET.isInitializing()
-        ? new RejectedMessageException(reason)
-        : BUDGET.rejectCall(reason);
+    throw rejectUse("the application called " + method + ", but may not use threads, I/O or exits");
+  }
+
+  /** The JDK compiles a stylesheet to classes that have no probes. */
+  public static void checkStylesheetEngine(@Nullable Object engine) {
+    if (engine != null && engine.getClass().getClassLoader() == null) {
+      throw rejectUse("the application used the JDK's XSLT engine, whose work cannot be counted");
+    }
   }
 
   public static Random createRandom() {
@@ -305,6 +309,12 @@ public final class Probes {
         IntStream.range(0, lambda.getCapturedArgCount())
             .mapToObj(lambda::getCapturedArg)
             .toArray());
+  }
+
+  private static RejectedMessageException rejectUse(String reason) {
+    return BUDGET.isInitializing()
+        ? new RejectedMessageException(reason)
+        : BUDGET.rejectCall(reason);
   }
 
   private static boolean chargeStreamElement() {

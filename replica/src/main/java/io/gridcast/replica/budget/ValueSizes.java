@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedList;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ public final class ValueSizes {
   private static final int MAP_ENTRY_BYTES = 8 * REFERENCE_BYTES;
 
   /** Far less than the JDK's recursive methods need to overflow the stack. */
-  private static final int MAX_NESTING_DEPTH = 2000;
+  public static final int MAX_NESTING_DEPTH = 2000;
 
   private ValueSizes() {}
 
@@ -79,6 +80,11 @@ public final class ValueSizes {
     } else if (value instanceof Map<?, ?> map && isImplementedByJdk(value)) {
       chargeContent(map.keySet(), budget, depth);
       children = map.values();
+    } else if (value instanceof Map.Entry<?, ?> entry && isImplementedByJdk(value)) {
+      children = Arrays.asList(entry.getKey(), entry.getValue());
+      budget.chargeSteps(children.size());
+    } else if (value instanceof Optional<?> optional) {
+      chargeContent(optional.orElse(null), budget, depth + 1);
     }
     if (children != null) {
       for (Object child : children) {
@@ -89,7 +95,9 @@ public final class ValueSizes {
 
   /** A check of the superclass is much faster than one of an interface. */
   public static boolean isContainer(@Nullable Object value) {
-    return value instanceof AbstractCollection || value instanceof AbstractMap;
+    return value instanceof AbstractCollection || value instanceof AbstractMap
+        || value instanceof AbstractMap.SimpleEntry
+        || value instanceof Optional;
   }
 
   /** A set from {@code newSetFromMap} reveals its map only in the class of its spliterator. */

@@ -41,7 +41,7 @@ public final class XmlCosts {
     return DOCUMENT_BYTES + BYTES_PER_CHARACTER * characterCount;
   }
 
-  private static long countCharacters(@Nullable Object source) {
+  static long countCharacters(@Nullable Object source) {
     if (source instanceof InputSource input) {
       return countCharacters(input.getByteStream()) + countCharacters(input.getCharacterStream());
     } else if (source instanceof StreamSource input) {
