@@ -77,7 +77,9 @@ final class CallCharges {
       compilePatterns(
           "java/util/[\\w/$]*(Set|Map|Hashtable)#(get|put|add|contains|remove|compute|merge|replace)\\w*"
               + "\\(Ljava/lang/Object;",
-          "(java/lang/Object|java/util/(Objects|Optional|\\w*Map\\$\\w*Entry)|" + COLLECTION + ")#equals\\(");
+          "(java/lang/Object|java/util/(Objects|Optional|\\w*Map\\$\\w*Entry)|"
+              + COLLECTION
+              + ")#equals\\(");
 
   private static final Pattern SEARCHES =
       compilePatterns(COLLECTION + "#(contains|remove)\\(Ljava/lang/Object;");

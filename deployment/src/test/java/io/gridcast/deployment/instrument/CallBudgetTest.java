@@ -188,7 +188,8 @@ class CallBudgetTest {
   @Test
   @ExpectedFailure("jdk-work-stops-group")
   void rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk() {
-    assertThatCode(() -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
+    assertThatCode(
+            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
         .doesNotThrowAnyException();
   }
 

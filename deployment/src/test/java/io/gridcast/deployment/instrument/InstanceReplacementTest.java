@@ -226,6 +226,7 @@ public class InstanceReplacementTest {
           Map<Object, Object> map = new LinkedHashMap<>(Map.of(1, 1)) {}; Set<Object> view = map.keySet(); | view.remove(1) && map.isEmpty() | 1
           SortedSet<Integer> view = new TreeSet<>(List.of(1, 2)).headSet(2); | view.remove(1) | 1
           Calendar calendar = new GregorianCalendar(2000, 0, 1); int addYear() { calendar.add(Calendar.YEAR, 1); return calendar.get(Calendar.YEAR); } | addYear() == 2001 | 1
+          Object[] constants = {java.time.Clock.systemUTC(), new javax.crypto.spec.SecretKeySpec(new byte[16], "AES"), KeyPairGenerator.getInstance("Ed25519").generateKeyPair().getPublic()}; int count; public Sample() throws Exception {} | count++ == 0 | 1
           Random random = new Random(1); | random.nextLong() == new Random(1).nextLong() | 1
           Function<Integer, Integer> sumOf = Function.<Integer>identity().andThen(new AtomicInteger()::getAndAdd); | sumOf.apply(1) == 0 | 1
           MessageDigest digest = MessageDigest.getInstance("SHA-256"); public Sample() throws Exception {} boolean isEmpty() { boolean isEmpty = digest.digest()[0] == (byte) 0xe3; digest.update((byte) 1); return isEmpty; } | isEmpty() | 1

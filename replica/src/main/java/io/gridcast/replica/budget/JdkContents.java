@@ -9,7 +9,9 @@ import java.net.InetAddress;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.security.Provider;
+import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
@@ -28,6 +30,7 @@ final class JdkContents {
           "java\\.math\\.(BigInteger|BigDecimal|MathContext)|java\\.net\\.URI",
           "java\\.nio\\.(ByteOrder|charset\\.CodingErrorAction)",
           "java\\.time\\.(\\w+|format\\.DateTimeFormatter|chrono\\.IsoChronology)",
+          "java\\.time\\.(Clock\\$(System|Fixed)Clock|temporal\\.(ValueRange|WeekFields))",
           "java\\.util\\.(Locale|UUID|Currency|HexFormat|Base64\\$(En|De)coder|regex\\.Pattern)",
           "java\\.util\\.(logging\\.(Logger|Level)|concurrent\\.ThreadLocalRandom)",
           "java\\.util\\.concurrent\\.locks\\.ReentrantReadWriteLock\\$Sync\\$ThreadLocalHoldCounter",
@@ -48,6 +51,8 @@ final class JdkContents {
           ClassLoader.class,
           VarHandle.class,
           System.Logger.class,
+          PublicKey.class,
+          Certificate.class,
           Provider.class,
           SecureRandom.class);
 
@@ -62,7 +67,7 @@ final class JdkContents {
           "java\\.util\\.(regex\\.Matcher|stream\\.Collectors|zip\\.(CRC32C?|Adler32))",
           "java\\.util\\.concurrent\\.((Concurrent|CopyOnWrite|\\w+Blocking)\\w+|CompletableFuture)",
           "java\\.util\\.concurrent\\.(atomic|locks)\\.\\w+",
-          "java\\.(text|security\\.spec)\\.\\w+|sun\\.util\\.calendar\\.\\w+",
+          "(java\\.text|java\\.security\\.spec|javax\\.crypto\\.spec)\\.\\w+|sun\\.util\\.calendar\\.\\w+",
           "java\\.nio\\.(Heap\\w+|Byte|Char|Short|Int|Long|Float|Double)?BufferR?",
           "java\\.nio\\.charset\\.Charset(En|De)coder|sun\\.nio\\.cs\\.(UTF_8|US_ASCII|ISO_8859_1)",
           "java\\.io\\.(ByteArray(In|Out)putStream|(String)?(Reader|Writer)|ObjectStreamField)",

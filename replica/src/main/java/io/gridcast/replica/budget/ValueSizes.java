@@ -95,7 +95,8 @@ public final class ValueSizes {
 
   /** A check of the superclass is much faster than one of an interface. */
   public static boolean isContainer(@Nullable Object value) {
-    return value instanceof AbstractCollection || value instanceof AbstractMap
+    return value instanceof AbstractCollection
+        || value instanceof AbstractMap
         || value instanceof AbstractMap.SimpleEntry
         || value instanceof Optional;
   }

@@ -81,7 +81,10 @@ final class XPathCosts {
         group = outerGroups.pop();
       }
       followsOperand =
-          isClosing || (isName && !isOperator) || text.equals("..") || token.group("literal") != null;
+          isClosing
+              || (isName && !isOperator)
+              || text.equals("..")
+              || token.group("literal") != null;
     }
     return Math.max(depth, group.maxDepth);
   }

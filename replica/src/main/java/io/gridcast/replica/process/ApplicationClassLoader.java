@@ -34,7 +34,10 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
       List.of(StableValues.class.getName(), SecurityProviders.class.getName());
 
   private static final List<String> OTHER_PROBES =
-      List.of(Probes.class.getName(), MeteredStreams.class.getName(), MeteredObjectInput.class.getName());
+      List.of(
+          Probes.class.getName(),
+          MeteredStreams.class.getName(),
+          MeteredObjectInput.class.getName());
 
   private final CallBudget budget = new CallBudget();
   private final Set<String> classNames = new TreeSet<>();
