@@ -269,6 +269,7 @@ public final class Probes {
   }
 
   /** Precedes the use of a thread, I/O or an exit. An initializer may catch this and continue. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static void rejectEffect(String method) {
     throw rejectUse("the application called " + method + ", but may not use threads, I/O or exits");
   }
