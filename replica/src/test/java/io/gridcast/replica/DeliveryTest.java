@@ -63,6 +63,7 @@ class DeliveryTest {
   private final Set<Link> openLinks = new HashSet<>();
   private final List<Long> releasedIndexes = new ArrayList<>();
   private long extraRetainedBytes;
+  private boolean isExpedited;
   private View view;
   private StateService stateService;
   private ReplicaCore core;
@@ -235,6 +236,22 @@ class DeliveryTest {
     assertThat(releasedIndexes.contains(pinnedIndex)).isEqualTo(isOverBudget);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expeditesTheCheckpointInProgressOnlyIfApplyingWaitsForIt(boolean isOverBudget) {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    extraRetainedBytes = isOverBudget ? 1 << 30 : 0;
+    isExpedited = false;
+
+    for (int period = 1; period <= 2; period++) {
+      commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
+      core.poll(nowNanos); // No worker runs, so the first checkpoint stays in progress.
+    }
+
+    assertThat(isExpedited).isEqualTo(isOverBudget);
+  }
+
   /** Rewrites the whole state, and returns the index of its checkpoint. */
   private long commitCheckpoint(int period) {
     long timestampMicros = period * CHECKPOINT_INTERVAL_MICROS;
@@ -289,6 +306,7 @@ class DeliveryTest {
           if (method.getName().equals("releaseCheckpoint")) {
             releasedIndexes.add((Long) arguments[0]);
           }
+          isExpedited |= method.getName().equals("expediteCheckpoints");
           return method.getName().equals("getRetainedBytes")
               ? store.getRetainedBytes() + extraRetainedBytes
               : method.invoke(store, arguments);

@@ -286,6 +286,7 @@ public final class DeliveryQueue {
       return true;
     }
     if (!checkpoints.canStart()) {
+      context.getPorts().stateStore().expediteCheckpoints(); // Applying waits for them.
       return false;
     }
     long startNanos = context.getPorts().clock().getAsLong();

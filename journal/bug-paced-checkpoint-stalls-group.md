@@ -1,0 +1,14 @@
+# Members waited for a checkpoint that they wrote slowly on purpose
+
+**Found by.** An independent tester (a model), as a regression of [the disk budget for checkpoints](bug-correct-replica-exceeds-resource-limits.md). No release had it.
+
+**How it showed.** Under scattered writes on 1 GiB of state, a console got no answer for 36.7 s, with no fault.
+
+**Cause.** Above the disk budget a member starts no second uncommitted checkpoint, and stops applying when one is due. Only that start, or a commit, ended the pacing
+of the checkpoint in progress.
+
+**Fix.** Whenever a due checkpoint has to wait, those in progress are written at full speed.
+
+**Cost.** Their writes can then delay the votes' syncs. Applying still waits for the rest of the checkpoint, at the disk's own speed.
+
+**Test.** `DeliveryTest.expeditesTheCheckpointInProgressOnlyIfApplyingWaitsForIt`.
