@@ -9,10 +9,12 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -142,6 +144,9 @@ class ForeignDiskIT {
       try (Run dev = gridcast.startCommand("dev", "--dir", cell)) {
         dev.waitUntilReady();
         gridcast.getOutput("publish", "--dir", cell, "--substation", 1, "point", value);
+        if (value == 1) {
+          commitCheckpoint(gridcast, cell);
+        }
       }
       for (HostBundle host : Deployment.openHostBundles(cell)) {
         if (value == 1) {
@@ -169,6 +174,20 @@ class ForeignDiskIT {
       assertThat(repetition.exitCode()).isEqualTo(2);
       assertThat(repetition.errors()).contains("needs no cold start");
     }
+  }
+
+  /** After two later checkpoints, a recovery keeps only what a checkpoint in the copy covers. */
+  private static void commitCheckpoint(Installation gridcast, Path cell) throws Exception {
+    long lastIndex = readGroupStatus(cell).lastIndex();
+    // The view that removes a member is followed by a checkpoint.
+    gridcast.getOutput("rebuild", "--dir", cell, "--group", 0, "--slot", 6, "--wait");
+    Installation.waitUntil(
+        "a checkpoint", () -> readGroupStatus(cell).checkpointIndex() > lastIndex);
+  }
+
+  private static GroupStatus readGroupStatus(Path cell) throws IOException {
+    HostBundle host = Deployment.openHostBundles(cell).get(0);
+    return host.createAdminClient(Duration.ofSeconds(30)).getStatus().cell().groups().get(0);
   }
 
   private Path getLogCopy(HostBundle host, int value) {
