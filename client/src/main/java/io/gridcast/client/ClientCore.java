@@ -221,6 +221,10 @@ public final class ClientCore {
     return lease.getHistoryCount();
   }
 
+  BranchPosition getCommittedEntry() {
+    return lease.getCommittedEntry();
+  }
+
   boolean hasClockBounds() {
     return lease.getClock().hasBounds();
   }

@@ -134,9 +134,10 @@ final class EventDispatcher implements Subscription, EventListener {
   @Override
   public void onGap(long firstMissing, long nextSequence) {
     StreamProgress current = Objects.requireNonNull(progress);
+    BranchPosition committedEntry = driver.getCore().getCommittedEntry();
     addCall(
         () -> {
-          current.recordGap(nextSequence);
+          current.recordGap(nextSequence, committedEntry);
           reportDiscontinuity(() -> listener.onGap(firstMissing, nextSequence));
         });
   }

@@ -101,6 +101,11 @@ final class Lease {
     return committedIndex;
   }
 
+  /** Returns the latest log entry that this client has seen in the current history. */
+  BranchPosition getCommittedEntry() {
+    return new BranchPosition(BranchPosition.getBranchMicros(forks), committedIndex, committedMicros);
+  }
+
   /** Returns the latest time that a wormhole has signed. */
   long getCertifiedMicros() {
     return certifiedMicros;

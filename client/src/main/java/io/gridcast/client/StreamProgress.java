@@ -27,10 +27,12 @@ public final class StreamProgress {
     position = position.advancePast(event);
   }
 
-  /** The timestamp stays, so that a retained event with a missing number shows a restore. */
-  synchronized void recordGap(long nextSequence) {
-    position =
-        position.withPosition(
-            nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()));
+  /**
+   * A gap names no log entry, so the latest that the client has seen stands for it. The timestamp
+   * stays, so that a retained event with a missing number shows a restore of later entries.
+   */
+  synchronized void recordGap(long nextSequence, BranchPosition committedEntry) {
+    position = position.withPosition(nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
+        .withLastEntry(committedEntry.withBranch(position.lastEntry().branchMicros()));
   }
 }

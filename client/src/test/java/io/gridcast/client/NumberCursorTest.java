@@ -77,6 +77,20 @@ class NumberCursorTest extends LoopbackFixture {
   }
 
   @Test
+  void restoreInvalidatesCursorAfterGapWhoseLastNumberIsDroppedAgain() throws InterruptedException {
+    long backupIndex = callGroup(() -> group.logIndex);
+    commitEvents(3);
+    runInGroup(() -> group.firstSequence = 4);
+    subscribe(StreamStart.at(1));
+    StreamCursor saved = waitForCursor(4);
+
+    forkLog(backupIndex);
+    commitEvents(4);
+
+    assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  @Test
   void refusesNumberThatNoListenerHasReached() throws InterruptedException {
     subscribe(StreamStart.OLDEST);
     commitEvents(2);
