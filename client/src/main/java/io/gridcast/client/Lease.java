@@ -103,7 +103,8 @@ final class Lease {
 
   /** Returns the latest log entry that this client has seen in the current history. */
   BranchPosition getCommittedEntry() {
-    return new BranchPosition(BranchPosition.getBranchMicros(forks), committedIndex, committedMicros);
+    return new BranchPosition(
+        BranchPosition.getBranchMicros(forks), committedIndex, committedMicros);
   }
 
   /** Returns the latest time that a wormhole has signed. */

@@ -32,7 +32,10 @@ public final class StreamProgress {
    * stays, so that a retained event with a missing number shows a restore of later entries.
    */
   synchronized void recordGap(long nextSequence, BranchPosition committedEntry) {
-    position = position.withPosition(nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
-        .withLastEntry(committedEntry.withBranch(position.lastEntry().branchMicros()));
+    position =
+        position
+            .withPosition(
+                nextSequence, Math.max(MIN_TIMESTAMP_MICROS, position.maxPreviousMicros()))
+            .withLastEntry(committedEntry.withBranch(position.lastEntry().branchMicros()));
   }
 }

@@ -17,6 +17,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,14 @@ class CommandsTest {
     }
 
     assertThat(group.usedBytes).isEqualTo(Map.of(SUBSTATION, group.countStoredBytes()));
+  }
+
+  @Test
+  @ExpectedFailure("commands-exhaust-substation-quota")
+  void unansweredCommandsUseNoQuotaOfTheirSubstation() {
+    group.applyUpdate(CONSOLE, DIRECT);
+
+    assertThat(group.usedBytes.getOrDefault(SUBSTATION, 0L)).isZero();
   }
 
   @Test
