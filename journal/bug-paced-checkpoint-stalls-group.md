@@ -1,4 +1,4 @@
-# Members waited for a checkpoint that they wrote slowly on purpose
+# Members waited for a checkpoint that they wrote slowly on purpose (partly open)
 
 **Found by.** An independent tester (a model), as a regression of [the disk budget for checkpoints](bug-correct-replica-exceeds-resource-limits.md). No release had it.
 
@@ -9,6 +9,12 @@ of the checkpoint in progress.
 
 **Fix.** Whenever a due checkpoint has to wait, those in progress are written at full speed.
 
-**Cost.** Their writes can then delay the votes' syncs. Applying still waits for the rest of the checkpoint, at the disk's own speed.
+**Cost.** Their writes can then delay the votes' syncs.
 
 **Test.** `DeliveryTest.expeditesTheCheckpointInProgressOnlyIfApplyingWaitsForIt`.
+
+## What is still open
+
+Applying still waits for the rest of the checkpoint, at the disk's own speed. In one run after the fix, at a load average of 81, the longest pause was 6.6 s, and no write failed.
+The budget follows the present state, and is far below the host's limit, which follows `state_mib`. It also counts released checkpoints that wait to be freed. Changing
+either was not tried. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` is expected to fail.

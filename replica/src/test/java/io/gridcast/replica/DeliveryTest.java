@@ -22,6 +22,7 @@ import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.StoreOptions;
 import io.gridcast.replica.transfer.StatePorts;
 import io.gridcast.replica.transfer.StateService;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
@@ -250,6 +251,27 @@ class DeliveryTest {
     }
 
     assertThat(isExpedited).isEqualTo(isOverBudget);
+  }
+
+  @Test
+  void appliesEntriesWhileACheckpointIsInProgress() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+
+    for (int period = 1; period <= 3; period++) {
+      commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
+      core.poll(nowNanos);
+    }
+
+    assertThat(core.getAppliedIndex()).isEqualTo(lastIndex);
+  }
+
+  @Test
+  @ExpectedFailure("paced-checkpoint-stalls-group")
+  void appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit() {
+    extraRetainedBytes = 1 << 30;
+
+    appliesEntriesWhileACheckpointIsInProgress();
   }
 
   /** Rewrites the whole state, and returns the index of its checkpoint. */
