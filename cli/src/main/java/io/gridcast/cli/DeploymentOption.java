@@ -4,9 +4,11 @@ import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import picocli.CommandLine.Option;
 
 /** The {@code --dir} option, for use as a mixin. */
@@ -24,6 +26,12 @@ public final class DeploymentOption {
 
   public Deployment openDeployment() throws IOException {
     return Deployment.open(directory);
+  }
+
+  /** Waits for exclusive use of the deployment by a command that changes it. Open it afterwards. */
+  public DirectoryLock lockDeployment(Consumer<String> log)
+      throws IOException, InterruptedException {
+    return DirectoryLock.acquireForChange(openDeployment().getDirectory(), log);
   }
 
   /** Returns the bundles of the hosts that the directory holds. */

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.Inventory;
+import io.gridcast.deployment.files.DirectoryLock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +81,38 @@ class GridcastCommandTest {
 
     assertThat(outcome.exitCode()).isEqualTo(GridcastCommand.EXIT_ERROR);
     assertThat(outcome.errors()).contains("group=1 is in cell=1, but host=host-0 is in cell=0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "client add --console 9 --groups 7",
+        "client revoke --console 9",
+        "image build",
+        "upgrade"
+      })
+  void waitsForAnotherChangeOfTheDeployment(String command) throws Exception {
+    Deployment.create(directory, Inventory.createLocal(1, 9000), null);
+    Files.delete(directory.resolve("authority.key")); // So that no command uses the network.
+    StringWriter errors = new StringWriter();
+    String[] arguments = (command + " --dir " + directory).split(" ");
+    CommandLine commandLine =
+        GridcastCommand.createCommandLine(arguments)
+            .setOut(new PrintWriter(new StringWriter()))
+            .setErr(new PrintWriter(errors, true));
+    CompletableFuture<Integer> exitCode;
+
+    DirectoryLock lock = DirectoryLock.acquireForChange(directory, line -> {});
+    try (lock) {
+      exitCode = CompletableFuture.supplyAsync(() -> commandLine.execute(arguments));
+      while (!exitCode.isDone() && !errors.toString().endsWith("\n")) {
+        Thread.sleep(10);
+      }
+      assertThat(errors.toString()).contains("waiting, since", "is in use");
+      assertThat(exitCode).isNotDone();
+    }
+
+    assertThat(exitCode).succeedsWithin(Duration.ofMinutes(2));
   }
 
   @Test

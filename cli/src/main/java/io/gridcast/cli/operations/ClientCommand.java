@@ -7,6 +7,7 @@ import io.gridcast.deployment.bundle.ClientRegistry;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.Provisioner;
 import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.deployment.files.DirectoryLock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,8 +61,15 @@ public final class ClientCommand {
     private List<Integer> requestedGroups = new ArrayList<>();
 
     @Override
-    public Integer call() throws IOException {
-      Deployment deployment = directory.openDeployment();
+    public Integer call() throws IOException, InterruptedException {
+      DirectoryLock lock = directory.lockDeployment(this::printNote);
+      try (lock) {
+        addClient(directory.openDeployment());
+      }
+      return 0;
+    }
+
+    private void addClient(Deployment deployment) throws IOException {
       ClientRegistry registry = deployment.getClientRegistry();
       ClientId client = clientOption.getClient();
       if (client.role() == Role.SUBSTATION && !requestedGroups.isEmpty()) {
@@ -117,7 +125,6 @@ public final class ClientCommand {
         }
       }
       printLine(registry.getBundleFile(client).toString());
-      return 0;
     }
   }
 
@@ -134,10 +141,13 @@ public final class ClientCommand {
     private ClientOption clientOption = new ClientOption();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       ClientId client = clientOption.getClient();
-      Set<Integer> groups = Provisioner.open(directory.openDeployment()).revokeClient(client);
-      printLine(client + " is revoked in groups=" + groups);
+      DirectoryLock lock = directory.lockDeployment(this::printNote);
+      try (lock) {
+        Set<Integer> groups = Provisioner.open(directory.openDeployment()).revokeClient(client);
+        printLine(client + " is revoked in groups=" + groups);
+      }
       return 0;
     }
   }

@@ -3,6 +3,7 @@ package io.gridcast.cli.operations;
 import io.gridcast.cli.DeploymentOption;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.deployment.files.DirectoryLock;
 import io.gridcast.deployment.host.ImageCaches;
 import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.deployment.status.DeploymentStatus;
@@ -45,10 +46,13 @@ public final class ImageCommand {
     private List<String> keptVersions = new ArrayList<>();
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       List<Digest> versions =
           keptVersions.stream().map(text -> parseDigest("--keep", text)).toList();
-      printLine(deployment.openDeployment().buildImage(application.jar, versions).toString());
+      DirectoryLock lock = deployment.lockDeployment(this::printNote);
+      try (lock) {
+        printLine(deployment.openDeployment().buildImage(application.jar, versions).toString());
+      }
       return 0;
     }
   }

@@ -27,21 +27,24 @@ public final class InitCommand extends OperatorCommand {
   @Mixin private ApplicationOption application = new ApplicationOption();
 
   @Override
-  @SuppressWarnings("try") // The lock is only held.
-  public Integer call() throws IOException {
+  @SuppressWarnings("try") // The locks are only held.
+  public Integer call() throws IOException, InterruptedException {
     Inventory inventory = InventoryFile.read(inventoryFile);
     RecoveryPlan.compute(inventory).checkFeasible();
     Path directory = deployment.getDirectory();
     Deployment.createDirectory(directory);
     int clientCount = inventory.substationCount() + inventory.consoleCount();
-    try (DirectoryLock lock = DirectoryLock.acquire(directory)) {
+    try (DirectoryLock lock = DirectoryLock.acquire(directory);
+        DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote)) {
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       Deployment.create(directory, inventory, application.jar, this::printNote);
     }
     printLine(inventory.hosts().size() + " host bundles are in " + directory.resolve("hosts"));
     printLine(clientCount + " client bundles are in " + directory.resolve("clients"));
     printLine(
-        "Give each machine only its own bundle, and keep the rest of " + directory + " offline.");
+        "Copy to each machine only its own bundle. Keep all of "
+            + directory
+            + " offline, and back it up.");
     return 0;
   }
 }

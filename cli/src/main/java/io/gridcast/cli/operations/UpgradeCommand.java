@@ -37,6 +37,7 @@ public final class UpgradeCommand extends OperatorCommand {
     return 0;
   }
 
+  @SuppressWarnings("try") // The locks are only held.
   private boolean upgradeDirectory(Path directory) throws IOException, InterruptedException {
     if (HostBundle.isBundle(directory)) {
       return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, this::printNote);
@@ -47,7 +48,8 @@ public final class UpgradeCommand extends OperatorCommand {
           "directory=" + directory + " is not a host bundle, so it takes no STATE");
     }
     DirectoryLock lock = DirectoryLock.acquire(directory);
-    try (lock) {
+    try (lock;
+        DirectoryLock changeLock = deployment.lockDeployment(this::printNote)) {
       return Upgrade.upgradeDeployment(opened, this::printNote);
     }
   }

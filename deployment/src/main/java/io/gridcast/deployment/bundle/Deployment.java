@@ -154,8 +154,21 @@ public final class Deployment {
   }
 
   public GroupDescriptor getGroupDescriptor(int group) throws IOException {
-    HostSpec firstHost = inventory.getCellHosts(inventory.getCell(group)).get(0);
-    return getHostBundle(firstHost.name()).getGroupDescriptor(group);
+    return getAnyHostBundle(inventory.getCell(group)).getGroupDescriptor(group);
+  }
+
+  /** Each bundle has the public keys of its whole cell. Some may have been moved to their hosts. */
+  synchronized HostBundle getAnyHostBundle(int cell) throws IOException {
+    for (HostSpec host : inventory.getCellHosts(cell)) {
+      if (hostBundles.containsKey(host.name())
+          || HostBundle.isBundle(getHostDirectory(directory, host.name()))) {
+        return getHostBundle(host.name());
+      }
+    }
+    String name = inventory.getCellHosts(cell).get(0).name();
+    throw new ConfigurationException(
+        "directory=%s has no host bundle of cell=%s, which holds its public keys; copy host.toml from the bundle on host=%s to %s"
+            .formatted(directory, cell, name, getHostDirectory(directory, name)));
   }
 
   public ClientBundle getClientBundle(ClientId client) throws IOException {
@@ -295,8 +308,9 @@ public final class Deployment {
     Digest image =
         images.buildImage(
             applicationJar == null && hasApplication ? keptJar : applicationJar, earlierVersions);
-    keepApplicationJar(directory, applicationJar);
+    // First, so that no later build inherits a jar whose version is not counted.
     FileTrees.writePrivateFile(directory.resolve(LATEST_IMAGE_FILE), image + "\n");
+    keepApplicationJar(directory, applicationJar);
     if (!isDevelopment()) {
       for (HostBundle host : getHostBundles()) {
         host.getImageStore().copyImage(image, images);
@@ -336,7 +350,7 @@ public final class Deployment {
   }
 
   Digest getConfiguredImage() throws IOException {
-    return getHostBundle(inventory.hosts().get(0).name()).image();
+    return getAnyHostBundle(inventory.hosts().get(0).cell()).image();
   }
 
   static Path getHostDirectory(Path directory, String name) {

@@ -58,13 +58,16 @@ final class DeploymentWriter {
     for (int cell = 0; cell < inventory.getCellCount(); cell++) {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
       List<VerificationKey> keys =
-          existing == null
-              ? generateKeys(hosts)
-              : existing.getHostBundle(hosts.get(0).name()).wormholeKeys();
+          existing == null ? generateKeys(hosts) : existing.getAnyHostBundle(cell).wormholeKeys();
       for (HostSpec host : hosts) {
         Path bundle = Deployment.getHostDirectory(directory, host.name());
         addImage(bundle, images, image);
         new HostBundle(bundle, inventory, host, image, authorityKey, keys).writeFiles();
+        if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
+          log.accept(
+              "bundle=%s has no %s, so it cannot replace its host; copy that file and roster/ back from the host"
+                  .formatted(bundle, HostBundle.KEY_FILE));
+        }
       }
     }
     FileTrees.syncPath(directory.resolve("hosts"));

@@ -10,11 +10,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Exclusive use of a directory, which the kernel releases when the process dies. */
 public final class DirectoryLock implements Closeable {
   /** Closing a second descriptor of a locked file would release this process's POSIX lock. */
   private static final Set<Path> LOCKED_FILES = ConcurrentHashMap.newKeySet();
+
+  private static final long RETRY_INTERVAL_MILLIS = 50;
 
   private final Path file;
   private final FileChannel channel;
@@ -26,7 +29,29 @@ public final class DirectoryLock implements Closeable {
 
   /** Locks an existing directory, or throws {@link ConfigurationException} naming the holder. */
   public static DirectoryLock acquire(Path directory) throws IOException {
-    Path file = directory.toRealPath().resolve("lock");
+    return lockFile(directory, "lock");
+  }
+
+  /**
+   * Waits until no other command changes the bundles or images in {@code directory}. This lock is
+   * separate, since a development cell holds that of {@link #acquire} while it runs.
+   */
+  public static DirectoryLock acquireForChange(Path directory, Consumer<String> log)
+      throws IOException, InterruptedException {
+    for (boolean isFirstAttempt = true; ; isFirstAttempt = false) {
+      try {
+        return lockFile(directory, "change.lock");
+      } catch (ConfigurationException e) {
+        if (isFirstAttempt) {
+          log.accept("waiting, since " + e.getMessage());
+        }
+        Thread.sleep(RETRY_INTERVAL_MILLIS);
+      }
+    }
+  }
+
+  private static DirectoryLock lockFile(Path directory, String fileName) throws IOException {
+    Path file = directory.toRealPath().resolve(fileName);
     String pid = Long.toString(ProcessHandle.current().pid());
     if (!LOCKED_FILES.add(file)) {
       throw createInUseError(directory, pid);

@@ -11,6 +11,7 @@ import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.WormholeKeys;
 import java.io.IOException;
@@ -18,9 +19,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchKey;
+import java.nio.file.WatchService;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
 import java.util.zip.ZipEntry;
@@ -203,6 +208,79 @@ class DeploymentTest {
 
     assertThatThrownBy(() -> deployment.buildImage(null, List.of()))
         .hasMessageContaining("--application");
+  }
+
+  @Test
+  void recordsVersionBeforeItKeepsTheJar(@TempDir Path sources) throws Exception {
+    Deployment deployment =
+        Deployment.create(directory, INVENTORY, writeApplicationJar(sources, "first"));
+    List<String> expectedNames = List.of("latest-image", "application.jar");
+    List<String> renamedNames = new ArrayList<>();
+
+    try (WatchService watcher = directory.getFileSystem().newWatchService()) {
+      directory.register(watcher, StandardWatchEventKinds.ENTRY_CREATE);
+      deployment.buildImage(writeApplicationJar(sources, "second"), List.of());
+      while (renamedNames.size() < expectedNames.size()) {
+        WatchKey key = watcher.poll(1, TimeUnit.MINUTES);
+        key.pollEvents().stream()
+            .map(event -> event.context().toString())
+            .filter(expectedNames::contains)
+            .forEach(renamedNames::add);
+        key.reset();
+      }
+    }
+
+    assertThat(renamedNames).isEqualTo(expectedNames);
+  }
+
+  @Test
+  void worksWithOneHostBundleOfACellAndNamesThoseWithoutKey() throws IOException {
+    GroupDescriptor descriptor =
+        Deployment.create(directory, INVENTORY, null).getGroupDescriptor(0);
+    FileTrees.deleteTree(directory.resolve("hosts/host-0"));
+    FileTrees.deleteTree(directory.resolve("hosts/host-3"));
+    List<String> notes = new ArrayList<>();
+
+    assertThat(Deployment.open(directory).getGroupDescriptor(0)).isEqualTo(descriptor);
+    Deployment.create(directory, INVENTORY, null, notes::add);
+
+    assertThat(notes)
+        .satisfiesExactly(
+            note -> assertThat(note).contains("host-0 has no wormhole.key"),
+            note -> assertThat(note).contains("host-3 has no wormhole.key"));
+  }
+
+  @Test
+  void namesTheFileThatRestoresThePublicKeys() throws IOException {
+    GroupDescriptor descriptor =
+        Deployment.create(directory, INVENTORY, null).getGroupDescriptor(0);
+    Path hostFile = directory.resolve("hosts/host-0/host.toml");
+    String hostText = Files.readString(hostFile);
+    FileTrees.deleteTree(directory.resolve("hosts"));
+
+    assertThatThrownBy(() -> Deployment.open(directory).getGroupDescriptor(0))
+        .hasMessageContaining("copy host.toml from the bundle on host=host-0");
+    Files.createDirectories(hostFile.getParent());
+    Files.writeString(hostFile, hostText);
+
+    assertThat(Deployment.open(directory).getGroupDescriptor(0)).isEqualTo(descriptor);
+  }
+
+  @Test
+  @ExpectedFailure("init-from-backup-issues-revoked-bundle")
+  void backupIssuesNoBundleThatTheGroupsRefuse(@TempDir Path backup) throws IOException {
+    ClientId client = ClientId.ofSubstation(4);
+    Deployment deployment = Deployment.create(directory, INVENTORY, null);
+    FileTrees.copyTree(directory, backup.resolve("fleet"));
+    deployment.getClientRegistry().recordRevocation(client, 1); // As `client add` does.
+    deployment.issueClientBundle(client, List.of(1));
+
+    Deployment restored =
+        Deployment.create(backup.resolve("fleet"), INVENTORY.withClients(5, 1, 2), null);
+
+    assertThat(restored.getClientRegistry().findBundle(client))
+        .matches(
+            bundle -> bundle.isEmpty() || !deployment.getClientRegistry().isRevoked(bundle.get()));
   }
 
   private static List<Integer> listProvisionedGroups(Deployment deployment, ClientId client)
