@@ -1,4 +1,4 @@
-# After the rollback of all hosts' snapshots, a claim was granted twice
+# After the rollback of all hosts' snapshots, a claim was granted twice (partly open)
 
 **Found by.** A developer (a model), while fixing [the truncation's case](bug-truncation-grants-claim-twice.md).
 
@@ -28,3 +28,4 @@ host's file is gone, as in new containers. So does one that discards an uncommit
 An epoch in both would give up that the agreed time runs on through a pause, and while one machine has not rebooted. The runbook excludes both restores.
 
 **Tests.** `AgreedTimeTest.rollbackOfSnapshotsWithoutRebootBeginsAnEpoch`, `rollbackBeginsAnEpochAlthoughOneHostLostNothing` and `rollbackOfOneHostBeginsNoEpoch`, and `SyncMarkerTest`.
+`rollbackThatRebootsAllHostsButAStoppedOneBeginsAnEpoch` is expected to fail, for the second pair.

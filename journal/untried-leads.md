@@ -4,6 +4,5 @@ Independent testers (models) found these by reading, or saw them once. Each stil
 
 | where | suspicion |
 | --- | --- |
-| `client add` | Its 2.5 s may be too short to ask 300 groups. It takes no lock against `init`, and needs each cell's first host bundle in `fleet`. |
-| `upgrade` | A symbolic link at `state/wormhole` in a copy. A 0.1.0 installation with a patched `gridcast-grid.jar` counts as bundled. |
-| checkpoints | With a host down, a checkpoint at every view may stall the group. |
+| `client add` | Its 2.5 s may be too short to ask 300 groups. |
+| `upgrade` | From 0.1.0, a symbolic link at `state/wormhole` in a copy is accepted, and only differing digests reveal it; whether that can lose data was not tried. A 0.1.0 installation with a patched `gridcast-grid.jar` counts as bundled. |

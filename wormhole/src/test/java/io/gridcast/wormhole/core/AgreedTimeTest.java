@@ -2,6 +2,7 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.Budgets;
@@ -120,6 +121,28 @@ class AgreedTimeTest {
         cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
     cell.runTraffic(0, 500);
     cell.hosts.forEach(SimulatedHost::crash);
+    cell.hosts.forEach(host -> host.storage = backups.get(host.index));
+    cell.entries.get(0).clear();
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isGreaterThan(epochMicros);
+  }
+
+  @Test
+  @ExpectedFailure("snapshot-rollback-grants-claim-twice")
+  void rollbackThatRebootsAllHostsButAStoppedOneBeginsAnEpoch() {
+    long epochMicros = getEpochMicros();
+    cell.runFor(1000);
+    cell.hosts.forEach(SimulatedHost::crash);
+    List<MemoryStorage> backups =
+        cell.hosts.stream().map(host -> host.storage.copySynced()).toList();
+    List<SimulatedHost> rebootedHosts = cell.hosts.subList(1, cell.hosts.size());
+    rebootedHosts.forEach(SimulatedHost::start);
+    cell.runFor(10_000);
+    cell.runTraffic(0, 500);
+    rebootedHosts.forEach(SimulatedHost::crash);
+    rebootedHosts.forEach(host -> host.machineBootCount++);
     cell.hosts.forEach(host -> host.storage = backups.get(host.index));
     cell.entries.get(0).clear();
 
