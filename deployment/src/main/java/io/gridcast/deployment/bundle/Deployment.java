@@ -154,20 +154,33 @@ public final class Deployment {
   }
 
   public GroupDescriptor getGroupDescriptor(int group) throws IOException {
-    return getAnyHostBundle(inventory.getCell(group)).getGroupDescriptor(group);
+    int cell = inventory.getCell(group);
+    Path keysDirectory = getCellDirectory(directory, cell);
+    HostBundle bundle =
+        findHostBundle(cell).isEmpty() && HostBundle.isBundle(keysDirectory)
+            ? HostBundle.open(keysDirectory, inventory)
+            : getAnyHostBundle(cell);
+    return bundle.getGroupDescriptor(group);
   }
 
   /** Each bundle has the public keys of its whole cell. Some may have been moved to their hosts. */
-  synchronized HostBundle getAnyHostBundle(int cell) throws IOException {
-    for (HostSpec host : inventory.getCellHosts(cell)) {
-      if (hostBundles.containsKey(host.name())
-          || HostBundle.isBundle(getHostDirectory(directory, host.name()))) {
-        return getHostBundle(host.name());
-      }
+  private synchronized Optional<HostSpec> findHostBundle(int cell) {
+    return inventory.getCellHosts(cell).stream()
+        .filter(
+            host ->
+                hostBundles.containsKey(host.name())
+                    || HostBundle.isBundle(getHostDirectory(directory, host.name())))
+        .findFirst();
+  }
+
+  HostBundle getAnyHostBundle(int cell) throws IOException {
+    Optional<HostSpec> host = findHostBundle(cell);
+    if (host.isPresent()) {
+      return getHostBundle(host.get().name());
     }
     String name = inventory.getCellHosts(cell).get(0).name();
     throw new ConfigurationException(
-        "directory=%s has no host bundle of cell=%s, which holds its public keys; copy host.toml from the bundle on host=%s to %s"
+        "directory=%s has no host bundle of cell=%s; copy host.toml from the bundle on host=%s to %s"
             .formatted(directory, cell, name, getHostDirectory(directory, name)));
   }
 
@@ -355,6 +368,11 @@ public final class Deployment {
 
   static Path getHostDirectory(Path directory, String name) {
     return directory.resolve("hosts").resolve(name);
+  }
+
+  /** It has a copy of one {@code host.toml}, so that a revocation needs no host bundle. */
+  static Path getCellDirectory(Path directory, int cell) {
+    return directory.resolve("cells").resolve(Integer.toString(cell));
   }
 
   static Identity readAuthority(Path directory, VerificationKey expectedKey) throws IOException {

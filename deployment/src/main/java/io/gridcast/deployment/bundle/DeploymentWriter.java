@@ -59,6 +59,9 @@ final class DeploymentWriter {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
       List<VerificationKey> keys =
           existing == null ? generateKeys(hosts) : existing.getAnyHostBundle(cell).wormholeKeys();
+      Path cellDirectory = Files.createDirectories(Deployment.getCellDirectory(directory, cell));
+      new HostBundle(cellDirectory, inventory, hosts.get(0), image, authorityKey, keys)
+          .writeFiles();
       for (HostSpec host : hosts) {
         Path bundle = Deployment.getHostDirectory(directory, host.name());
         addImage(bundle, images, image);

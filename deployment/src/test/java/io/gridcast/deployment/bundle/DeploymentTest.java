@@ -251,12 +251,14 @@ class DeploymentTest {
   }
 
   @Test
-  void namesTheFileThatRestoresThePublicKeys() throws IOException {
+  void keepsThePublicKeysWithoutHostBundles() throws IOException {
     GroupDescriptor descriptor =
         Deployment.create(directory, INVENTORY, null).getGroupDescriptor(0);
     Path hostFile = directory.resolve("hosts/host-0/host.toml");
     String hostText = Files.readString(hostFile);
     FileTrees.deleteTree(directory.resolve("hosts"));
+    assertThat(Deployment.open(directory).getGroupDescriptor(0)).isEqualTo(descriptor);
+    FileTrees.deleteTree(directory.resolve("cells")); // As in a directory of an earlier release.
 
     assertThatThrownBy(() -> Deployment.open(directory).getGroupDescriptor(0))
         .hasMessageContaining("copy host.toml from the bundle on host=host-0");
