@@ -143,13 +143,7 @@ final class CallCharges {
           "java/lang/reflect/Array#newInstance",
           "(javax/xml/(parsers|transform|validation|stream)|org/xml/sax)/\\w+"
               + "#(parse|transform|validate|createXML(Stream|Event)Reader)\\(",
-          "javax/xml/xpath/XPath(Expression)?#evaluate",
           "java/util/BitSet#(set|flip)\\(");
-
-  /** A transformer without a stylesheet only copies a document. */
-  private static final Pattern STYLESHEETS =
-      compilePatterns(
-          "javax/xml/transform/(sax/SAX)?TransformerFactory#new(Transformer|Templates|XMLFilter)\\w*\\(L");
 
   /** The types that hold other values and have no size. */
   private static final Pattern HOLDER_TYPES =
@@ -188,9 +182,6 @@ final class CallCharges {
       probes.add(callProbe("chargeSteps", SLOW_METHOD_STEPS));
     } else if (target.matchesPattern(PUBLIC_KEY_METHODS)) {
       probes.add(callProbe("chargeSteps", PUBLIC_KEY_STEPS));
-    }
-    if (target.matchesPattern(STYLESHEETS)) {
-      probes.add(operands.callProbe("checkStylesheetEngine", 0));
     }
     chargeCount(probes);
     if (target.getQualifiedName().equals("java.lang.reflect.Method.invoke")) {

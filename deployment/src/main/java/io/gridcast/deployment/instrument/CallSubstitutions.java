@@ -4,12 +4,10 @@ import static io.gridcast.deployment.instrument.ExternalMethod.compilePatterns;
 import static io.gridcast.deployment.instrument.Instructions.callProbe;
 
 import io.gridcast.replica.budget.FieldThreadLocal;
-import io.gridcast.replica.budget.MeteredObjectInput;
 import io.gridcast.replica.budget.MeteredStreams;
 import io.gridcast.replica.budget.OrderedCollections;
 import io.gridcast.replica.budget.StrongReferences;
 import io.gridcast.replica.budget.UnseededRandom;
-import java.io.ObjectInputStream;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -46,7 +44,6 @@ final class CallSubstitutions {
           mapClass(ClassValue.class, StrongReferences.ClassMap.class),
           mapClass(SoftReference.class, StrongReferences.Soft.class),
           mapClass(WeakReference.class, StrongReferences.Weak.class),
-          mapClass(ObjectInputStream.class, MeteredObjectInput.class),
           mapClass(InflaterInputStream.class, MeteredStreams.InflaterInput.class),
           mapClass(InflaterOutputStream.class, MeteredStreams.InflaterOutput.class),
           mapClass(GZIPInputStream.class, MeteredStreams.GzipInput.class),
@@ -167,9 +164,6 @@ final class CallSubstitutions {
       code.add(
           new MethodInsnNode(
               Opcodes.INVOKESTATIC, FIELD_THREAD_LOCAL, "createWithInitial", call.desc));
-    } else if (target.getQualifiedName().equals("java.io.ObjectInputStream.setObjectInputFilter")) {
-      String descriptor = call.desc.replace("(", "(Ljava/io/ObjectInputStream;");
-      code.add(Instructions.callStatic(MeteredObjectInput.class, "setOwnFilter", descriptor));
     } else if (regexProbe != null) {
       if (call.name.equals("split") && !operands.isInt(2)) {
         code.add(new InsnNode(Opcodes.ICONST_0));

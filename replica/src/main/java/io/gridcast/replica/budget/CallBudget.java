@@ -92,7 +92,7 @@ public final class CallBudget {
     return isInitializing;
   }
 
-  public int getUsedSteps() {
+  int getUsedSteps() {
     return rejection != null ? stepsBeforeFailure : stepLimit - Math.max(0, remainingSteps);
   }
 

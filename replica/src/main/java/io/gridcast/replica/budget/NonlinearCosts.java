@@ -52,7 +52,6 @@ public final class NonlinearCosts {
                   .reduce(Long.BYTES, (bytes, length) -> bytes * Math.max(1, length))
               : count * Long.BYTES;
       case "set", "flip" -> estimateBitBytes(operands) - firstBytes;
-      case "evaluate", "evaluateExpression" -> XPathCosts.estimateBytes(operands);
       case "parse", "transform", "validate", "createXMLStreamReader", "createXMLEventReader" ->
           XmlCosts.estimateBytes(operands);
       default -> throw new IllegalArgumentException("no estimate for methodName=" + methodName);

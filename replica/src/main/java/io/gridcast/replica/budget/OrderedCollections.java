@@ -58,7 +58,8 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return hasIdentityHash(elements)
+      // The JDK writes a set of two elements in the order of its arguments.
+      return elements.size() > 2 && hasIdentityHash(elements)
           ? Collections.unmodifiableSet(elements)
           : Set.of(elements.toArray());
     }

@@ -269,16 +269,11 @@ public final class Probes {
   }
 
   /** Precedes the use of a thread, I/O or an exit. An initializer may catch this and continue. */
-  @SuppressWarnings("DoNotCallSuggester")
   public static void rejectEffect(String method) {
-    throw rejectUse("the application called " + method + ", but may not use threads, I/O or exits");
-  }
-
-  /** The JDK compiles a stylesheet to classes that have no probes. */
-  public static void checkStylesheetEngine(@Nullable Object engine) {
-    if (engine != null && engine.getClass().getClassLoader() == null) {
-      throw rejectUse("the application used the JDK's XSLT engine, whose work cannot be counted");
-    }
+    String reason = "the application called " + method + ", but may not use threads, I/O or exits";
+    throw BUDGET.isInitializing()
+        ? new RejectedMessageException(reason)
+        : BUDGET.rejectCall(reason);
   }
 
   public static Random createRandom() {
@@ -310,12 +305,6 @@ public final class Probes {
         IntStream.range(0, lambda.getCapturedArgCount())
             .mapToObj(lambda::getCapturedArg)
             .toArray());
-  }
-
-  private static RejectedMessageException rejectUse(String reason) {
-    return BUDGET.isInitializing()
-        ? new RejectedMessageException(reason)
-        : BUDGET.rejectCall(reason);
   }
 
   private static boolean chargeStreamElement() {

@@ -30,7 +30,7 @@ public final class ValueSizes {
   private static final int MAP_ENTRY_BYTES = 8 * REFERENCE_BYTES;
 
   /** Far less than the JDK's recursive methods need to overflow the stack. */
-  public static final int MAX_NESTING_DEPTH = 2000;
+  private static final int MAX_NESTING_DEPTH = 2000;
 
   private ValueSizes() {}
 

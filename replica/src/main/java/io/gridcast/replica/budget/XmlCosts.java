@@ -41,7 +41,7 @@ public final class XmlCosts {
     return DOCUMENT_BYTES + BYTES_PER_CHARACTER * characterCount;
   }
 
-  static long countCharacters(@Nullable Object source) {
+  private static long countCharacters(@Nullable Object source) {
     if (source instanceof InputSource input) {
       return countCharacters(input.getByteStream()) + countCharacters(input.getCharacterStream());
     } else if (source instanceof StreamSource input) {

@@ -2,7 +2,6 @@ package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.replica.budget.CallBudget;
-import io.gridcast.replica.budget.MeteredObjectInput;
 import io.gridcast.replica.budget.MeteredStreams;
 import io.gridcast.replica.budget.Probes;
 import io.gridcast.replica.budget.SecurityProviders;
@@ -34,10 +33,7 @@ final class ApplicationClassLoader extends URLClassLoader implements Supplier<Ca
       List.of(StableValues.class.getName(), SecurityProviders.class.getName());
 
   private static final List<String> OTHER_PROBES =
-      List.of(
-          Probes.class.getName(),
-          MeteredStreams.class.getName(),
-          MeteredObjectInput.class.getName());
+      List.of(Probes.class.getName(), MeteredStreams.class.getName());
 
   private final CallBudget budget = new CallBudget();
   private final Set<String> classNames = new TreeSet<>();
