@@ -170,10 +170,7 @@ class CallBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "expensive cyclic entry, nestingDepth=2000",
-    "nested optionals, nestingDepth=2000"
-  })
+  @CsvSource({"expensive cyclic entry, nestingDepth=2000", "nested optionals, nestingDepth=2000"})
   void rejectsAndNamesWorkThatStepsCannotBound(String caseName, String reason) throws Exception {
     assertThat(runCase(caseName)).startsWith("rejected: ").contains(reason);
   }
