@@ -15,6 +15,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.CellSettings;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedProcess;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** As many processes as may share one identity, beside other clients' small requests. */
 class SharedIdentityScenarioTest {
@@ -31,15 +34,15 @@ class SharedIdentityScenarioTest {
 
   private record Client(SimulatedProcess process, ClientCore core) {}
 
-  private final Scenario scenario = new Scenario();
-  private final Environment environment = scenario.environment;
+  private Scenario scenario;
+  private Environment environment;
   private final List<Client> clients = new ArrayList<>();
   private long maxLatencyNanos;
   private int callCount;
 
   @Test
   void latencyRecoversFromBurstWhileRateIsWithinLimit() {
-    startClients();
+    startClients(new Scenario());
     sendMessages(CALLS_PER_SECOND / 4, 1);
     sendMessages(10 * CALLS_PER_SECOND, 1);
     sendMessages(CALLS_PER_SECOND, 13); // A penalty and its probation.
@@ -49,7 +52,24 @@ class SharedIdentityScenarioTest {
     assertThat(maxLatencyNanos).isPositive().isLessThan(Scenario.DEADLINE_NANOS);
   }
 
-  private void startClients() {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "10, 1", "10, 2", "20, 1"})
+  void latencyRecoversFromBurstWithDistantHosts(int roundTripMillis, long seed) {
+    int callsPerSecond = 280;
+    startClients(new Scenario(CellSettings.DEFAULT.withRoundTripMillis(roundTripMillis), seed));
+    sendMessages(callsPerSecond / 4, 2);
+    sendMessages(callsPerSecond, 2);
+    sendMessages(10 * callsPerSecond, 1);
+    sendMessages(callsPerSecond, 13);
+    maxLatencyNanos = 0;
+    sendMessages(callsPerSecond, 3);
+
+    assertThat(maxLatencyNanos).isPositive().isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
+  private void startClients(Scenario started) {
+    scenario = started;
+    environment = started.environment;
     ClientId id = ClientId.ofSubstation(1000);
     scenario.group.getHistory().addHostileClient(id); // The checkers do not know its messages.
     Signer signer = environment.getKeys().createSigner();

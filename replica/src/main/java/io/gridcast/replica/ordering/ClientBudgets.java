@@ -58,12 +58,13 @@ final class ClientBudgets {
 
   /**
    * Surcharges a request that others have admitted while this member is a primary of its client
-   * too. Returns the end of the debt for such requests.
+   * too. Returns the end of the debt for such requests. Light ones are exempt: sessions that a debt
+   * has delayed take their links for thin and choose different primaries, so the debt would last.
    */
   long chargeSpread(SignedRequest signed, long nowNanos) {
     ClientId client = signed.request().getClient();
     Allowance spread = getBudget(client).spread;
-    if (isContended(client, nowNanos)) {
+    if (isContended(client, nowNanos) && !RequestCosts.isLight(signed)) {
       chargeRequest(spread, signed, OrderingLimits.SPREAD_PRICE_FACTOR, nowNanos);
     }
     return spread.getReadyNanos();
@@ -122,22 +123,20 @@ final class ClientBudgets {
 
   /**
    * Returns whether {@code slot} stays out of debt for the client of {@code queue} even if the
-   * requests that it has proposed get the highest price. Otherwise the voters could hold its next
-   * batch, with the other clients' requests in it.
+   * requests that it has proposed get a debtor's price. Otherwise the voters could hold its next
+   * batch, with the other clients' requests in it. Only a debt begins a penalty, so none is
+   * assumed: its price would allow 6 open requests, too few for the ordinary rate on slow links.
    */
   boolean isProposerReady(int slot, ClientQueue queue, long nowNanos) {
-    long unpaidNanos = getBudget(queue.client).proposers[slot].getUnpaidNanos(nowNanos);
-    boolean isContended = isContended(queue.client, nowNanos);
+    Allowance allowance = getBudget(queue.client).proposers[slot];
+    long unpaidNanos = allowance.getUnpaidNanos(nowNanos);
     for (int index = 0;
         index < queue.requests.size() && unpaidNanos <= OrderingLimits.BURST_NANOS;
         index++) {
       PendingRequest pending = queue.requests.get(index);
       if (pending.state == PendingRequest.State.PROPOSED) {
         unpaidNanos +=
-            OrderingLimits.DEBTOR_PRICE_FACTOR
-                * (isContended
-                    ? RequestCosts.getPenalizedCostNanos(pending.signed)
-                    : RequestCosts.getCostNanos(pending.signed, false));
+            OrderingLimits.DEBTOR_PRICE_FACTOR * getPriceNanos(allowance, pending.signed, nowNanos);
       }
     }
     return unpaidNanos <= OrderingLimits.BURST_NANOS;
@@ -163,13 +162,14 @@ final class ClientBudgets {
   }
 
   private void chargeRequest(Allowance allowance, SignedRequest signed, int factor, long nowNanos) {
+    allowance.charge(factor * getPriceNanos(allowance, signed, nowNanos), nowNanos);
+  }
+
+  private long getPriceNanos(Allowance allowance, SignedRequest signed, long nowNanos) {
     boolean isContended = isContended(signed.request().getClient(), nowNanos);
-    allowance.charge(
-        factor
-            * (isContended && allowance.isPenalized(nowNanos)
-                ? RequestCosts.getPenalizedCostNanos(signed)
-                : RequestCosts.getCostNanos(signed, isContended)),
-        nowNanos);
+    return isContended && allowance.isPenalized(nowNanos)
+        ? RequestCosts.getPenalizedCostNanos(signed)
+        : RequestCosts.getCostNanos(signed, isContended);
   }
 
   private Budget getBudget(ClientId client) {

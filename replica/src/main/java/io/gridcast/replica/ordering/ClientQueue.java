@@ -19,4 +19,12 @@ final class ClientQueue {
   ClientQueue(ClientId client) {
     this.client = client;
   }
+
+  boolean hasOpenVoteOutside(long session) {
+    return requests.stream()
+        .anyMatch(
+            pending ->
+                pending.vote == PendingRequest.Vote.OPEN
+                    && pending.signed.request().session() != session);
+  }
 }

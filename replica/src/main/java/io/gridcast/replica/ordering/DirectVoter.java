@@ -22,10 +22,17 @@ final class DirectVoter {
     this.voter = voter;
   }
 
-  /** Votes for {@code pending} unless its client has too many open votes. */
+  /** Votes for {@code pending}, or leaves it to a proposal if there is no room for the vote. */
   void offerRequest(PendingRequest pending) {
     ClientQueue queue = pending.queue;
-    if (pending.vote != Vote.NONE || queue.openVoteCount == OrderingLimits.MAX_OPEN_BATCHES) {
+    if (pending.vote != Vote.NONE) {
+      return;
+    }
+    if (queue.openVoteCount == OrderingLimits.MAX_OPEN_BATCHES) {
+      // One session's window soon frees a vote. Several sessions can keep all of them in use.
+      if (queue.hasOpenVoteOutside(pending.signed.request().session())) {
+        setVote(pending, Vote.EXCLUDED);
+      }
       return;
     }
     int reservedCount = queue.commandCount > 0 ? 0 : OrderingLimits.RESERVED_COMMAND_VOTES;
