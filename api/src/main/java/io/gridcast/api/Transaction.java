@@ -27,13 +27,13 @@ public interface Transaction extends StateReader {
   default void markEssential() {}
 
   /**
-   * Counts this call's net growth toward the quota and the reserve of {@code owner} instead of its
-   * sender's. Rows that one client writes and another deletes need one owner, or the writer's usage
-   * never falls.
+   * States that {@code writer} added {@code byteCount} of the bytes that this call removes, so that
+   * they leave its usage instead of the sender's. It has no effect beyond the writer's usage, or if
+   * the call would then exceed the sender's quota.
    *
-   * @throws RejectedMessageException if {@code owner} is {@link Enrollment#UNKNOWN}
+   * @throws IllegalArgumentException if {@code byteCount} is negative
    */
-  default void setQuotaOwner(ClientId owner) {}
+  default void creditUsage(ClientId writer, int byteCount) {}
 
   /**
    * Makes the group stream carry {@code payload} instead of this update's bytes, for an update to

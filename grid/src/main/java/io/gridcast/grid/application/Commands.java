@@ -56,11 +56,7 @@ final class Commands {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");
     }
     selections.save();
-    account.putRetained(
-        Table.COMMANDS,
-        commandNumber,
-        new CommandState(retained, false, null),
-        Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
+    account.appendCommand(new CommandState(retained, false, null));
     account.appendHistory(timestampMicros, retained);
     account.save();
     return new Command.Receipt(commandNumber, expiryMicros);

@@ -38,7 +38,6 @@ public final class GridStateMachine implements StateMachine {
       if (transaction.getEnrollment(recipient) == Enrollment.REVOKED) {
         throw new RejectedMessageException(recipient + " is revoked, and has no new bundle");
       }
-      transaction.setQuotaOwner(recipient); // Commands and results delete each other's rows.
       return Commands.applyCommand(console, message, command, transaction).encode();
     }
     // No other update names a substation: it applies to its authenticated sender's own state.

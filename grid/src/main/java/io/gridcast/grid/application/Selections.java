@@ -1,5 +1,6 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
@@ -11,6 +12,7 @@ import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The unexpired selections of one substation: the rules of select-before-operate. */
@@ -18,6 +20,7 @@ final class Selections {
   private final Transaction transaction;
   private final byte[] key;
   private final List<GridEvent.CommandIssued> selections = new ArrayList<>();
+  private final List<GridEvent.CommandIssued> removedSelections = new ArrayList<>();
   private boolean changed;
 
   Selections(Transaction transaction, int substation, Message message) {
@@ -26,7 +29,7 @@ final class Selections {
     byte[] stored = transaction.get(key);
     if (stored != null) {
       selections.addAll(GridFormat.decode(stored, Selections::readSelections));
-      changed = selections.removeIf(selection -> Commands.hasExpired(selection, message));
+      removeSelections(selection -> Commands.hasExpired(selection, message));
     }
   }
 
@@ -47,21 +50,29 @@ final class Selections {
 
   /** Releases the selection that command {@code commandNumber} took, if it still holds. */
   void releaseSelection(long commandNumber) {
-    changed |= selections.removeIf(selection -> selection.commandNumber() == commandNumber);
+    removeSelections(selection -> selection.commandNumber() == commandNumber);
   }
 
+  /** An empty row stays, since its key is in the usage of a console that it does not name. */
   void save() {
-    if (changed && selections.isEmpty()) {
-      transaction.delete(key);
-    } else if (changed) {
+    if (changed) {
       transaction.put(key, GridFormat.putVersion(new Encoder(128)).putList(selections).toBytes());
     }
+    for (GridEvent.CommandIssued removed : removedSelections) {
+      transaction.creditUsage(ClientId.ofConsole(removed.console()), removed.encode().length);
+    }
+  }
+
+  private void removeSelections(Predicate<GridEvent.CommandIssued> filter) {
+    selections.stream().filter(filter).forEach(removedSelections::add);
+    changed |= selections.removeIf(filter);
   }
 
   private GridEvent.@Nullable CommandIssued removeSelection(PointId point) {
     for (int index = 0; index < selections.size(); index++) {
       if (selections.get(index).command().point().equals(point)) {
         changed = true;
+        removedSelections.add(selections.get(index));
         return selections.remove(index);
       }
     }

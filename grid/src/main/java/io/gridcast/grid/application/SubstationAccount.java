@@ -1,13 +1,14 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
 
 /** The counters of one substation, read from the state and written back by {@link #save}. */
@@ -63,16 +64,37 @@ final class SubstationAccount {
   /** Appends {@code event}, which has no attachment, and drops the oldest entry when full. */
   void appendHistory(long timestampMicros, GridEvent event) {
     historyCount++;
-    putRetained(
-        Table.HISTORY,
-        historyCount,
-        new HistoryEntry(historyCount, timestampMicros, event),
-        Quotas.RETAINED_HISTORY_PER_SUBSTATION);
+    byte[] row = new HistoryEntry(historyCount, timestampMicros, event).encode();
+    byte[] evicted =
+        Table.HISTORY.putRetained(
+            transaction, substation, historyCount, row, Quotas.RETAINED_HISTORY_PER_SUBSTATION);
+    if (evicted != null) {
+      ClientId writer =
+          GridFormat.decode(evicted, HistoryEntry::readFrom).event()
+                  instanceof GridEvent.CommandIssued issued
+              ? ClientId.ofConsole(issued.console())
+              : ClientId.ofSubstation(substation);
+      transaction.creditUsage(writer, evicted.length);
+    }
   }
 
-  /** Stores row {@code number} of a table that keeps its last {@code retainedCount} rows. */
-  void putRetained(Table table, long number, Encodable row, int retainedCount) {
-    table.putRetained(transaction, substation, number, row.encode(), retainedCount);
+  /** Stores a new command, and drops the oldest when full. */
+  void appendCommand(CommandState command) {
+    byte[] evicted =
+        Table.COMMANDS.putRetained(
+            transaction,
+            substation,
+            command.issued().commandNumber(),
+            command.encode(),
+            Quotas.RETAINED_COMMANDS_PER_SUBSTATION);
+    if (evicted != null) {
+      GridEvent.CommandIssued issued = GridFormat.decode(evicted, CommandState::readFrom).issued();
+      int issuedBytes = new CommandState(issued, false, null).encode().length;
+      transaction.creditUsage(ClientId.ofConsole(issued.console()), issuedBytes);
+      if (evicted.length > issuedBytes) { // The substation has added its result.
+        transaction.creditUsage(ClientId.ofSubstation(substation), evicted.length - issuedBytes);
+      }
+    }
   }
 
   void save() {

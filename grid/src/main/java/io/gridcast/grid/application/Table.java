@@ -6,6 +6,7 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A key range of the state. A key is the table's byte, a client index and the row's own key, so the
@@ -44,13 +45,22 @@ enum Table {
         .toList();
   }
 
-  /** Stores row {@code number} of a table that keeps a client's last {@code retainedCount} rows. */
-  void putRetained(
+  /**
+   * Stores row {@code number} of a table that keeps a client's last {@code retainedCount} rows.
+   *
+   * @return the value that it has evicted, or null. The keys have equal lengths, so only the values
+   *     change a usage.
+   */
+  byte @Nullable [] putRetained(
       Transaction transaction, int clientIndex, long number, byte[] row, int retainedCount) {
     transaction.put(createKey(clientIndex, number), row);
-    if (number > retainedCount) {
-      transaction.delete(createKey(clientIndex, number - retainedCount));
+    if (number <= retainedCount) {
+      return null;
     }
+    byte[] evictedKey = createKey(clientIndex, number - retainedCount);
+    byte[] evicted = transaction.get(evictedKey);
+    transaction.delete(evictedKey);
+    return evicted;
   }
 
   private Encoder createPrefix(int clientIndex, int suffixBytes) {

@@ -17,7 +17,6 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -133,19 +132,35 @@ class CommandsTest {
   }
 
   @Test
-  void substationsUsageEqualsItsRowsAfterEvictionsAndFailedSelects() {
-    for (int number = 1; number <= Quotas.RETAINED_COMMANDS_PER_SUBSTATION + 100; number++) {
-      group.applyUpdate(CONSOLE, createCommand(3, 8, Action.SELECT, 0));
+  void usagesStayConstantThroughEvictionsAndRemovedSelections() {
+    int cycleCount = Quotas.RETAINED_COMMANDS_PER_SUBSTATION / 2;
+    runSelectionCycles(0, cycleCount);
+    Map<ClientId, Long> usedBytes = Map.copyOf(group.usedBytes);
+
+    runSelectionCycles(cycleCount, 2 * cycleCount);
+
+    assertThat(group.usedBytes).isEqualTo(usedBytes).hasSize(3);
+    assertThat(usedBytes.values()).allMatch(byteCount -> byteCount > 0);
+    assertThat(usedBytes.values().stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(group.countStoredBytes());
+  }
+
+  /** In each cycle one console's select fails, and the other console's expires. */
+  private void runSelectionCycles(int firstCycle, int endCycle) {
+    for (int cycle = firstCycle; cycle < endCycle; cycle++) {
+      group.applyUpdate(CONSOLE, SELECT);
       group.applyUpdate(
           SUBSTATION,
-          new CommandResult(group.getCommand(SUBSTATION, number), Status.FAILED, "interlocked"));
+          new CommandResult(group.getCommand(SUBSTATION, 2 * cycle + 1), Status.FAILED, "locked"));
+      group.applyUpdate(OTHER_CONSOLE, SELECT);
+      group.applyUpdate(
+          SUBSTATION,
+          new CommandResult(group.getCommand(SUBSTATION, 2 * cycle + 2), Status.SUCCEEDED, ""));
+      group.advanceTime(2 * LIFETIME_MICROS);
     }
-
-    assertThat(group.usedBytes).isEqualTo(Map.of(SUBSTATION, group.countStoredBytes()));
   }
 
   @Test
-  @ExpectedFailure("commands-exhaust-substation-quota")
   void unansweredCommandsUseNoQuotaOfTheirSubstation() {
     group.applyUpdate(CONSOLE, DIRECT);
 

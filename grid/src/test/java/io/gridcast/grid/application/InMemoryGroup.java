@@ -32,7 +32,7 @@ public final class InMemoryGroup implements Transaction {
   private final Deque<Runnable> undoLog = new ArrayDeque<>();
   private long timestampMicros = 1_800_000_000_000_000L;
   private byte[] streamPayload;
-  private ClientId quotaOwner;
+  private ClientId currentSender;
   final Map<ClientId, Long> usedBytes = new HashMap<>();
   long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
@@ -88,7 +88,7 @@ public final class InMemoryGroup implements Transaction {
   }
 
   byte[] applyPayload(ClientId sender, byte[] payload) {
-    quotaOwner = sender;
+    currentSender = sender;
     try {
       byte[] result =
           application.applyUpdate(
@@ -150,8 +150,9 @@ public final class InMemoryGroup implements Transaction {
   }
 
   @Override
-  public void setQuotaOwner(ClientId owner) {
-    quotaOwner = owner;
+  public void creditUsage(ClientId writer, int byteCount) {
+    addUsage(writer, -byteCount);
+    addUsage(currentSender, byteCount);
   }
 
   @Override
@@ -194,11 +195,13 @@ public final class InMemoryGroup implements Transaction {
         .sum();
   }
 
+  private void addUsage(ClientId client, long deltaBytes) {
+    usedBytes.merge(client, deltaBytes, Long::sum);
+    undoLog.push(() -> usedBytes.merge(client, -deltaBytes, Long::sum));
+  }
+
   private void recordUndo(byte[] key, byte[] previous) {
-    ClientId owner = quotaOwner;
-    long deltaBytes = getRowBytes(key, state.get(key)) - getRowBytes(key, previous);
-    usedBytes.merge(owner, deltaBytes, Long::sum);
-    undoLog.push(() -> usedBytes.merge(owner, -deltaBytes, Long::sum));
+    addUsage(currentSender, getRowBytes(key, state.get(key)) - getRowBytes(key, previous));
     undoLog.push(() -> state.compute(key, (unusedKey, unusedValue) -> previous));
   }
 }

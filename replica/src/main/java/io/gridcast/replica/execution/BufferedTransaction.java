@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,7 +48,7 @@ final class BufferedTransaction implements Transaction {
   private long effectBytes;
   private long growthBytes;
   private boolean isEssential;
-  private @Nullable ClientId quotaOwner;
+  private @Nullable Map<ClientId, Long> creditedBytes;
   private byte @Nullable [] streamPayload;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
@@ -78,7 +79,6 @@ final class BufferedTransaction implements Transaction {
     this.quota = quota;
     this.roster = roster;
     this.origin = origin;
-    this.quotaOwner = origin.sender();
   }
 
   @Override
@@ -131,9 +131,16 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
-  public void setQuotaOwner(ClientId owner) {
-    requireKnownClient(owner); // Each owner has a stored usage.
-    quotaOwner = owner;
+  public void creditUsage(ClientId writer, int byteCount) {
+    Objects.requireNonNull(writer.role()); // The application's fault, and not the store's.
+    if (byteCount < 0) {
+      throw new IllegalArgumentException("byteCount=" + byteCount + " is negative");
+    }
+    if (!writer.equals(origin.sender())) {
+      countEffect(0);
+      creditedBytes = creditedBytes == null ? new LinkedHashMap<>() : creditedBytes;
+      creditedBytes.merge(writer, (long) byteCount, Long::sum);
+    }
   }
 
   @Override
@@ -202,10 +209,14 @@ final class BufferedTransaction implements Transaction {
     }
   }
 
-  /** Charges the owner for the state's growth, or rejects the call. {@link #commit} must follow. */
+  /**
+   * Charges the sender for the state's growth, or rejects the call. {@link #commit} must follow.
+   */
   void chargeQuota() {
-    if (growthBytes != 0) {
-      quota.chargeGrowth(quotaOwner, growthBytes, isEssential);
+    if (creditedBytes != null) {
+      quota.chargeGrowthWithCredits(origin.sender(), growthBytes, isEssential, creditedBytes);
+    } else {
+      quota.chargeGrowth(origin.sender(), growthBytes, isEssential);
     }
   }
 

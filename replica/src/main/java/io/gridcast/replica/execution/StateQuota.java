@@ -96,10 +96,11 @@ final class StateQuota {
    * @throws RejectedMessageException with nothing recorded, if the growth does not fit
    */
   void chargeGrowth(@Nullable ClientId sender, long deltaBytes, boolean isEssential) {
+    if (deltaBytes == 0) {
+      return;
+    }
     Usage total = getTotalUsage();
-    Usage changed = changedUsages.get(sender);
-    Usage own =
-        (changed != null ? changed : readUsage(StateKeys.getUsageKey(sender))).limitTo(total);
+    Usage own = getClientUsage(sender).limitTo(total);
     long capacityBytes = limits.get().getApplicationBytes();
     boolean exceedsQuota =
         deltaBytes > 0
@@ -134,6 +135,30 @@ final class StateQuota {
     changedTotal = total.addBytes(deltaBytes, reserveDeltaBytes);
   }
 
+  /**
+   * Like {@link #chargeGrowth}, for a call that has removed {@code creditedBytes} of other writers.
+   * They leave those writers' usages, and no longer offset what the sender has added.
+   */
+  void chargeGrowthWithCredits(
+      @Nullable ClientId sender,
+      long deltaBytes,
+      boolean isEssential,
+      Map<ClientId, Long> creditedBytes) {
+    // The rows of an imported state are in no client's usage.
+    Map<ClientId, Long> credits = new LinkedHashMap<>(creditedBytes);
+    credits.replaceAll(
+        (writer, byteCount) -> Math.min(byteCount, getClientUsage(writer).usedBytes));
+    long totalCreditBytes = credits.values().stream().mapToLong(Long::longValue).sum();
+    try {
+      chargeGrowth(sender, deltaBytes + totalCreditBytes, isEssential);
+    } catch (RejectedMessageException e) {
+      // A call that adds nothing must be applied, but may not free a writer to fill the group.
+      chargeGrowth(sender, deltaBytes, isEssential);
+      return;
+    }
+    credits.forEach((writer, byteCount) -> chargeGrowth(writer, -byteCount, false));
+  }
+
   /** Returns the size of the application's rows. */
   long getUsedBytes() {
     return getTotalUsage().usedBytes;
@@ -160,6 +185,11 @@ final class StateQuota {
     long smallPoolBytes = capacityBytes / SMALL_POOL_DIVISOR;
     return ownBytes <= (ownBytes <= peakBytes ? REUSE_FACTOR : 1) * (freeBytes - smallPoolBytes)
         || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
+  }
+
+  private Usage getClientUsage(@Nullable ClientId client) {
+    Usage changed = changedUsages.get(client);
+    return changed != null ? changed : readUsage(StateKeys.getUsageKey(client));
   }
 
   private Usage getTotalUsage() {

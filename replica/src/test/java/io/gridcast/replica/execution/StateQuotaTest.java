@@ -8,7 +8,9 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Encoder;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -113,6 +115,58 @@ class StateQuotaTest {
   }
 
   @Test
+  void creditsDeletedRowsToTheirWriterInAHalfFullGroup() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    fillQuota(ClientId.ofSubstation(1), LARGE_BYTES);
+    fillQuota(ClientId.ofSubstation(2), LARGE_BYTES);
+    long otherBytes = readUsedBytes(ClientId.ofSubstation(1));
+    int rowBytes = 13 + LARGE_BYTES;
+
+    for (int row = 0; row < 200; row++) {
+      assertThat(writeRow(WRITER, LARGE_BYTES, false).succeeded()).isTrue();
+      fixture.commitUpdate(
+          ClientId.ofSubstation(1),
+          (message, transaction) -> {
+            transaction.delete(createKey(nextRow - 1));
+            transaction.creditUsage(WRITER, rowBytes);
+          });
+    }
+
+    assertThat(readUsedBytes(WRITER)).isZero();
+    assertThat(readUsedBytes(ClientId.ofSubstation(1))).isEqualTo(otherBytes);
+  }
+
+  @Test
+  void appliesReplacementWithoutCreditIfItsSenderIsAtItsQuota() {
+    fixture.declareLimits(LIMITS, 0, 1, 2, 3);
+    ClientId other = ClientId.ofSubstation(1);
+    writeRow(WRITER, LARGE_BYTES, false);
+    fillQuota(other, LARGE_BYTES);
+    List<Long> usedBytes = List.of(readUsedBytes(WRITER), readUsedBytes(other));
+
+    assertThat(replaceFirstRow(other, LARGE_BYTES).succeeded()).isTrue();
+    assertThat(replaceFirstRow(other, 2 * LARGE_BYTES).succeeded()).isFalse();
+
+    assertThat(List.of(readUsedBytes(WRITER), readUsedBytes(other))).isEqualTo(usedBytes);
+  }
+
+  @Test
+  void creditsNothingForImportedRowsWhichAreInNoUsage() {
+    StateImporter importer = new StateImporter(fixture.store);
+    byte[] storeKey = StateKeys.getApplicationKey(createKey(0));
+    fixture.store.put(storeKey, new byte[LARGE_BYTES]);
+    importer.countApplicationRow(storeKey, new byte[LARGE_BYTES]);
+    importer.finishImport(0, Digest.ZERO);
+
+    assertThat(replaceFirstRow(ClientId.ofConsole(0), LARGE_BYTES + 5).succeeded()).isTrue();
+
+    assertThat(readUsedBytes(WRITER)).isZero();
+    assertThat(readUsedBytes(ClientId.ofConsole(0))).isEqualTo(5);
+    assertThat(new StateQuota(fixture.store, () -> LIMITS).getUsedBytes())
+        .isEqualTo(StateQuota.getRowBytes(storeKey, new byte[LARGE_BYTES + 5]));
+  }
+
+  @Test
   void admits4096MibOfThirteenSubstationsByDefault() {
     StateQuota quota = new StateQuota(fixture.store, () -> GroupLimits.DEFAULT);
     int recordBytes = 8192 + 80; // With its keys and its index row.
@@ -143,6 +197,21 @@ class StateQuotaTest {
           }
           transaction.put(createKey(nextRow++), new byte[valueBytes]);
         });
+  }
+
+  private Outcome replaceFirstRow(ClientId sender, int valueBytes) {
+    return fixture.commitUpdate(
+        sender,
+        (message, transaction) -> {
+          transaction.put(createKey(0), new byte[valueBytes]);
+          transaction.creditUsage(WRITER, LARGE_BYTES);
+        });
+  }
+
+  private long readUsedBytes(ClientId client) {
+    fixture.executor.sealCheckpoint();
+    byte[] usage = fixture.store.get(StateKeys.getUsageKey(client));
+    return usage == null ? 0 : new Decoder(usage).getLong();
   }
 
   private static byte[] createKey(int row) {
