@@ -206,11 +206,12 @@ final class EventDispatcher implements Subscription, EventListener {
   }
 
   private void addCall(Runnable call) {
+    StreamProgress current = Objects.requireNonNull(progress);
     synchronized (this) {
       if (hasEnded) {
         return;
       }
-      calls.addLast(call);
+      calls.addLast(() -> current.runCall(call));
       if (calls.size() >= PAUSE_AT_CALLS) {
         isPaused = true;
         driver.getCore().setPaused(stream, true);

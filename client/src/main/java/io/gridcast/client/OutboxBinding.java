@@ -37,7 +37,6 @@ final class OutboxBinding {
   // Guarded by this, and for the current history.
   private final SequenceSet unacknowledgedSequences = new SequenceSet();
   private final NavigableMap<Long, Integer> deliveredChecksums = new TreeMap<>();
-  private long confirmedSequence;
   private long requestedSequence;
   private CompletableFuture<?> lastRequest = CompletableFuture.completedFuture(null);
 
@@ -64,7 +63,6 @@ final class OutboxBinding {
     if (previous != null && previous.historyNumber != historyNumber) {
       unacknowledgedSequences.moveSequencesTo(staleSequences);
       deliveredChecksums.clear();
-      confirmedSequence = 0;
     }
     requestedSequence = 0;
     lastRequest = CompletableFuture.completedFuture(null);
@@ -121,8 +119,11 @@ final class OutboxBinding {
     requestedSequence = Math.max(requestedSequence, sequence);
     unknownSequence = Math.max(unknownSequence, sequence);
     CompletableFuture<Result> recorded =
-        request.whenComplete(
-            (result, failure) -> recordOutcome(current, sequence, failure == null));
+        request.thenApply(
+            result -> {
+              confirmSequence(current, sequence);
+              return result;
+            });
     if (isHighest) { // The next call depends on all events through requestedSequence.
       lastRequest = recorded;
     }
@@ -148,15 +149,9 @@ final class OutboxBinding {
                         }));
   }
 
-  private synchronized void recordOutcome(Position origin, long sequence, boolean hasSucceeded) {
-    if (origin.historyNumber != Objects.requireNonNull(position).historyNumber) {
-      return;
-    }
-    if (hasSucceeded) {
-      confirmedSequence = Math.max(confirmedSequence, sequence);
+  private synchronized void confirmSequence(Position origin, long sequence) {
+    if (origin.historyNumber == Objects.requireNonNull(position).historyNumber) {
       unacknowledgedSequences.removeRange(1, sequence);
-    } else {
-      requestedSequence = confirmedSequence;
     }
   }
 

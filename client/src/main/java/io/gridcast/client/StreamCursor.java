@@ -125,20 +125,30 @@ public record StreamCursor(
   }
 
   /**
-   * Returns an earlier position, or one that the listener which was started at this cursor has
-   * reached, such as the end of a gap.
+   * Returns an earlier position, or one that a listener has reached, such as the end of a gap. That
+   * is the listener which was given this cursor as its start, or the one that makes this call.
    *
    * @throws IllegalArgumentException for any other, which could not detect a restore
    */
   public StreamCursor withNextSequence(long value) {
-    if (findUpperBound(value) == null) {
+    if (findUpperBound(value) != null) {
+      return withPosition(value, NO_TIMESTAMP);
+    }
+    StreamCursor reached = StreamProgress.findCurrentPosition();
+    if (reached == null
+        || value > reached.nextSequence
+        || findStreamMismatch(reached) != null
+        || !historyId.equals(reached.historyId)) {
       throw new IllegalArgumentException(
           "nextSequence="
               + value
-              + " was not reached by a listener that got this cursor in onStart or onHistoryChange;"
-              + " use advancePast(event), or StreamStart.at(sequence) for a number of any history");
+              + " was not reached by the calling listener, or by one that got this cursor in onStart"
+              + " or onHistoryChange; use advancePast(event), or StreamStart.at(sequence) for a"
+              + " number of any history");
     }
-    return withPosition(value, NO_TIMESTAMP);
+    // That listener may have started after this cursor, and skipped the events in between.
+    long first = Math.min(value, Math.max(firstSequence, reached.firstSequence));
+    return createCopy(value, reached.maxPreviousMicros, first, reached.lastEntry);
   }
 
   /** Returns the position after an event whose time is at most {@code timestampMicros}. */

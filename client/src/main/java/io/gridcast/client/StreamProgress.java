@@ -11,6 +11,8 @@ public final class StreamProgress {
   /** Precedes every event. */
   private static final long MIN_TIMESTAMP_MICROS = StreamCursor.NO_TIMESTAMP + 1;
 
+  private static final ThreadLocal<@Nullable StreamProgress> CURRENT = new ThreadLocal<>();
+
   private volatile StreamCursor position;
 
   StreamProgress(StreamCursor start) {
@@ -21,6 +23,23 @@ public final class StreamProgress {
   @Nullable StreamCursor findPosition(long nextSequence) {
     StreamCursor current = position;
     return nextSequence <= current.nextSequence() ? current : null;
+  }
+
+  /** Returns the position of the listener that this thread is calling, or null. */
+  static @Nullable StreamCursor findCurrentPosition() {
+    StreamProgress current = CURRENT.get();
+    return current == null ? null : current.position;
+  }
+
+  /** Runs a {@code call} of the listener, which may advance a cursor that it has parsed. */
+  void runCall(Runnable call) {
+    StreamProgress outer = CURRENT.get();
+    CURRENT.set(this);
+    try {
+      call.run();
+    } finally {
+      CURRENT.set(outer);
+    }
   }
 
   synchronized void recordEvent(Event event) {

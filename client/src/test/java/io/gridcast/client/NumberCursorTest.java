@@ -91,6 +91,43 @@ class NumberCursorTest extends LoopbackFixture {
   }
 
   @Test
+  void parsedCursorPassesGapAndDetectsRestore() throws InterruptedException {
+    subscribe(StreamStart.OLDEST);
+    commitEvents(1);
+    StreamCursor parsed = waitForCursor(2);
+    long backupIndex = callGroup(() -> group.logIndex);
+    commitEvents(2);
+    runInGroup(() -> group.firstSequence = 4);
+
+    StreamCursor saved = advanceAtGap(StreamStart.at(parsed), parsed).join();
+    commitEvents(1);
+    assertThat(saved.firstSequence()).isEqualTo(1);
+    assertThat(resumeAt(saved).join()).isEqualTo(4);
+
+    forkLog(backupIndex);
+    commitEvents(4);
+    assertThatThrownBy(resumeAt(saved)::join).hasCauseInstanceOf(InvalidCursorException.class);
+  }
+
+  @Test
+  void parsedCursorTakesOnlyItsOwnStreamsProgressAndCountsNoSkippedEvent() {
+    subscribe(StreamStart.OLDEST);
+    String text = start.join().toString();
+    commitEvents(3);
+    runInGroup(() -> group.firstSequence = 4);
+
+    assertThat(advanceAtGap(StreamStart.at(3), StreamCursor.parse(text)).join().firstSequence())
+        .isEqualTo(3);
+    for (String foreignText :
+        List.of(
+            text.replace("OUTBOX", "GROUP"),
+            text.replace(start.join().historyId().toString(), "0123456789abcdef"))) {
+      assertThatThrownBy(advanceAtGap(StreamStart.at(1), StreamCursor.parse(foreignText))::join)
+          .hasCauseInstanceOf(IllegalArgumentException.class);
+    }
+  }
+
+  @Test
   void refusesNumberThatNoListenerHasReached() throws InterruptedException {
     subscribe(StreamStart.OLDEST);
     commitEvents(2);
@@ -139,6 +176,30 @@ class NumberCursorTest extends LoopbackFixture {
       cursor = StreamCursor.parse(savedTexts.take());
     } while (cursor.nextSequence() != nextSequence);
     return cursor;
+  }
+
+  /** Returns {@code cursor} as a new client's listener advances it past the first gap. */
+  private CompletableFuture<StreamCursor> advanceAtGap(StreamStart position, StreamCursor cursor) {
+    CompletableFuture<StreamCursor> advanced = new CompletableFuture<>();
+    EventListener listener =
+        new EventListener() {
+          @Override
+          public void onEvent(Event event) {}
+
+          @Override
+          public void onGap(long firstMissing, long nextSequence) {
+            try {
+              advanced.complete(cursor.withNextSequence(nextSequence));
+            } catch (IllegalArgumentException e) {
+              advanced.completeExceptionally(e);
+            }
+          }
+
+          @Override
+          public void onHistoryChange(StreamCursor start) {}
+        };
+    runtime.connect(bundle, 0).subscribe(StreamId.OUTBOX, position, listener);
+    return advanced;
   }
 
   /** Returns the sequence number of a new client's first event. */

@@ -57,6 +57,26 @@ class OutboxBindingTest {
   }
 
   @Test
+  void repeatsTheWholeRangeOnceAfterConsecutiveFailures() {
+    deliverEvents(1, 1, 100);
+    for (int sequence = 1; sequence <= 50; sequence++) {
+      acknowledgeSequence(sequence);
+      requests.get(sequence - 1).outcome.completeExceptionally(new OutcomeUnknownException("late"));
+    }
+    for (int sequence = 51; sequence < 100; sequence++) {
+      acknowledgeSequence(sequence);
+    }
+    CompletableFuture<Result> last = acknowledgeSequence(100);
+    Result result = createResult();
+    for (int index = 50; index < requests.size(); index++) {
+      requests.get(index).outcome.complete(result);
+    }
+
+    assertThat(last).isCompletedWithValue(result);
+    assertThat(requests).filteredOn(request -> request.events.checksums().isEmpty()).hasSize(1);
+  }
+
+  @Test
   void verifiesOnlyNumbersThatWereDeliveredInEarlierHistories() {
     deliverEvents(1, 2, 1);
     deliverEvents(2, 6, 2);
