@@ -1,13 +1,12 @@
-# A console's commands use the quotas of their substations
+# A console's commands used the quotas of their substations
 
-Open. Found by an independent tester (a model) of [the fix that causes it](bug-results-exhaust-substation-quota.md), also as `console-fills-group`.
+Found by an independent tester (a model) of the first fix of [drifting usages](bug-results-exhaust-substation-quota.md), also as `console-fills-group`.
 
-**Symptom.** With `state_mib = 64`, a console's commands can make a small substation's new points be refused, and commands to 40 substations can fill the group.
+**Symptom.** With `state_mib = 64`, 1,500 commands made a full group refuse a small substation's second point, and one console's commands to 39
+substations filled an empty group.
 
-**Cause.** Retained commands, selections and history count toward their substation, up to about 3 MiB each, and toward no console.
+**Cause.** Retained commands, selections and history counted toward their substation, and toward no console.
 
-**Why the fix stays.** This usage is bounded and consists of stored rows. The earlier drift had no bound, and ended in refused selects in plain use.
+**Fix.** Growth counts toward its sender again, and removed bytes are credited to their writer. No call can raise another client's usage.
 
-**Not tried.** A separate usage for each substation's commands, with a limit for each console.
-
-**Test.** `CommandsTest.unansweredCommandsUseNoQuotaOfTheirSubstation` is expected to fail.
+**Test.** `CommandsTest.unansweredCommandsUseNoQuotaOfTheirSubstation`.

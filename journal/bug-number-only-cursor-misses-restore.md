@@ -12,7 +12,7 @@ events, and after a power failure that preceded 3 handled ones, the cursor's tex
 take the time and the log entry of the last event that it was given. After a gap the time stays, so a retained event with a missing number shows a
 restore; `watch --from 1` had no time there either. `withNextSequence` throws for a later number, and `StreamCursor.create` is no longer public.
 
-**Cost.** A program that advances a parsed cursor by a number, skips ahead, or calls `create`, needs an upgrade step. The manual of 0.2.0 had none of
+**Cost.** A program that advances a parsed cursor by a number [outside its listener](bug-parsed-cursor-throws-at-gap.md), skips ahead, or calls `create`, needs an upgrade step. The manual of 0.2.0 had none of
 these. A cursor of a thread that lags behind its listener is also refused if a restore withdraws only the listener's later events.
 
 **Tried and failed.** Refusing such a cursor if its event follows a fork refused valid ones after [a plain restart](bug-power-failure-invalidates-cursor.md).

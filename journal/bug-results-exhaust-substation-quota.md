@@ -8,10 +8,12 @@ a console's selects were refused after 50,000 failed ones.
 **Cause.** Growth was charged, and a deletion credited, to the sender. A console's command evicts a row that has the substation's result, and a failed
 result deletes the console's selection.
 
-**Fix.** A call can name its quota's owner with `Transaction.setQuotaOwner`. A command names its substation, so that one usage covers all of that
-substation's rows.
+**Fix.** A call names the writer of the bytes that it removes with `Transaction.creditUsage`. Each command, selection and history entry already names its
+console or substation, so this also holds for the rows of earlier releases. A credit never exceeds the writer's usage, and is omitted if the
+sender is at its quota, so that a call which adds nothing is still applied.
 
-**Cost.** Up to about 3 MiB of retained commands, selections and history count toward each substation's quota or reserve, and nothing toward a console's.
-Usage that has drifted under an earlier release stays.
+**Cost.** Each evicted row is decoded. A substation's empty list of selections stays as a row. Usage that has drifted under 0.2.0 stays.
 
-**Test.** `CommandsTest.substationsUsageEqualsItsRowsAfterEvictionsAndFailedSelects` and `QuotaOwnerTest`.
+**Tried and failed.** Counting all of these rows toward their substation [let a console use other clients' quotas](bug-commands-exhaust-substation-quota.md).
+
+**Test.** `CommandsTest.usagesStayConstantThroughEvictionsAndRemovedSelections`, and in `StateQuotaTest` the three tests that call `creditUsage`.
