@@ -10,7 +10,7 @@ events, and after a power failure that preceded 3 handled ones, the cursor's tex
 
 **Fix.** The cursor that a listener gets in `onStart` or `onHistoryChange` refers to that listener's progress, so `withNextSequence` and `withPosition`
 take the time and the log entry of the last event that it was given. After a gap the time stays, so a retained event with a missing number shows a
-restore; `watch --from 1` had no time there either. `withNextSequence` throws for a later number, and `StreamCursor.create` is no longer public.
+restore; `watch --from 1` had no time there either. Both throw for a later number without a time, and `StreamCursor.create` is no longer public.
 
 **Cost.** A program that advances a parsed cursor by a number [outside its listener](bug-parsed-cursor-throws-at-gap.md), skips ahead, or calls `create`, needs an upgrade step. The manual of 0.2.0 had none of
 these. A cursor of a thread that lags behind its listener is also refused if a restore withdraws only the listener's later events.

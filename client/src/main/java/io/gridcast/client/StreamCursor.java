@@ -131,8 +131,10 @@ public record StreamCursor(
    * @throws IllegalArgumentException for any other, which could not detect a restore
    */
   public StreamCursor withNextSequence(long value) {
-    if (findUpperBound(value) != null) {
-      return withPosition(value, NO_TIMESTAMP);
+    StreamCursor bound = findUpperBound(value);
+    if (bound != null) {
+      return createCopy(
+          value, bound.maxPreviousMicros, Math.min(firstSequence, value), bound.lastEntry);
     }
     StreamCursor reached = StreamProgress.findCurrentPosition();
     if (reached == null
@@ -151,14 +153,18 @@ public record StreamCursor(
     return createCopy(value, reached.maxPreviousMicros, first, reached.lastEntry);
   }
 
-  /** Returns the position after an event whose time is at most {@code timestampMicros}. */
+  /**
+   * Returns the position after an event whose time is at most {@code timestampMicros}. With {@link
+   * #NO_TIMESTAMP} it equals {@link #withNextSequence}.
+   */
   public StreamCursor withPosition(long sequence, long timestampMicros) {
+    if (timestampMicros == NO_TIMESTAMP) {
+      return withNextSequence(sequence);
+    }
     StreamCursor bound = findUpperBound(sequence);
     return createCopy(
         sequence,
-        bound != null && timestampMicros == NO_TIMESTAMP
-            ? bound.maxPreviousMicros
-            : timestampMicros,
+        timestampMicros,
         Math.min(firstSequence, sequence),
         bound != null ? bound.lastEntry : lastEntry);
   }

@@ -139,7 +139,22 @@ class NumberCursorTest extends LoopbackFixture {
       assertThatThrownBy(() -> cursor.withNextSequence(4))
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageContaining("StreamStart.at(sequence)");
+      assertThatThrownBy(() -> cursor.withPosition(4, StreamCursor.NO_TIMESTAMP))
+          .isInstanceOf(IllegalArgumentException.class);
     }
+  }
+
+  @Test
+  void acknowledgesSavedCursorWithoutTimestamp() {
+    subscribe(StreamStart.at(1));
+    commitEvents(1);
+    StreamCursor saved =
+        StreamCursor.parse(start.join().toString().replace("/OUTBOX/1/", "/OUTBOX/2/"));
+    assertThat(saved.maxPreviousMicros()).isEqualTo(StreamCursor.NO_TIMESTAMP);
+
+    runtime.connect(bundle, 0).acknowledge(saved).join();
+
+    assertThat(callGroup(() -> List.copyOf(group.appliedOperations))).hasSize(1);
   }
 
   private void subscribe(StreamStart position) {

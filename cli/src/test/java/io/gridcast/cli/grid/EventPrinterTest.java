@@ -89,7 +89,7 @@ class EventPrinterTest {
             ClientId.ofSubstation(0),
             StreamId.OUTBOX,
             1,
-            0,
+            1,
             1,
             BranchPosition.START));
     return printer;
