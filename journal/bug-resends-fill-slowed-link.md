@@ -11,7 +11,8 @@ behind those copies.
 
 **Changed.** The timeout's message now says when 3 answers match and only the whole copy is missing: `PrimaryTest.timeoutNamesMissingWholeCopy`.
 
-**Considered, not built.** A client cannot tell copies that wait in a router from copies that members have dropped. Spacing resends for the thinnest
-link would delay every recovery from a dropped request by seconds, also on fast links.
+**Tried and failed.** A client cannot tell copies that wait in a router from copies that members have dropped. Spacing resends so that 7 copies take half
+of 64 kbit/s delays the recovery of a dropped request of 1,800 bytes from 0.1 s to 3.2 s, also on fast links. With that rule, calls in `SessionTest.keepsOrderAfterTimeout`
+and in 2 seeds of `RandomFaultTest` had no outcome in time, and the test below still failed.
 
 **Test.** `RetryLoadTest.resendsFitInHalfOfTheThinnestLink` is expected to fail.
