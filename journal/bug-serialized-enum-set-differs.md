@@ -1,4 +1,4 @@
-# A serialized `Set.of` of enums differed between replicas
+# A serialized `Set.of` of enums differed between replicas (partly open)
 
 **Found by.** An independent tester (a model) suspected it from the source. A unit test reproduced it.
 
@@ -6,9 +6,17 @@
 
 **Cause.** The ordered substitutes are serialized as the JDK's immutable collections, so that stored bytes stay equal. Those write their tables in the order of the hashes.
 
-**Fix.** With an enum or a class in a key, also inside a record or a collection, they are serialized as an unmodifiable `LinkedHashSet` or `LinkedHashMap`.
-A set of two stays the JDK's, which writes it in the order of its arguments.
+**Fix.** With an enum or a class in a key, also inside a record or a collection, they are written in the JDK's own form, but in insertion order.
 
-**Cost.** An input filter must [admit those classes](bug-enum-set-makes-record-unreadable.md). The earlier bytes were not reproducible, and can still be read. A key whose own `hashCode` method uses an enum's breaks the manual's rule, and is not detected.
+**Cost.** It needs a private constructor of `java.util.CollSer`, which JDK 17 and 25 have. A key whose own `hashCode` method uses an enum's breaks the manual's rule, and is not detected.
 
 **Test.** The case `serialized enums` in `CallBudgetTest`.
+
+## What is still open
+
+Java serialization reads such a value back as the JDK's table. A call that serializes that table again writes other bytes at each replica, as in release 0.2.0.
+`CallBudgetTest.keepsTheOrderOfEnumsInADeserializedSet` is expected to fail.
+
+| attempt | result |
+| --- | --- |
+| Write an unmodifiable `LinkedHashSet` or `LinkedHashMap` | It kept the order through a read, but [an application's input filter refused its own records](bug-enum-set-makes-record-unreadable.md). |

@@ -176,6 +176,24 @@ class CallBudgetTest {
   }
 
   @Test
+  @ExpectedFailure("serialized-enum-set-differs")
+  void keepsTheOrderOfEnumsInADeserializedSet() throws Exception {
+    assertThat(runCase("deserialized enums")).isEqualTo("true");
+  }
+
+  @Test
+  @ExpectedFailure("jdk-work-stops-group")
+  void rejectsAnXPathThatVisitsMoreNodesThanTheBudgetHasSteps() throws Exception {
+    assertThat(runCase("XPath loops")).startsWith("rejected: ");
+  }
+
+  @Test
+  @ExpectedFailure("jdk-work-stops-group")
+  void rejectsAStylesheetThatVisitsMoreNodesThanTheBudgetHasSteps() throws Exception {
+    assertThat(runCase("XSLT loops")).startsWith("rejected: ");
+  }
+
+  @Test
   @ExpectedFailure("jdk-work-stops-group")
   void rejectsADeserializationThatHashesMoreSetsThanTheBudgetHasSteps() throws Exception {
     assertThat(runCase("deserialized sets")).startsWith("rejected: ");
@@ -257,7 +275,7 @@ class CallBudgetTest {
     "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
     "weak maps, true",
-    "serialized enums, true",
+    "serialized enums, '[true, true]'",
     "bulk operation, true 19999",
     "collected references, true",
     "method order, '[apply, bay, get, size, zone]'",
@@ -273,7 +291,7 @@ class CallBudgetTest {
     "deserialized references, 5800",
     "serialized enum pair, true",
     "XPath parent steps, 3",
-    "XSLT, 400",
+    "XSLT, 300",
     "XML entities, 7",
     "XML nesting, refused",
     "largest payload match, true",

@@ -1,6 +1,7 @@
 package io.gridcast.replica.budget;
 
 import java.io.Serializable;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -19,6 +20,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,12 @@ import org.jspecify.annotations.Nullable;
  * Stored jars refer to these methods by name and descriptor.
  */
 public final class OrderedCollections {
-  /** Is serialized as the JDK's immutable set, unless that would order it by identity hashes. */
+  /** The tags of {@code java.util.CollSer}, which are part of the JDK's serialized form. */
+  private static final int SET_TAG = 2;
+
+  private static final int MAP_TAG = 3;
+
+  /** Is serialized as the JDK's immutable set, but never in the order of identity hashes. */
   static final class OrderedSet<T> extends AbstractSet<T> implements Serializable {
     private static final long serialVersionUID = 1;
 
@@ -58,9 +65,8 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      // The JDK writes a set of two elements in the order of its arguments.
-      return elements.size() > 2 && hasIdentityHash(elements)
-          ? Collections.unmodifiableSet(elements)
+      return hasIdentityHash(elements)
+          ? createSerialProxy(SET_TAG, elements.toArray())
           : Set.of(elements.toArray());
     }
   }
@@ -97,7 +103,11 @@ public final class OrderedCollections {
 
     private Object writeReplace() {
       return hasIdentityHash(entries.keySet())
-          ? Collections.unmodifiableMap(entries)
+          ? createSerialProxy(
+              MAP_TAG,
+              entries.entrySet().stream()
+                  .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
+                  .toArray())
           : Map.copyOf(entries);
     }
   }
@@ -165,6 +175,18 @@ public final class OrderedCollections {
 
   private static Map<Object, Object> wrapMap(Map<Object, Object> entries) {
     return entries.size() <= 1 ? Map.copyOf(entries) : new OrderedMap(entries);
+  }
+
+  /** Returns the object that the JDK's immutable collections write in their place. */
+  private static Object createSerialProxy(int tag, Object[] elements) {
+    try {
+      Constructor<?> constructor =
+          Class.forName("java.util.CollSer").getDeclaredConstructor(int.class, Object[].class);
+      JdkFields.setAccessible(constructor, true);
+      return constructor.newInstance(tag, elements);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create java.util.CollSer: " + e, e);
+    }
   }
 
   /** Finds the enums and classes that the JDK's own {@code hashCode} methods reach. */
