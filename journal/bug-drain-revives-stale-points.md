@@ -10,7 +10,8 @@ quality, for over 4 s with 240 pending alarms at 64 kbit/s.
 **Fix.** Those updates have `GatewayOrigin.isDisconnected`. They extend the lease's exclusion, make its points not topical, and have no `topical_for_ms`. A claim is
 not sent again after its connection has ended.
 
-**Limit.** A message that was sent before the end and is delayed in the network still counts from its commit, until the next update or the release.
+**Limit.** A message that was sent before the end and is delayed in the network still counts from its commit:
+[delayed-message-revives-stale-points](bug-delayed-message-revives-stale-points.md).
 
 **Cost.** One bit in the origin's kind.
 

@@ -17,3 +17,10 @@ element's index to the first address). The standard's text was not available. It
 followed the unconfirmed one by 4 s expired in 3 of 3 rounds with the default lifetime of 10 s. With 20 s it was written after 11.9 s, in 2 of 2. Each result was true.
 Commands go one at a time, and the first has 10 s from its write, so its result came 7.7 to 9.4 s into the second's lifetime. The rest did not cover a claim on that
 link. The manual now states this limit.
+
+**Claims of expired commands make old points topical.** They do not. The group rejects such a claim, which discards its extension of the lease.
+`GatewayOutageTest.claimsOfExpiredCommandsDoNotMakeOldPointsTopical` shows it.
+
+**With 6,000 alarm points at 64 kbit/s, the last is not good after 121 s.** It is no stall. On a `gridcast dev` cell with two gateways on one link, the points became good at
+a steady 95 a second, the last after 129 s. The reads before the interrogation took about 45 s. The first 19 s went to a connection that ended with a timeout of 8 s,
+probably because the other gateway's invalidations shared the link. The next connection was kept.

@@ -113,7 +113,12 @@ final class CommandExchange {
   /** Adds the last confirmation of a completed command to {@code history}, or the missing one. */
   void recordConfirmation(ConfirmationHistory history) {
     if (sentRequest != null && lastConfirmation == null) {
-      history.addMissingConfirmation(sentRequest.withCause(getConfirmationCause()));
+      Asdu expected = sentRequest.withCause(getConfirmationCause());
+      if (hasIgnoredConfirmation) {
+        history.addIgnoredConfirmation(expected, polledAtNanos - blockedNanos - sendNanos);
+      } else {
+        history.addMissingConfirmation(expected);
+      }
     } else if (lastConfirmation != null) {
       history.addConfirmation(
           lastConfirmation, getSentRequest(), result.join().status() == Status.UNKNOWN);
@@ -157,7 +162,7 @@ final class CommandExchange {
     if (hasIgnoredConfirmation
         && lastConfirmation == null
         && (isTimedOut || isNextCommandOverdue.getAsBoolean())) {
-      // The outstation responds, and the history expects this command's missing confirmation.
+      // The outstation responds, so the connection needs no reset.
       completeWith(Status.UNKNOWN, IGNORED_CONFIRMATION_DETAIL);
       return;
     }

@@ -40,6 +40,9 @@ final class ConfirmationHistory {
     /** Since when a missing confirmation has not been held back by a full receive window. */
     long unblockedAtNanos;
 
+    /** How long after {@code unblockedAtNanos} a missing confirmation is expected. */
+    long timeoutNanos;
+
     Entry(Asdu confirmation, boolean mirrorsRequest, boolean isUnresolved) {
       this.confirmation = confirmation;
       this.mirrorsRequest = mirrorsRequest;
@@ -53,6 +56,9 @@ final class ConfirmationHistory {
 
   private final long confirmationTimeoutNanos;
 
+  /** The timeout of the last entry that has taken a confirmation from a command in progress. */
+  private long takenTimeoutNanos;
+
   ConfirmationHistory(Duration confirmationTimeout) {
     confirmationTimeoutNanos = confirmationTimeout.toNanos();
   }
@@ -64,11 +70,12 @@ final class ConfirmationHistory {
   void advanceTime(long nowNanos, boolean isReceiveWindowFull) {
     long timeoutNanos = confirmationTimeoutNanos;
     for (Entry entry : entries) {
+      entry.timeoutNanos = Math.min(entry.timeoutNanos, timeoutNanos);
       if (!entry.isUnresolved) {
         timeoutNanos = Math.min(timeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
       } else if (isReceiveWindowFull) {
         entry.unblockedAtNanos = nowNanos;
-      } else if (nowNanos - entry.unblockedAtNanos >= timeoutNanos) {
+      } else if (nowNanos - entry.unblockedAtNanos >= entry.timeoutNanos) {
         entry.isMissing = false;
       }
     }
@@ -100,9 +107,27 @@ final class ConfirmationHistory {
 
   /** Records the {@code expected} confirmation of a command that was given up without one. */
   void addMissingConfirmation(Asdu expected) {
+    addMissingConfirmation(expected, confirmationTimeoutNanos);
+  }
+
+  /**
+   * Like {@link #addMissingConfirmation(Asdu)}, for a command whose only confirmation was taken for
+   * an earlier one's. It gets the rest of that one's timeout: with a new one, each retry would take
+   * the confirmation of the next.
+   *
+   * @param waitNanos the time since its write in which the receive window was not full
+   */
+  void addIgnoredConfirmation(Asdu expected, long waitNanos) {
+    long minTimeoutNanos = Math.min(confirmationTimeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
+    addMissingConfirmation(expected, Math.max(takenTimeoutNanos, minTimeoutNanos) - waitNanos);
+  }
+
+  private void addMissingConfirmation(Asdu expected, long timeoutNanos) {
     addConfirmation(expected, expected, true);
-    entries.getFirst().isMissing = true;
-    entries.getFirst().unblockedAtNanos = BootClock.getNanos();
+    Entry entry = entries.getFirst();
+    entry.isMissing = timeoutNanos > 0;
+    entry.unblockedAtNanos = BootClock.getNanos();
+    entry.timeoutNanos = timeoutNanos;
   }
 
   /**
@@ -121,6 +146,7 @@ final class ConfirmationHistory {
           && (response.getCause() == entry.confirmation.getCause()
               || response.hasUnknownFieldCause())) {
         entry.isMissing = false;
+        takenTimeoutNanos = request == null ? takenTimeoutNanos : entry.timeoutNanos;
         entry.isTerminated |= response.describeRefusal() != null;
         return true;
       }

@@ -37,7 +37,7 @@ public final class Gateway implements AutoCloseable {
   /** The outstation may refuse connections until the replaced gateway has closed its own. */
   private static final long TAKEOVER_RECONNECT_DELAY_MILLIS = 500;
 
-  /** The limit of each step of {@link #close}. */
+  /** The limit of each step of {@link #close}, other than the late alarms. */
   private static final long STOP_STEP_TIMEOUT_MILLIS = 1_500;
 
   /** The limit of all steps, which leaves time for the process to exit within 5 s. */
@@ -151,7 +151,7 @@ public final class Gateway implements AutoCloseable {
     disconnecting = true;
     role.waitUntilLeaseIsReleased(deadlineNanos);
     long stepDeadlineNanos = Math.min(deadlineNanos, computeDeadline(STOP_STEP_TIMEOUT_MILLIS));
-    lateAlarms.finishBatches(stepDeadlineNanos);
+    lateAlarms.finishBatches(deadlineNanos);
     invalidator.waitUntilFinished(stepDeadlineNanos);
     TimeUnit.NANOSECONDS.timedJoin(commandThread, stepDeadlineNanos - BootClock.getNanos());
   }

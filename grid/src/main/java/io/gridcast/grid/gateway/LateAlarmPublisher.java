@@ -9,12 +9,12 @@ import io.gridcast.wormhole.api.BootClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Raises the alarms that a connection received but could not commit before its lease was replaced.
@@ -29,9 +29,16 @@ final class LateAlarmPublisher {
   /** Claims and renewals wait for no more alarms than these. */
   private static final int MAX_IN_FLIGHT = 16;
 
+  /** A stop has released the lease, so no claim or renewal follows. */
+  private static final int MAX_IN_FLIGHT_DURING_STOP = 256;
+
+  /** The {@code fingerprint} of a polled value is 0. */
   record Report(PointUpdate update, long fingerprint) {}
 
-  /** No report through {@code committedReportCount} is one of {@code reports}. */
+  /**
+   * No report through {@code committedReportCount} is one of {@code reports}, which is thread-safe
+   * and loses each report once it is raised.
+   */
   private record Batch(List<Report> reports, long committedReportCount) {}
 
   private final GroupCalls group;
@@ -49,29 +56,46 @@ final class LateAlarmPublisher {
   synchronized void addReports(List<Report> reports, long committedReportCount) {
     if (!reports.isEmpty()) {
       log.accept("the lease was replaced before the commit of alarmCount=" + reports.size());
-      batches.add(new Batch(reports, committedReportCount));
+      batches.add(new Batch(new CopyOnWriteArrayList<>(reports), committedReportCount));
       notifyAll();
     }
   }
 
-  /** Ends the wait for the successor, and waits until all alarms are raised. */
+  /** Ends the wait for the successor, and logs the alarms that are not raised by the deadline. */
   synchronized void finishBatches(long deadlineNanos) throws InterruptedException {
     isStopping = true;
     notifyAll();
     while (!batches.isEmpty() && BootClock.getNanos() < deadlineNanos) {
       TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - BootClock.getNanos());
     }
+    batches.forEach(batch -> logUncommittedAlarms(batch.reports()));
+  }
+
+  /** After a stop, the log may be the only record of {@code reports}. */
+  void logUncommittedAlarms(List<Report> reports) {
+    String alarms =
+        reports.stream()
+            .map(report -> report.update().point() + "=" + report.update().value())
+            .collect(Collectors.joining(" "));
+    if (!alarms.isEmpty()) {
+      log.accept("the gateway stops, and these alarms may not be committed: " + alarms);
+    }
   }
 
   /** Publishes the batches until the thread is interrupted. */
   void publishBatches() throws InterruptedException {
     while (true) {
-      List<Report> reports = excludeReplayedReports(waitForBatch());
-      for (int index = 0; index < reports.size(); index += MAX_IN_FLIGHT) {
-        raiseAlarms(reports.subList(index, Math.min(reports.size(), index + MAX_IN_FLIGHT)));
+      Batch batch = waitForBatch();
+      excludeReplayedReports(batch);
+      while (!batch.reports().isEmpty()) {
+        raiseAlarms(batch);
       }
       removeBatch();
     }
+  }
+
+  private synchronized int getMaxInFlight() {
+    return isStopping ? MAX_IN_FLIGHT_DURING_STOP : MAX_IN_FLIGHT;
   }
 
   private synchronized Batch waitForBatch() throws InterruptedException {
@@ -99,19 +123,16 @@ final class LateAlarmPublisher {
    * Waits until the successor has published the last report's point, and has then committed no
    * further replay for an interval. Only a unique fingerprint identifies a replay.
    */
-  private List<Report> excludeReplayedReports(Batch batch) throws InterruptedException {
-    List<Report> reports = new ArrayList<>(batch.reports());
+  private void excludeReplayedReports(Batch batch) throws InterruptedException {
+    List<Report> reports = batch.reports();
     long deadlineNanos = BootClock.getNanos() + SUCCESSOR_TIMEOUT_NANOS;
     long readCount = batch.committedReportCount();
     boolean isLastPoll = false;
     while (!reports.isEmpty()) {
       long reportCount = group.callQuery(GridQuery.ReadGatewayLease::new).reportCount();
-      Set<Long> fingerprints = readFingerprints(readCount, reportCount);
+      List<Long> fingerprints = readFingerprints(readCount, reportCount);
       readCount = reportCount;
-      if (reports.removeIf(
-          report ->
-              ChangeReport.isUnique(report.fingerprint())
-                  && fingerprints.contains(report.fingerprint()))) {
+      if (removeCommittedReports(reports, fingerprints)) {
         continue;
       }
       if (isLastPoll) {
@@ -122,16 +143,28 @@ final class LateAlarmPublisher {
               || isTopical(reports.get(reports.size() - 1).update().point());
       isLastPoll |= !waitForPollInterval();
     }
-    return reports;
   }
 
-  private Set<Long> readFingerprints(long afterNumber, long lastNumber)
+  /** Each fingerprint removes one report, since changes within a millisecond can be equal. */
+  private static boolean removeCommittedReports(List<Report> reports, List<Long> fingerprints) {
+    int previousCount = reports.size();
+    for (long fingerprint : fingerprints) {
+      if (ChangeReport.isUnique(fingerprint)) {
+        reports.stream()
+            .filter(report -> report.fingerprint() == fingerprint)
+            .findFirst()
+            .ifPresent(reports::remove);
+      }
+    }
+    return reports.size() < previousCount;
+  }
+
+  private List<Long> readFingerprints(long afterNumber, long lastNumber)
       throws InterruptedException {
     long fromNumber =
         1 + Math.max(afterNumber, lastNumber - GridQuery.ListGatewayReports.RETAINED_COUNT);
-    return new HashSet<>(
-        group.callUntilAnswered(
-            () -> PublishedState.loadFingerprints(group, fromNumber, lastNumber)));
+    return group.callUntilAnswered(
+        () -> PublishedState.loadFingerprints(group, fromNumber, lastNumber));
   }
 
   private boolean isTopical(PointId point) throws InterruptedException {
@@ -141,8 +174,9 @@ final class LateAlarmPublisher {
         .isPresent();
   }
 
-  /** A further attempt after a timeout may raise a possible repeat twice. */
-  private void raiseAlarms(List<Report> reports) throws InterruptedException {
+  /** Raises the first alarms. A further attempt after a timeout may raise one twice. */
+  private void raiseAlarms(Batch batch) throws InterruptedException {
+    List<Report> reports = batch.reports().stream().limit(getMaxInFlight()).toList();
     List<CompletableFuture<Boolean>> firstAttempts = new ArrayList<>();
     for (Report report : reports) {
       firstAttempts.add(submitAlarm(report).exceptionally(failure -> false));
@@ -153,6 +187,7 @@ final class LateAlarmPublisher {
       if (!group.callUntilAnswered(() -> firstAttempt)) {
         group.callUntilAnswered(() -> submitAlarm(report));
       }
+      batch.reports().remove(0);
     }
   }
 

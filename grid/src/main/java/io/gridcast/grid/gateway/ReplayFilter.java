@@ -1,10 +1,12 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.gateway.ChangeReport.Verdict;
+import io.gridcast.grid.message.PointUpdate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognizes the change reports that an earlier connection has committed and the outstation sends
@@ -28,6 +30,9 @@ final class ReplayFilter {
   private final Map<Long, Integer> firstTransmissionCounts = new HashMap<>();
 
   private long deadlineNanos = TIMEOUT_NANOS;
+
+  /** The last report with a unique fingerprint that has matched no committed one. */
+  private @Nullable PointUpdate lastNewUpdate;
 
   /**
    * The outstation may lack the acknowledgement of the last {@code unverifiedCount} of {@code
@@ -75,10 +80,12 @@ final class ReplayFilter {
       if (isUnacknowledged || takeMatch(acknowledgedCounts, fingerprint)) {
         deadlineNanos = isExpected ? nowNanos + TIMEOUT_NANOS : deadlineNanos;
         // A later match may be new: some outstations keep a time tag when only the quality changes.
-        return isExpected || (isUnacknowledged && nowNanos < LATE_REPLAY_TIMEOUT_NANOS)
+        boolean isDue = isExpected || (isUnacknowledged && nowNanos < LATE_REPLAY_TIMEOUT_NANOS);
+        return isDue && !followsNewChange(report.update())
             ? Verdict.REPEAT
             : Verdict.POSSIBLE_REPEAT;
       }
+      lastNewUpdate = report.update();
     }
     return report.hasTimeTag() && takeMatch(firstTransmissionCounts, report.untaggedFingerprint())
         ? Verdict.POSSIBLE_REPEAT
@@ -90,6 +97,13 @@ final class ReplayFilter {
       ambiguousCounts.clear();
       firstTransmissionCounts.clear();
     }
+  }
+
+  /** A point can return to a value within the resolution of its time tag. */
+  private boolean followsNewChange(PointUpdate update) {
+    return lastNewUpdate != null
+        && lastNewUpdate.point().equals(update.point())
+        && lastNewUpdate.sourceTimeMicros() == update.sourceTimeMicros();
   }
 
   private static boolean takeMatch(Map<Long, Integer> counts, long fingerprint) {

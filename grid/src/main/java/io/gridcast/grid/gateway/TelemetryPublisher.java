@@ -222,6 +222,20 @@ final class TelemetryPublisher {
   void drainReports(BooleanSupplier isCancelled, LateAlarmPublisher lateAlarms)
       throws InterruptedException {
     queue.limitToReports();
+    boolean isReplaced = false;
+    try {
+      isReplaced = commitBacklog(isCancelled);
+    } finally {
+      if (isReplaced) {
+        lateAlarms.addReports(queue.listUncommittedAlarms(), queue.getCommittedReportCount());
+      } else {
+        lateAlarms.logUncommittedAlarms(queue.listUncommittedAlarms());
+      }
+    }
+  }
+
+  /** Returns whether it has ended because the lease was replaced. */
+  private boolean commitBacklog(BooleanSupplier isCancelled) throws InterruptedException {
     while (hasBacklog() && !isCancelled.getAsBoolean()) {
       try {
         submitUpdates(BootClock.getNanos(), false);
@@ -231,14 +245,14 @@ final class TelemetryPublisher {
           GatewayLeaseState state = group.callQuery(GridQuery.ReadGatewayLease::new);
           if (state.leaseId() != lease.getLeaseId()) {
             finishWaitingFrames(isCancelled);
-            lateAlarms.addReports(queue.listUncommittedAlarms(), queue.getCommittedReportCount());
-            return;
+            return true;
           }
           queue.resolveFailure(state.reportCount());
         }
       }
       Thread.sleep(DRAIN_POLL_MILLIS);
     }
+    return false;
   }
 
   /** Queues the updates of the frames that still wait for stored values. */

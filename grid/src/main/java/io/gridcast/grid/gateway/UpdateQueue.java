@@ -151,10 +151,11 @@ final class UpdateQueue {
     return committedReportCount;
   }
 
-  /** Returns the reported alarms that may be uncommitted, in order. None may be in flight. */
+  /** Returns the alarms that may be uncommitted, in order. */
   List<LateAlarmPublisher.Report> listUncommittedAlarms() {
-    return Stream.concat(retries.stream().map(Submission::entry), waiting.stream())
-        .filter(entry -> entry.update().alarm() && entry.fingerprint() != 0)
+    Stream<Submission> submissions = Stream.concat(retries.stream(), inFlight.stream());
+    return Stream.concat(submissions.map(Submission::entry), waiting.stream())
+        .filter(entry -> entry.update().alarm())
         .map(entry -> new LateAlarmPublisher.Report(entry.update(), entry.fingerprint()))
         .toList();
   }

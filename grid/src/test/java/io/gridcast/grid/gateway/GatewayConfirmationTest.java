@@ -366,8 +366,53 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(outstation.connectionCount).hasValue(1);
   }
 
-  /** The outstation confirms each later command. The receive window stays full. */
+  @Test
+  void secondRetryOfAbandonedCommandSucceeds() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    GatewayProcess process = abandonUnconfirmedCommand();
+    long retryNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    waitUntilLogged("ignoring the late confirmation");
+    process.pointResultGate.complete(null);
+
+    assertThat(awaitStatus(retryNumber)).isEqualTo(Status.UNKNOWN);
+    assertRetryStatus(Status.SUCCEEDED);
+  }
+
+  /** Each operate ends the wait of its select after 2.5 s, before the confirmation timeout. */
+  @Test
+  void retriedSelectBeforeOperateSucceeds() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(4);
+    GatewayProcess process = abandonUnconfirmedCommand(Action.SELECT);
+    issueCommand(7, Action.SELECT);
+    waitUntilLogged("ignoring the late confirmation");
+    process.pointResultGate.complete(null);
+    Command operate = createCommand(Action.OPERATE).withLifetime(5_000);
+    assertThat(awaitStatus(issueCommand(operate))).isEqualTo(Status.FAILED);
+    issueCommand(7, Action.SELECT);
+
+    assertThat(awaitStatus(issueCommand(operate))).isEqualTo(Status.SUCCEEDED);
+    assertThat(outstation.connectionCount).hasValue(1);
+  }
+
+  /** The receive window stays full, so each confirmation may be that of the previous select. */
+  @Test
+  void confirmationOfRetryThatBacklogHoldsBackDoesNotDecideSecondRetry() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(2);
+    abandonUnconfirmedCommand(Action.SELECT);
+    long retryNumber = issueCommand(7, Action.SELECT);
+    long secondNumber = issueCommand(createCommand(Action.SELECT).withLifetime(4_000));
+    issueCommand(9, Duration.ofSeconds(6));
+
+    assertThat(awaitStatus(retryNumber)).isEqualTo(Status.UNKNOWN);
+    assertThat(awaitStatus(secondNumber)).isEqualTo(Status.UNKNOWN);
+  }
+
   private GatewayProcess abandonUnconfirmedCommand() throws Exception {
+    return abandonUnconfirmedCommand(Action.DIRECT_OPERATE);
+  }
+
+  /** The outstation confirms each later command. The receive window stays full. */
+  private GatewayProcess abandonUnconfirmedCommand(Action action) throws Exception {
     GatewayProcess process = startActiveGateway();
     outstation.responder =
         command ->
@@ -375,7 +420,7 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
                 ? List.of(ScriptedOutstation.createAsdu(1, 3, 7, "00"))
                 : List.of(replaceCause(command, CONFIRMATION));
     fillReceiveWindow(process);
-    long abandonedNumber = issueCommand(7, Action.DIRECT_OPERATE);
+    long abandonedNumber = issueCommand(7, action);
     assertThat(awaitStatus(issueCommand(8, confirmationTimeout.plusSeconds(3))))
         .isEqualTo(Status.SUCCEEDED);
     assertThat(findResult(abandonedNumber).status()).isEqualTo(Status.UNKNOWN);

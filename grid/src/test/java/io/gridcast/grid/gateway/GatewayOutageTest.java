@@ -6,16 +6,26 @@ import static io.gridcast.grid.gateway.ScriptedOutstation.createAsdu;
 import static io.gridcast.grid.gateway.ScriptedOutstation.createTimeTag;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateAlarm;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.testing.ExpectedFailure;
+import io.gridcast.wormhole.api.BootClock;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +33,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a gateway sends after an outage of the group in which its connection has ended. */
 class GatewayOutageTest extends ScriptedGatewayFixture {
+  private static final String UNCOMMITTED_ALARMS_PREFIX =
+      "the gateway stops, and these alarms may not be committed: ";
+
   private GatewayProcess active;
 
   @BeforeEach
@@ -119,13 +132,147 @@ class GatewayOutageTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("501=1.0?", "501=0.0?");
   }
 
-  /** Returns when the connection has ended and the lease has expired. */
+  /** The causes are cyclic, background scan and interrogated. The value overtakes its report. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 20})
+  void replacedGatewayRaisesAlarmsOfPolledValues(int cause) throws Exception {
+    outstation.buffersEvents = false;
+    receiveEventsDuringOutage(
+        createAsdu(1, cause, 500, "01"),
+        createAsdu(30, 3, 500, "01" + createTimeTag(0)),
+        createAsdu(1, cause, 500, "00"));
+    startActiveGateway();
+    active.uplink.isCut = false;
+
+    assertWithinTimeout("the pulse is raised", () -> listAlarms().size() == 2);
+    assertThat(listAlarms()).containsExactly("500=1.0?", "500=0.0?");
+    assertThat(hasGoodValue(500, 0)).isTrue();
+  }
+
+  /** The outstation has sent only the first change to the successor. */
+  @Test
+  void committedFingerprintExcludesOneOfTwoEqualReports() throws Exception {
+    outstation.buffersEvents = false;
+    String trip = createAsdu(30, 3, 500, "01" + createTimeTag(0));
+    receiveEventsDuringOutage(trip, createAsdu(30, 3, 500, "00" + createTimeTag(0)), trip);
+    startActiveGateway();
+    outstation.sendEvents(trip);
+    waitUntilPublished();
+    active.uplink.isCut = false;
+    waitUntilLogged("the lease was replaced");
+    active.gateway.close();
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0?", "500=1.0?");
+  }
+
+  @Test
+  void reportWithTimeTagOfPrecedingNewReportIsNotDroppedAsReplay() throws Exception {
+    String trip = createAsdu(30, 3, 501, "01" + createTimeTag(0));
+    String reset = createAsdu(30, 3, 501, "00" + createTimeTag(0));
+    outstation.sendEvents(trip);
+    waitUntil(outstation::isAcknowledged);
+    active.gateway.close();
+    outstation.sendEvents(reset, trip, reset);
+    startActiveGateway();
+
+    assertThat(listAlarms()).containsExactly("501=1.0", "501=0.0", "501=1.0?", "501=0.0");
+  }
+
+  @Test
+  void stopRaisesLateAlarmsUntilItsDeadline() throws Exception {
+    AtomicLong recoveryNanos = new AtomicLong(Long.MAX_VALUE);
+    replaceLeaseWithFailingLateAlarms(() -> BootClock.getNanos() < recoveryNanos.get());
+    recoveryNanos.set(BootClock.getNanos() + TimeUnit.SECONDS.toNanos(2));
+    active.gateway.close();
+
+    assertThat(listAlarms()).containsExactly("501=1.0?", "501=0.0?");
+    assertThat(countLogLines(UNCOMMITTED_ALARMS_PREFIX)).isZero();
+  }
+
+  @Test
+  void stopLogsLateAlarmsThatRemainAtItsDeadline() throws Exception {
+    replaceLeaseWithFailingLateAlarms(() -> true);
+    active.gateway.close();
+
+    assertThat(logLines).contains(UNCOMMITTED_ALARMS_PREFIX + "501=1.0 501=0.0");
+  }
+
+  @Test
+  void stopDuringOutageLogsUncommittedAlarms() throws Exception {
+    receivePulseDuringOutage(500);
+    active.gateway.close();
+
+    assertWithinTimeout(
+        "the alarms are logged",
+        () -> logLines.contains(UNCOMMITTED_ALARMS_PREFIX + "500=1.0 500=0.0"));
+  }
+
+  @Test
+  @ExpectedFailure("stop-drops-late-alarms")
+  void stopDuringOutageLosesNoAlarm() throws Exception {
+    outstation.buffersEvents = false;
+    receivePulseDuringOutage(500);
+    active.gateway.close();
+    startActiveGateway();
+
+    assertThat(listAlarms()).hasSize(2);
+  }
+
+  @Test
+  void claimsOfExpiredCommandsDoNotMakeOldPointsTopical() throws Exception {
+    long leaseId = readLease().leaseId();
+    receivePulseDuringOutage(500);
+    active.failingUpdates = GatewayOutageTest::isRelease;
+    active.uplink.isCut = false;
+    waitUntil(() -> listAlarms().size() == 2);
+    long number =
+        issueCommand(
+            new Command(3, PointId.ofNumber(1), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1));
+    GridEvent.CommandIssued issued =
+        group.answerQuery(SUBSTATION, new GridQuery.ReadCommand(3, number)).orElseThrow().issued();
+    group.advanceTime(GatewayLeaseState.DURATION_MICROS);
+    ExpiredCommands commands = new ExpiredCommands(new GroupCalls(active, logLines::add));
+    commands.recordClaim(
+        new CommandClaim.Receipt(CommandClaim.Status.EXPIRED, issued.expiryMicros(), 0));
+    commands.completeCommands(Stream.of(issued), leaseId);
+
+    assertThat(commands.takeCompletion(issued)).isTrue();
+    assertThat(readLease().leaseId()).isEqualTo(leaseId);
+    assertThat(hasGoodValue(7, 1)).isFalse();
+  }
+
+  @Test
+  @ExpectedFailure("delayed-message-revives-stale-points")
+  void renewalThatArrivesAfterEndOfConnectionDoesNotMakeOldPointsTopical() throws Exception {
+    List<GridUpdate<?>> delayedUpdates = new CopyOnWriteArrayList<>();
+    active.failingUpdates = delayedUpdates::add;
+    waitUntil(() -> !outstation.isConnected());
+    group.advanceTime(GatewayLeaseState.TOPICAL_DURATION_MICROS);
+    group.applyUpdate(SUBSTATION, delayedUpdates.get(0));
+
+    assertThat(hasGoodValue(7, 1)).isFalse();
+  }
+
+  private void replaceLeaseWithFailingLateAlarms(BooleanSupplier isFailing) throws Exception {
+    receivePulseDuringOutage(501);
+    outstation.close();
+    probeLease();
+    active.failingUpdates = update -> update instanceof LateAlarm && isFailing.getAsBoolean();
+    active.uplink.isCut = false;
+    waitUntilLogged("the lease was replaced");
+  }
+
   private void receivePulseDuringOutage(int address) throws Exception {
-    active.uplink.timeoutMillis = 500;
-    active.uplink.isCut = true;
-    outstation.sendEvents(
+    receiveEventsDuringOutage(
         createAsdu(30, 3, address, "01" + createTimeTag(0)),
         createAsdu(30, 3, address, "00" + createTimeTag(100)));
+  }
+
+  /** Returns when the connection has ended and the lease has expired. */
+  private void receiveEventsDuringOutage(String... asdus) throws Exception {
+    active.uplink.timeoutMillis = 500;
+    active.uplink.isCut = true;
+    outstation.sendEvents(asdus);
     waitUntil(() -> !outstation.isConnected());
     waitUntilLogged("retrying a call");
     active.uplink.timeoutMillis = 60_000;

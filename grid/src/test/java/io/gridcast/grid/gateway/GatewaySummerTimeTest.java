@@ -3,6 +3,7 @@ package io.gridcast.grid.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.Quality;
+import io.gridcast.testing.ExpectedFailure;
 import java.time.ZoneId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -11,10 +12,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of reports from 02:00 to 03:00 on 26 October 2025, an hour that occurs twice. */
 class GatewaySummerTimeTest extends ScriptedGatewayFixture {
+  private GatewayProcess active;
+
   @BeforeEach
   void startGatewayWithSummerTime() throws Exception {
     zone = ZoneId.of("Europe/Vienna");
-    startActiveGateway();
+    active = startActiveGateway();
   }
 
   /** 02:50 with the summer-time bit is 00:50Z, and 02:10 without it is 01:10Z. */
@@ -30,6 +33,17 @@ class GatewaySummerTimeTest extends ScriptedGatewayFixture {
 
     assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0", "500=1.0");
     assertThat(readPoint("500").quality().getFlags()).doesNotContain(Quality.Flag.NOT_TOPICAL);
+  }
+
+  @Test
+  @ExpectedFailure("restart-in-repeated-hour-flags-trip")
+  void acceptsLaterReportInRepeatedHourAfterRestart() throws Exception {
+    reportPosition(500, 1, 50, true);
+    active.gateway.close();
+    startActiveGateway();
+    reportPosition(500, 0, 10, false);
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0");
   }
 
   @Test
