@@ -6,7 +6,16 @@
 
 **Cause.** Each frame waits for all queued reads, and a page takes the link for half a second. About one window of frames passes for each page, so a backlog grows at the outstation.
 
-**This bug is open,** and no fix was built. The tester suggests that a frame wait only for its own points, and that no page be read while the window is full. The second
-postpones the interrogation, as in [measurements-starve-interrogation](bug-measurements-starve-interrogation.md).
+**This bug is open.** Two rules were built, and each was run once on the tester's case:
+
+| rule | longest delay of a trip | first interrogation |
+| --- | --- | --- |
+| none | 16.8 s | after 34.5 s |
+| no page while the window is full, for up to 2 s | 12.9 s | not measured |
+| the same for up to 5 s, and a frame waits only for its own points | 8.0 s | none within 120 s |
+
+The measurements alone nearly fill the link, so the pages delay either the reports or the interrogation. The latter raises the trips that happened between two
+connections, as in [measurements-starve-interrogation](bug-measurements-starve-interrogation.md), so neither rule was kept. A priority for an alarm's read cannot
+remove the backlog, which is in the outstation's queue.
 
 **Test.** `TelemetryPublisherTest.reportOfLoadedPointDoesNotWaitForPrefetchedPage`, expected to fail.
