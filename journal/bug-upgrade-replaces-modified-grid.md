@@ -6,7 +6,7 @@ Found by an independent tester (a model). Fixed.
 
 **Cause.** Every jar whose service entry named `GridStateMachine` was taken for the bundled application.
 
-**Fix.** From 0.1.0, only the application on the image's class path is replaced. An image of 0.2.0 does not record its jar's origin, so
+**Fix.** From 0.1.0, only the application on the image's class path is replaced, [if it is unmodified](bug-upgrade-replaces-patched-installation.md). An image of 0.2.0 does not record its jar's origin, so
 `BundledGridJar` compares a digest of all entries but Maven's metadata with the release's. Any other jar is kept, with a warning.
 
 The digest depends on the compiler: 87 class files differ between javac 17 and 25, and 17 between 21 and 25. So there is one digest for each of

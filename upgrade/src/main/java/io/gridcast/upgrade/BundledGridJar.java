@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Recognizes the grid application that release 0.2.0 put into its images. An image does not record
+ * Recognizes the grid application that an earlier release put into its images. An image does not record
  * where its jar came from, and an operator's build can have the same entry names, so only equal
  * content proves that a replacement loses no rule.
  */
@@ -19,17 +19,24 @@ final class BundledGridJar {
           "d6f2c66816505721cc7bcfef2b283310fba7971d1d185c6abe30c9d627ec6494",
           "b5a77578c4b72e5c56be9eca1a906bf1f5f2ed5bfc2580834949e32ac4980357");
 
+  /** Commit bbc4acf, from the same compilers. */
+  private static final Set<String> FIRST_RELEASE_CONTENT_DIGESTS =
+      Set.of(
+          "ad7a589e4db12a9038da854cb26b7d132938bf96d111fe9e12bab26fb77ae2d4",
+          "8531a4bca7b4f8586311d2aa71e25ebe1d930c75c63439631cf1f28caa8f37ae",
+          "de09ae0d35a0a39006381ab297d19a5d64ca66c199bb811078e554d9713ac0c7");
+
   private BundledGridJar() {}
 
   /** Ignores Maven's metadata. Returns false for the output of an unknown compiler. */
-  static boolean matchesEntries(Map<String, byte[]> entries) {
+  static boolean matchesEntries(Release release, Map<String, byte[]> entries) {
     String listing =
         entries.entrySet().stream()
             .filter(entry -> !entry.getKey().matches("META-INF/(MANIFEST\\.MF|maven/.*)"))
             .sorted(Map.Entry.comparingByKey())
             .map(entry -> Digest.compute(entry.getValue()) + " " + entry.getKey() + "\n")
             .collect(Collectors.joining());
-    return CONTENT_DIGESTS.contains(
+    return (release == Release.V0_1_0 ? FIRST_RELEASE_CONTENT_DIGESTS : CONTENT_DIGESTS).contains(
         Digest.compute(listing.getBytes(StandardCharsets.UTF_8)).toString());
   }
 }

@@ -17,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +60,22 @@ final class HostUpgrade {
               "directory=%s and directory=%s are both copies of host=%s; name only the latest"
                   .formatted(earlier, directory, host.name()));
         }
+      }
+    }
+    checkDistinctLogs(directories.values());
+  }
+
+  /** A copied link resolves on this host, so one cell log would count as those of several hosts. */
+  private static void checkDistinctLogs(Collection<Path> stateDirectories) throws IOException {
+    Map<Path, Path> logsByRealPath = new HashMap<>();
+    for (Path directory : stateDirectories) {
+      Path log = directory.resolve("wormhole");
+      Path otherLog = Files.exists(log) ? logsByRealPath.put(log.toRealPath(), log) : null;
+      if (otherLog != null) {
+        throw new ConfigurationException(
+            ("directory=%s and directory=%s are the same cell log; in each copy, replace the symbolic link"
+                    + " with the files of that host's state/wormhole/")
+                .formatted(otherLog, log));
       }
     }
   }

@@ -20,6 +20,7 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
   /** An image of release 0.1.0 has this jar, or else the grid application on its class path. */
   static final String APPLICATION_JAR = "application/application.jar";
 
+  private static final String GRID_JAR = "gridcast-grid.jar";
   private static final String GRID_CLASS = GridStateMachine.class.getName();
 
   /** Returns nothing if the image is absent, or of the running release. */
@@ -48,13 +49,20 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return store.getImageDirectory(digest);
   }
 
-  /** Returns the versions, the one to activate first. Zero is release 0.1.0's grid application. */
+  /** Returns the versions, the one to activate first. Zero is release 0.1.0's unmodified grid application. */
   List<Digest> listApplications() throws IOException {
     if (release != Release.V0_1_0) {
       return store.listApplications(digest);
     }
+    Path jar = selectFirstReleaseJar();
+    boolean isBundled =
+        jar.endsWith(GRID_JAR) && BundledGridJar.matchesEntries(release, Jars.readEntries(jar));
+    return List.of(isBundled ? Digest.ZERO : Digest.compute(Files.readAllBytes(jar)));
+  }
+
+  private Path selectFirstReleaseJar() {
     Path jar = getDirectory().resolve(APPLICATION_JAR);
-    return List.of(Files.exists(jar) ? Digest.compute(Files.readAllBytes(jar)) : Digest.ZERO);
+    return Files.exists(jar) ? jar : getDirectory().resolve(GRID_JAR);
   }
 
   /**
@@ -64,10 +72,10 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
   Digest convertApplication(Digest version, Consumer<String> progress) throws IOException {
     Path jar =
         release == Release.V0_1_0
-            ? getDirectory().resolve(APPLICATION_JAR)
+            ? selectFirstReleaseJar()
             : ImageManifest.getApplicationJar(getDirectory(), version);
     Map<String, byte[]> entries = version.equals(Digest.ZERO) ? Map.of() : Jars.readEntries(jar);
-    if (version.equals(Digest.ZERO) || BundledGridJar.matchesEntries(entries)) {
+    if (version.equals(Digest.ZERO) || (release != Release.V0_1_0 && BundledGridJar.matchesEntries(release, entries))) {
       return store.listApplications(store.buildImage(null)).get(0);
     }
     if (entries.containsKey(GRID_CLASS.replace('.', '/') + ".class")) {

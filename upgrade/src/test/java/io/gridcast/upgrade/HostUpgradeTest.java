@@ -67,6 +67,23 @@ class HostUpgradeTest {
         .hasMessageContaining("names no host");
   }
 
+  /** {@code rsync -a} copies a link to another disk as it is, so it names the local cell log. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesACopyWhoseCellLogIsALinkToAnotherHosts(ReleaseFixture fixture) throws Exception {
+    Path cell = fixture.unpackDirectory(directory, "permits");
+    Path link = cell.resolve("hosts/host-3/state/wormhole");
+    Path disk = Files.move(link, directory.resolve("disk"));
+    Files.createSymbolicLink(link, cell.resolve("hosts/host-0/state/wormhole"));
+
+    assertThatThrownBy(() -> upgradeFirstHost(cell))
+        .hasMessageContainingAll(link.toString(), "symbolic link");
+
+    Files.delete(link);
+    Files.createSymbolicLink(link, disk);
+    assertThat(upgradeFirstHost(cell)).as("a link to the host's own cell log").isNotEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource
   void convertsTheLiveLogsIfTheReleaseHasServedSinceAnInterruptedUpgrade(ReleaseFixture fixture)

@@ -9,12 +9,13 @@ import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -25,9 +26,10 @@ class ModifiedGridApplicationTest {
 
   @TempDir Path directory;
 
+  /** {@code isInstalled}: the jar has replaced the installation's own. */
   @ParameterizedTest
-  @EnumSource
-  void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture) throws Exception {
+  @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false"})
+  void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture, boolean isInstalled) throws Exception {
     ImageStore store =
         new ImageStore(fixture.unpackDirectory(directory, "fleet").resolve("images"));
     ReleasedImage image =
@@ -46,15 +48,18 @@ class ModifiedGridApplicationTest {
     Path siteJar = directory.resolve("site.jar");
     Jars.writeEntries(entries, siteJar);
     Digest version = Digest.compute(Files.readAllBytes(siteJar));
+    String firstReleaseJar = isInstalled ? "gridcast-grid.jar" : ReleasedImage.APPLICATION_JAR;
     Path target =
         isFirstRelease
-            ? image.getDirectory().resolve(ReleasedImage.APPLICATION_JAR)
+            ? image.getDirectory().resolve(firstReleaseJar)
             : ImageManifest.getApplicationJar(image.getDirectory(), version);
     Files.createDirectories(target.resolveSibling(""));
-    Files.move(siteJar, target);
+    Files.move(siteJar, target, StandardCopyOption.REPLACE_EXISTING);
     List<String> notes = new ArrayList<>();
 
-    Digest convertedVersion = image.convertApplication(version, notes::add);
+    Digest convertedVersion =
+        image.convertApplication(
+            isFirstRelease ? image.listApplications().get(0) : version, notes::add);
 
     Path convertedImage =
         store.getImageDirectory(store.buildImageOfVersions(List.of(convertedVersion)));
