@@ -27,8 +27,10 @@ public final class Provisioner {
   private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
   /** Short, since adding a client waits twice, and also works on a machine that is offline. */
-  private static final SendOptions ANNOUNCEMENT_OPTIONS =
-      SendOptions.DEFAULT.withTimeout(Duration.ofMillis(2500));
+  private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofMillis(2500);
+
+  /** Above the timeout of the calls themselves, whose failure says more. */
+  private static final Duration REVOCATION_CONNECT_TIMEOUT = SendOptions.DEFAULT.timeout().multipliedBy(2);
 
   private final Deployment deployment;
 
@@ -82,7 +84,7 @@ public final class Provisioner {
    * @throws IOException if a group did not answer in time; the others' entries are kept
    */
   public void fetchEntries(ClientId client) throws IOException {
-    fetchEntries(client, ANNOUNCEMENT_OPTIONS);
+    fetchEntries(client, ANNOUNCEMENT_CONNECT_TIMEOUT);
   }
 
   /**
@@ -93,16 +95,16 @@ public final class Provisioner {
   public Set<Integer> revokeClient(ClientId client) throws IOException {
     try {
       try {
-        fetchEntries(client, SendOptions.DEFAULT);
+        fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
       } catch (IOException e) {
         // One group's outage must not keep a stolen bundle valid in the others.
         if (!findEntries(client).isEmpty()) {
-          sendRevocation(client, SendOptions.DEFAULT);
+          sendRevocation(client);
         }
         throw e;
       }
-      sendRevocation(client, SendOptions.DEFAULT);
-      fetchEntries(client, SendOptions.DEFAULT);
+      sendRevocation(client);
+      fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
       if (!listProvisionedGroups(client).isEmpty()) {
         throw new IOException("another administrator has added it again");
       }
@@ -146,7 +148,7 @@ public final class Provisioner {
    * @throws IOException if one did not confirm
    */
   public void announceRosters(Set<Integer> groups) throws IOException {
-    sendRosters(groups, List.of(), ANNOUNCEMENT_OPTIONS);
+    sendRosters(groups, List.of(), ANNOUNCEMENT_CONNECT_TIMEOUT);
   }
 
   /** Returns the client's entry for each group. Unlike its bundle, these are never given away. */
@@ -161,7 +163,7 @@ public final class Provisioner {
     return entries;
   }
 
-  private void sendRevocation(ClientId client, SendOptions options) throws IOException {
+  private void sendRevocation(ClientId client) throws IOException {
     Map<Integer, RosterEntry> entries = findEntries(client);
     if (entries.isEmpty()) {
       throw new ConfigurationException(
@@ -172,7 +174,7 @@ public final class Provisioner {
     RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
     // A group without an entry would still accept a credential that was issued offline.
     List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
-    sendRosters(groups, List.of(revocation), options);
+    sendRosters(groups, List.of(revocation), REVOCATION_CONNECT_TIMEOUT);
     recordRevocation(revocation, groups);
   }
 
@@ -183,10 +185,11 @@ public final class Provisioner {
     }
   }
 
-  private void fetchEntries(ClientId client, SendOptions options) throws IOException {
+  private void fetchEntries(ClientId client, Duration connectTimeout) throws IOException {
     callGroups(
         deployment.getInventory().listPossibleGroups(client),
-        (group, groupClient) -> groupClient.readRosterEntry(client, options),
+        connectTimeout,
+        (group, groupClient) -> groupClient.readRosterEntry(client, SendOptions.DEFAULT),
         (group, answer) -> {
           if (answer.isPresent()) {
             deployment.addRosterEntries(group, List.of(answer.get()));
@@ -196,29 +199,37 @@ public final class Provisioner {
 
   /** Sends whole rosters, so that a group also learns what it missed earlier. */
   private void sendRosters(
-      Collection<Integer> groups, List<RosterEntry> newEntries, SendOptions options)
+      Collection<Integer> groups, List<RosterEntry> newEntries, Duration connectTimeout)
       throws IOException {
     callGroups(
         groups,
+        connectTimeout,
         (group, groupClient) -> {
           List<RosterEntry> entries = new ArrayList<>(newEntries);
           entries.addAll(deployment.getRosterStore(group).readEntries().values());
-          return groupClient.updateRoster(entries, options);
+          return groupClient.updateRoster(entries, SendOptions.DEFAULT);
         },
         (group, result) -> {});
   }
 
   /** Calls {@code groups} concurrently, and throws at the end if any of them failed. */
   private <T> void callGroups(
-      Collection<Integer> groups, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
+      Collection<Integer> groups, Duration connectTimeout, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     List<Integer> failedGroups = new ArrayList<>();
     String cause = "";
     try (ClientRuntime runtime = ClientRuntime.start()) {
+      Map<Integer, GroupClient> groupClients = new TreeMap<>();
       for (int group : groups) {
-        results.put(group, call.startCall(group, runtime.connect(administrator, group)));
+        GroupClient groupClient = runtime.connect(administrator, group);
+        groupClients.put(group, groupClient);
+        results.put(group, call.startCall(group, groupClient));
       }
+      GroupCalls.failDisconnectedCalls(
+          results,
+          group -> Objects.requireNonNull(groupClients.get(group)).getStatus().connectedMemberCount() > 0,
+          connectTimeout);
       for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
         try {
           handler.handleAnswer(result.getKey(), result.getValue().join());

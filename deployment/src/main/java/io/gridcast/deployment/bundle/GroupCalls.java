@@ -1,0 +1,45 @@
+package io.gridcast.deployment.bundle;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.IntPredicate;
+
+/** Ends calls early on a machine that is offline, but not on a slow link or with many groups. */
+final class GroupCalls {
+  private GroupCalls() {}
+
+  /**
+   * Returns once all {@code results}, which are by group, are done. It fails the pending ones after
+   * a {@code connectTimeout} in which none completed, unless one of their groups is connected.
+   */
+  static void failDisconnectedCalls(
+      Map<Integer, ? extends CompletableFuture<?>> results,
+      IntPredicate isConnected,
+      Duration connectTimeout) {
+    int[] pendingGroups = listPendingGroups(results);
+    int previousCount;
+    do {
+      previousCount = pendingGroups.length;
+      CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
+          .exceptionally(failure -> null)
+          .completeOnTimeout(null, connectTimeout.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+      pendingGroups = listPendingGroups(results);
+    } while (pendingGroups.length < previousCount
+        || Arrays.stream(pendingGroups).anyMatch(isConnected));
+    TimeoutException timeout =
+        new TimeoutException("no member was connected after " + connectTimeout.toMillis() + " ms");
+    results.values().forEach(result -> result.completeExceptionally(timeout));
+  }
+
+  private static int[] listPendingGroups(Map<Integer, ? extends CompletableFuture<?>> results) {
+    return results.entrySet().stream()
+        .filter(result -> !result.getValue().isDone())
+        .mapToInt(Map.Entry::getKey)
+        .toArray();
+  }
+}
