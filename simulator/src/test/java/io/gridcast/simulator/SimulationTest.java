@@ -36,7 +36,10 @@ class SimulationTest {
 
     assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --restore`").isEmpty();
     assertThat(suite.getSeedCounts())
-        .containsKeys("STEP_RESTORE_OLDER_CHECKPOINT", "STEP_TRUNCATE_LOG");
+        .containsKeys(
+            "STEP_RESTORE_OLDER_CHECKPOINT",
+            "STEP_TRUNCATE_LOG",
+            "TRUNCATION_CHECKED_AGAINST_BACKUP");
   }
 
   @Test

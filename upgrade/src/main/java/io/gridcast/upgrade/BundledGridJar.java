@@ -7,9 +7,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Recognizes the grid application that an earlier release put into its images. An image does not record
- * where its jar came from, and an operator's build can have the same entry names, so only equal
- * content proves that a replacement loses no rule.
+ * Recognizes the grid application that an earlier release put into its images. An image does not
+ * record where its jar came from, and an operator's build can have the same entry names, so only
+ * equal content proves that a replacement loses no rule.
  */
 final class BundledGridJar {
   /** Commit abfde75 with its probes, from javac 17, 21 and 25. Their class files differ. */
@@ -36,7 +36,7 @@ final class BundledGridJar {
             .sorted(Map.Entry.comparingByKey())
             .map(entry -> Digest.compute(entry.getValue()) + " " + entry.getKey() + "\n")
             .collect(Collectors.joining());
-    return (release == Release.V0_1_0 ? FIRST_RELEASE_CONTENT_DIGESTS : CONTENT_DIGESTS).contains(
-        Digest.compute(listing.getBytes(StandardCharsets.UTF_8)).toString());
+    return (release == Release.V0_1_0 ? FIRST_RELEASE_CONTENT_DIGESTS : CONTENT_DIGESTS)
+        .contains(Digest.compute(listing.getBytes(StandardCharsets.UTF_8)).toString());
   }
 }

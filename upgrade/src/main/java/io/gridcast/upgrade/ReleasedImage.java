@@ -49,7 +49,10 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return store.getImageDirectory(digest);
   }
 
-  /** Returns the versions, the one to activate first. Zero is release 0.1.0's unmodified grid application. */
+  /**
+   * Returns the versions, the one to activate first. Zero is release 0.1.0's unmodified grid
+   * application.
+   */
   List<Digest> listApplications() throws IOException {
     if (release != Release.V0_1_0) {
       return store.listApplications(digest);
@@ -75,7 +78,8 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
             ? selectFirstReleaseJar()
             : ImageManifest.getApplicationJar(getDirectory(), version);
     Map<String, byte[]> entries = version.equals(Digest.ZERO) ? Map.of() : Jars.readEntries(jar);
-    if (version.equals(Digest.ZERO) || (release != Release.V0_1_0 && BundledGridJar.matchesEntries(release, entries))) {
+    if (version.equals(Digest.ZERO)
+        || (release != Release.V0_1_0 && BundledGridJar.matchesEntries(release, entries))) {
       return store.listApplications(store.buildImage(null)).get(0);
     }
     if (entries.containsKey(GRID_CLASS.replace('.', '/') + ".class")) {

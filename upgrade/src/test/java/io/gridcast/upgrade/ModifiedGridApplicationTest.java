@@ -29,7 +29,8 @@ class ModifiedGridApplicationTest {
   /** {@code isInstalled}: the jar has replaced the installation's own. */
   @ParameterizedTest
   @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false"})
-  void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture, boolean isInstalled) throws Exception {
+  void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture, boolean isInstalled)
+      throws Exception {
     ImageStore store =
         new ImageStore(fixture.unpackDirectory(directory, "fleet").resolve("images"));
     ReleasedImage image =

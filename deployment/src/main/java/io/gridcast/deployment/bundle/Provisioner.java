@@ -30,7 +30,8 @@ public final class Provisioner {
   private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofMillis(2500);
 
   /** Above the timeout of the calls themselves, whose failure says more. */
-  private static final Duration REVOCATION_CONNECT_TIMEOUT = SendOptions.DEFAULT.timeout().multipliedBy(2);
+  private static final Duration REVOCATION_CONNECT_TIMEOUT =
+      SendOptions.DEFAULT.timeout().multipliedBy(2);
 
   private final Deployment deployment;
 
@@ -214,7 +215,11 @@ public final class Provisioner {
 
   /** Calls {@code groups} concurrently, and throws at the end if any of them failed. */
   private <T> void callGroups(
-      Collection<Integer> groups, Duration connectTimeout, GroupCall<T> call, AnswerHandler<T> handler) throws IOException {
+      Collection<Integer> groups,
+      Duration connectTimeout,
+      GroupCall<T> call,
+      AnswerHandler<T> handler)
+      throws IOException {
     ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     List<Integer> failedGroups = new ArrayList<>();
@@ -228,7 +233,9 @@ public final class Provisioner {
       }
       GroupCalls.failDisconnectedCalls(
           results,
-          group -> Objects.requireNonNull(groupClients.get(group)).getStatus().connectedMemberCount() > 0,
+          group ->
+              Objects.requireNonNull(groupClients.get(group)).getStatus().connectedMemberCount()
+                  > 0,
           connectTimeout);
       for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
         try {

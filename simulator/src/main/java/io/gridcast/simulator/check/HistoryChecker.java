@@ -31,6 +31,7 @@ public final class HistoryChecker {
   private final List<Runnable> undoActions = new ArrayList<>();
   private final Map<Long, Submission> submissions = new HashMap<>();
   private final Map<Sender, Long> lastAppliedIds = new HashMap<>();
+  private final List<StreamChecker> streamCheckers = new ArrayList<>();
   private final Set<ClientId> hostileClients = new HashSet<>();
   private long acknowledgedLogIndex;
   private int acknowledgedCount;
@@ -129,6 +130,7 @@ public final class HistoryChecker {
       history.remove(history.size() - 1);
       undoActions.remove(undoActions.size() - 1).run();
     }
+    streamCheckers.forEach(StreamChecker::recordTruncation);
     acknowledgedLogIndex = Math.min(acknowledgedLogIndex, keptIndex);
     lastAppliedIds.clear();
     for (Submission submission : submissions.values()) {
@@ -143,13 +145,17 @@ public final class HistoryChecker {
 
   /** Returns the checker for a subscription of {@code client} that starts with the first event. */
   public StreamChecker createStreamChecker(ClientId client, StreamId stream) {
-    return switch (stream) {
-      case OUTBOX -> new StreamChecker(client + " outbox", reference.getStream(client), true);
-      case ROLE ->
-          new StreamChecker(client + " role stream", reference.getStream(client.role()), false);
-      case GROUP ->
-          new StreamChecker(client + " group stream", reference.getStream(StreamId.GROUP), false);
-    };
+    StreamChecker checker =
+        switch (stream) {
+          case OUTBOX -> new StreamChecker(client + " outbox", reference.getStream(client), true);
+          case ROLE ->
+              new StreamChecker(client + " role stream", reference.getStream(client.role()), false);
+          case GROUP ->
+              new StreamChecker(
+                  client + " group stream", reference.getStream(StreamId.GROUP), false);
+        };
+    streamCheckers.add(checker);
+    return checker;
   }
 
   /**

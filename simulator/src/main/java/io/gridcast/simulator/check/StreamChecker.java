@@ -15,6 +15,8 @@ public final class StreamChecker {
   /** Earlier events were delivered in a previous history, and may have been acknowledged. */
   private long firstUndeliveredSequence;
 
+  private boolean isCursorDiscarded;
+
   StreamChecker(String name, List<ReferenceState.EmittedEvent> emitted, boolean isOutbox) {
     this.name = name;
     this.emitted = emitted;
@@ -28,6 +30,16 @@ public final class StreamChecker {
   /** Returns whether every event so far was delivered or reported as a gap. */
   public boolean isComplete() {
     return nextSequence > emitted.size();
+  }
+
+  /** Returns whether a truncation has discarded a delivered event since the last restart. */
+  public boolean isCursorDiscarded() {
+    return isCursorDiscarded;
+  }
+
+  /** Call it once the discarded events are removed from {@code emitted}. */
+  void recordTruncation() {
+    isCursorDiscarded |= nextSequence - 1 > emitted.size();
   }
 
   public void checkEvent(Event event) {
@@ -67,6 +79,7 @@ public final class StreamChecker {
     checkGap(nextSequence, sequence);
     firstUndeliveredSequence = Math.max(firstUndeliveredSequence, nextSequence);
     nextSequence = sequence;
+    isCursorDiscarded = false;
   }
 
   private ReferenceState.EmittedEvent getEmitted(long sequence) {

@@ -196,16 +196,12 @@ public final class SimulatedClient {
   }
 
   private void subscribeToStream(StreamId stream, StreamChecker checker) {
-    long firstSequence = checker.getNextSequence();
     core.subscribe(
         stream,
-        StreamStart.at(firstSequence),
+        StreamStart.at(checker.getNextSequence()),
         new EventChecker(stream, checker),
         failure -> {
-          // A truncation may have discarded the events before the cursor.
-          if (!(failure instanceof InvalidCursorException)
-              || firstSequence == 1
-              || group.getTruncationIndexes().isEmpty()) {
+          if (!(failure instanceof InvalidCursorException) || !checker.isCursorDiscarded()) {
             throw Invariant.RIGHT_ANSWERS.createViolation(
                 "%s was denied stream=%s: %s", process, stream, failure);
           }

@@ -99,6 +99,9 @@ public final class RestoreSchedule {
       minKeptIndexes.remove(group.getId()); // What a stopped host alone holds is given up.
     }
     long minKeptIndex = minKeptIndexes.getOrDefault(group.getId(), 0L);
+    if (answer.step() == Step.TRUNCATE_LOG && minKeptIndex > 0) {
+      environment.addCoverage("TRUNCATION_CHECKED_AGAINST_BACKUP", 1);
+    }
     if (answer.step() == Step.TRUNCATE_LOG && answer.keptIndex() < minKeptIndex) {
       throw Invariant.DURABILITY.createViolation(
           "%s gives up the backups' checkpointIndex=%d of %s", answer, minKeptIndex, group);
