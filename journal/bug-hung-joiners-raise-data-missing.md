@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `RebuildTest.silentJoinerThatTimedOutDoesNotCountAsBlocked`.
+**Test.** `RebuildTest.silentJoinerThatTimedOutDoesNotCountAsBlocked`. `OutageTest.blockedJoinerStaysBlockedThroughItsTimeout` used a silent joiner, and so asserted this bug.
+Its joiner now reports itself as blocked; its limit and assertion are unchanged.

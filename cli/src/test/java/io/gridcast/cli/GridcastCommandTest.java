@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +114,22 @@ class GridcastCommandTest {
     }
 
     assertThat(exitCode).succeedsWithin(Duration.ofMinutes(2));
+  }
+
+  @Test
+  void upgradeWaitsBeforeItTakesTheLockOfInit() throws Exception {
+    Deployment.create(directory, Inventory.createLocal(1, 9000), null);
+    CompletableFuture<Installation.Outcome> outcome;
+
+    DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, line -> {});
+    DirectoryLock lock = DirectoryLock.acquire(directory);
+    try (changeLock;
+        lock) {
+      outcome = CompletableFuture.supplyAsync(() -> runCommand("upgrade --dir D"));
+      Thread.sleep(2000);
+    }
+
+    assertThat(outcome.get(2, TimeUnit.MINUTES).exitCode()).isZero();
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.gridcast.client.ResultListener;
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
@@ -39,6 +40,8 @@ class SharedIdentityScenarioTest {
   private final List<Client> clients = new ArrayList<>();
   private long maxLatencyNanos;
   private int callCount;
+  private ClientId id = ClientId.ofSubstation(1000);
+  private SendOptions options = SendOptions.DEFAULT;
 
   @Test
   void latencyRecoversFromBurstWhileRateIsWithinLimit() {
@@ -67,10 +70,23 @@ class SharedIdentityScenarioTest {
     assertThat(maxLatencyNanos).isPositive().isLessThan(Scenario.DEADLINE_NANOS);
   }
 
+  @Test
+  void commandsOfManyProcessesNeedNoProposer() {
+    id = ClientId.ofConsole(1000);
+    options = SendOptions.DEFAULT.withUrgent(true);
+    startClients(new Scenario(CellSettings.DEFAULT.withRoundTripMillis(20)));
+    sendMessages(50, 2);
+    long proposalCount = scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES);
+
+    sendMessages(200, 2);
+
+    assertThat(scenario.sumCounter(ReplicaCounter.PROPOSED_BATCHES)).isEqualTo(proposalCount);
+    assertThat(maxLatencyNanos).isPositive().isLessThan(Scenario.DEADLINE_NANOS);
+  }
+
   private void startClients(Scenario started) {
     scenario = started;
     environment = started.environment;
-    ClientId id = ClientId.ofSubstation(1000);
     scenario.group.getHistory().addHostileClient(id); // The checkers do not know its messages.
     Signer signer = environment.getKeys().createSigner();
     GroupAccess access =
@@ -126,8 +142,7 @@ class SharedIdentityScenarioTest {
       Operation operation = Operations.createLocate(StreamId.OUTBOX);
       client.process.submitEvent(
           () ->
-              client.core.submit(
-                  operation, SendOptions.DEFAULT, client.process.getMonotonicNanos(), listener));
+              client.core.submit(operation, options, client.process.getMonotonicNanos(), listener));
       scenario.cell.runFor(Nanos.SECOND / callsPerSecond);
     }
   }

@@ -34,8 +34,8 @@ public final class InitCommand extends OperatorCommand {
     Path directory = deployment.getDirectory();
     Deployment.createDirectory(directory);
     int clientCount = inventory.substationCount() + inventory.consoleCount();
-    try (DirectoryLock lock = DirectoryLock.acquire(directory);
-        DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote)) {
+    try (DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
+        DirectoryLock lock = DirectoryLock.acquire(directory)) {
       printNote("writing " + (inventory.hosts().size() + clientCount) + " bundles");
       Deployment.create(directory, inventory, application.jar, this::printNote);
     }

@@ -42,15 +42,14 @@ public final class UpgradeCommand extends OperatorCommand {
     if (HostBundle.isBundle(directory)) {
       return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, this::printNote);
     }
-    Deployment opened = Deployment.open(directory);
+    Deployment.open(directory); // Refuses any other directory first.
     if (!stateDirectories.isEmpty()) {
       throw new ConfigurationException(
           "directory=" + directory + " is not a host bundle, so it takes no STATE");
     }
-    DirectoryLock lock = DirectoryLock.acquire(directory);
-    try (lock;
-        DirectoryLock changeLock = deployment.lockDeployment(this::printNote)) {
-      return Upgrade.upgradeDeployment(opened, this::printNote);
+    try (DirectoryLock changeLock = deployment.lockDeployment(this::printNote);
+        DirectoryLock lock = DirectoryLock.acquire(directory)) {
+      return Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
     }
   }
 }

@@ -253,18 +253,18 @@ public final class Deployment {
     Map<ClientId, RosterEntry> stored = store.readEntries();
     List<RosterEntry> missing =
         entries.stream().filter(entry -> entry.supersedes(stored.get(entry.client()))).toList();
-    if (missing.isEmpty()) {
-      return;
-    }
     GroupDescriptor descriptor = getGroupDescriptor(group);
-    for (RosterUpdate update : clients.signEntries(missing, descriptor)) {
-      for (HostSpec host : inventory.getCellHosts(inventory.getCell(group))) {
-        Path bundle = getHostDirectory(directory, host.name());
-        if (HostBundle.isBundle(bundle)) {
-          new RosterStore(bundle, descriptor).writeUpdate(update);
-        }
+    if (!missing.isEmpty()) {
+      for (RosterUpdate update : clients.signEntries(missing, descriptor)) {
+        store.writeUpdate(update);
       }
-      store.writeUpdate(update); // Last, so that an interrupted attempt is repeated.
+    }
+    // Also earlier updates: a bundle may have been elsewhere, or an attempt interrupted.
+    for (HostSpec host : inventory.getCellHosts(inventory.getCell(group))) {
+      Path bundle = getHostDirectory(directory, host.name());
+      if (HostBundle.isBundle(bundle)) {
+        store.copyUpdatesTo(new RosterStore(bundle, descriptor));
+      }
     }
   }
 

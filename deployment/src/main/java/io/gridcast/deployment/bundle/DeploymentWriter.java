@@ -68,7 +68,7 @@ final class DeploymentWriter {
         new HostBundle(bundle, inventory, host, image, authorityKey, keys).writeFiles();
         if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
           log.accept(
-              "bundle=%s has no %s, so it cannot replace its host; copy that file and roster/ back from the host"
+              "bundle=%s has no %s, so it cannot replace its host; copy that file back from the host"
                   .formatted(bundle, HostBundle.KEY_FILE));
         }
       }

@@ -68,6 +68,16 @@ public final class RosterStore {
     }
   }
 
+  void copyUpdatesTo(RosterStore target) throws IOException {
+    for (Path file : listFiles()) {
+      if (!Files.exists(target.directory.resolve(file.getFileName()))) {
+        for (RosterUpdate update : readFile(file)) {
+          target.writeUpdate(update);
+        }
+      }
+    }
+  }
+
   /** Returns each client's greatest entry, sorted by client so that the authority's is the last. */
   Map<ClientId, RosterEntry> readEntries() throws IOException {
     Map<ClientId, RosterEntry> entries =

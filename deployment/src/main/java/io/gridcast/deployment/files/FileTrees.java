@@ -44,6 +44,11 @@ public final class FileTrees {
     syncPath(directory);
   }
 
+  /** Returns whether this process creates files as root. */
+  public static boolean isRoot() throws IOException {
+    return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
+  }
+
   public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);

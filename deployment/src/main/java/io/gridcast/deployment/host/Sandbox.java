@@ -54,7 +54,7 @@ public final class Sandbox implements AutoCloseable {
   /** Throws {@link ConfigurationException} if commands would run as root. */
   public static void checkUnprivileged() throws IOException {
     Optional<String> failure = findFailure();
-    if (failure.isPresent() && isRoot()) {
+    if (failure.isPresent() && FileTrees.isRoot()) {
       throw new ConfigurationException(
           "refusing to run the application as root without the replica sandbox: " + failure.get());
     }
@@ -65,7 +65,7 @@ public final class Sandbox implements AutoCloseable {
     if (probeSucceeded) {
       return Optional.empty();
     }
-    if (!isRoot()) {
+    if (!FileTrees.isRoot()) {
       return Optional.of("needs root");
     }
     try (Sandbox sandbox =
@@ -113,10 +113,6 @@ public final class Sandbox implements AutoCloseable {
   @Override
   public void close() throws IOException {
     FileTrees.deleteTree(directory);
-  }
-
-  private static boolean isRoot() throws IOException {
-    return Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0);
   }
 
   private Process startCommand(

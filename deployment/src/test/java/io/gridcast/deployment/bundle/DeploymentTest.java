@@ -9,6 +9,7 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.testing.ExpectedFailure;
@@ -248,6 +249,30 @@ class DeploymentTest {
         .satisfiesExactly(
             note -> assertThat(note).contains("host-0 has no wormhole.key"),
             note -> assertThat(note).contains("host-3 has no wormhole.key"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesReturnedHostBundlesTheRevocationsThatTheyMissed(
+      boolean isRepeatedByInit, @TempDir Path elsewhere) throws IOException {
+    ClientId client = ClientId.ofSubstation(3);
+    RosterEntry revocation = new RosterEntry(client, 7, false);
+    Deployment.create(directory, INVENTORY, null);
+    Files.move(directory.resolve("hosts"), elsewhere.resolve("hosts"));
+    Deployment.open(directory).addRosterEntries(0, List.of(revocation));
+    Files.move(elsewhere.resolve("hosts"), directory.resolve("hosts"));
+
+    if (isRepeatedByInit) {
+      Deployment.create(directory, INVENTORY, null);
+    } else {
+      Deployment.open(directory).addRosterEntries(0, List.of(revocation));
+    }
+
+    assertThat(Deployment.open(directory).getHostBundles())
+        .allSatisfy(
+            host ->
+                assertThat(RosterStore.open(host, 0).readEntries())
+                    .containsEntry(client, revocation));
   }
 
   @Test

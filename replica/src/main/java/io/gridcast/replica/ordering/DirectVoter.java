@@ -28,7 +28,12 @@ final class DirectVoter {
     if (pending.vote != Vote.NONE) {
       return;
     }
-    if (queue.openVoteCount == OrderingLimits.MAX_OPEN_BATCHES) {
+    boolean hasSpareVotes = openVoteCount < OrderingLimits.MAX_OPEN_DIRECT_VOTES / 2;
+    int maxCount =
+        queue.commandCount > 0 && hasSpareVotes
+            ? OrderingLimits.MAX_OPEN_COMMAND_VOTES
+            : OrderingLimits.MAX_OPEN_BATCHES;
+    if (queue.openVoteCount >= maxCount) {
       // One session's window soon frees a vote. Several sessions can keep all of them in use.
       if (queue.hasOpenVoteOutside(pending.signed.request().session())) {
         setVote(pending, Vote.EXCLUDED);

@@ -18,6 +18,9 @@ public final class OrderingLimits {
   /** The part of {@code MAX_OPEN_DIRECT_VOTES} that only commands use: 8 consoles' windows. */
   static final int RESERVED_COMMAND_VOTES = 8 * MAX_OPEN_BATCHES;
 
+  /** For one client's commands, while half of the votes are free: a proposer could delay them. */
+  static final int MAX_OPEN_COMMAND_VOTES = 4 * MAX_OPEN_BATCHES;
+
   /** Bounds the batch log's direct batches that never commit, if no void releases them. */
   static final int MAX_CLOSED_VOTE_BYTES = 32 << 20;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -144,7 +145,14 @@ class OutageTest {
     host.core.onReplicaExited(0, 1);
     cell.runFor(500);
     cell.getReplica(0, 3).silent = true;
-    cell.waitUntil(12_000, () -> host.launches.size() == 3);
+    cell.waitUntil(
+        12_000,
+        () -> {
+          if (host.launches.size() == 2) {
+            host.core.onReplicaCall(0, 2, new WormholeCall.Heartbeat(true, 0));
+          }
+          return host.launches.size() == 3;
+        });
 
     assertThat(cell.getGroup(0).slots().get(3).progress()).isEqualTo(Progress.BLOCKED);
   }
