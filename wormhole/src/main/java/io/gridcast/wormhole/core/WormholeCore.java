@@ -350,6 +350,11 @@ public final class WormholeCore {
     }
 
     @Override
+    public long getEpochMicros() {
+      return state.epochMicros;
+    }
+
+    @Override
     public byte[] encodeEpoch(long epochMicros) {
       // Each planned turn appends a record, and the groups' turns are spread evenly.
       long maxIdleMicros = settings.rebuildInterval().toMillis() * 1000 / settings.groups().size();

@@ -69,6 +69,10 @@ final class AgreedClock {
     }
   }
 
+  void discardEpochAfter(long maxEpochMicros) {
+    epochMicros = epochMicros > maxEpochMicros ? 0 : epochMicros;
+  }
+
   /** An adopted reading counts toward the limit, or the slews of all hosts would add up. */
   void slewToward(long wallMicros, long elapsedNanos) {
     long maxMicros = elapsedNanos * Budgets.MAX_CLOCK_SLEW_PPM / 1_000_000_000;

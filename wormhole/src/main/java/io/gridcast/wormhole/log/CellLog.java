@@ -267,7 +267,7 @@ public final class CellLog {
       return;
     }
     if (frame.message() instanceof Probe probe) {
-      onProbe(probe, frame.receiverBootId() == node.bootId, nowNanos);
+      onProbe(sender, probe, frame.receiverBootId() == node.bootId, nowNanos);
     } else if (frame.receiverBootId() == node.bootId && !isFromOtherLog(sender, frame)) {
       dispatchFrame(sender, frame, nowNanos);
     }
@@ -325,11 +325,11 @@ public final class CellLog {
   }
 
   /** Halts once a quorum runs on a log that diverges from this one. One disk halts no other. */
-  private void onProbe(Probe probe, boolean isForThisBoot, long nowNanos) {
+  private void onProbe(int sender, Probe probe, boolean isForThisBoot, long nowNanos) {
     LogPosition last = node.store.getLast();
     if (!last.divergesFrom(probe.last())) {
       if (isForThisBoot) { // A reading from before an outage would hide that outage.
-        node.clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+        node.adoptReading(sender, probe);
       }
     } else if (node.peers.getProbesSince(nowNanos - 2 * node.probeNanos).values().stream()
             .filter(peer -> peer.hasCoordinator() && peer.last().isHistoryCommitted())

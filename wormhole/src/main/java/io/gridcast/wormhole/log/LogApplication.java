@@ -33,4 +33,7 @@ public interface LogApplication {
 
   /** Returns the payload of a term's first record, which states when the clock's epoch began. */
   byte[] encodeEpoch(long epochMicros);
+
+  /** Returns the latest epoch of the committed records. */
+  long getEpochMicros();
 }

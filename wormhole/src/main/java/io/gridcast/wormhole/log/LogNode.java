@@ -251,6 +251,25 @@ final class LogNode {
     }
   }
 
+  /**
+   * Takes a probe's reading of the clock. An epoch that never committed is later than the cell's if
+   * the wall clocks have stepped back since, so a term's committed epoch overrides it.
+   */
+  void adoptReading(int sender, ControlMessage.Probe probe) {
+    long committedMicros = application.getEpochMicros();
+    boolean isTermCommitted =
+        coordinatorHost != NO_HOST && store.getPosition(commitIndex).term() == store.getTerm();
+    if (isTermCommitted && probe.last().term() <= store.getTerm()) {
+      if (probe.epochMicros() > committedMicros) {
+        return;
+      }
+      if (sender == coordinatorHost && probe.epochMicros() == committedMicros) {
+        clock.discardEpochAfter(committedMicros);
+      }
+    }
+    clock.adoptReading(probe.epochMicros(), probe.cellMicros());
+  }
+
   /** Returns whether a host has synced a later record than this log's last, in any of its boots. */
   private boolean lacksSyncedRecord() {
     long lastMicros = store.getLast().timestampMicros();

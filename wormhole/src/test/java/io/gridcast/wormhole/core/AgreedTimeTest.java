@@ -231,6 +231,34 @@ class AgreedTimeTest {
   }
 
   @Test
+  void uncommittedEpochFromBeforeAClockStepMovesNoClock() {
+    cell.hosts.forEach(host -> host.machineBootCount++);
+    cell.hosts.forEach(SimulatedHost::crash);
+    stepAllClocks(2 * HOUR_MICROS);
+    // The first coordinator is cut off at its election, when it has just begun an epoch.
+    List<SimulatedHost> isolatedHosts = new ArrayList<>();
+    cell.linkFilter =
+        (sender, receiver) -> {
+          if (isolatedHosts.isEmpty()) {
+            cell.findCoordinator().ifPresent(isolatedHosts::add);
+            isolatedHosts.forEach(host -> stepAllClocks(-HOUR_MICROS));
+          }
+          return isolatedHosts.stream().noneMatch(host -> host.index == sender || host.index == receiver);
+        };
+    cell.hosts.forEach(SimulatedHost::start);
+    cell.runFor(60_000);
+    cell.runTraffic(0, 100);
+    assertThat(getLeadMicros()).isBetween(HOUR_MICROS - 100_000, HOUR_MICROS + 100_000);
+
+    cell.linkFilter = (sender, receiver) -> true;
+    cell.runFor(5000);
+    cell.runTraffic(0, 100);
+
+    assertThat(getLeadMicros()).isBetween(HOUR_MICROS - 100_000, HOUR_MICROS + 100_000);
+    assertThat(cell.hosts).noneMatch(AgreedTimeTest::hasSkewAlarm);
+  }
+
+  @Test
   void coldStartAdoptsWallClocksThatWereCorrectedForward() {
     long epochMicros = getEpochMicros();
     stepAllClocks(HOUR_MICROS);
