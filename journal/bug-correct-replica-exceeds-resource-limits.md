@@ -6,9 +6,9 @@ All members have the same clients and checkpoints, so they would have been kille
 | limit | how it showed | fix | cost |
 | --- | --- | --- | --- |
 | 8,192 descriptors | 130 identities with 64 processes each held 8,321 links. Only each identity's links were bounded. | Beyond 6,144 links, a new one displaces the oldest of the identity with the most, unless that has only 3. | Displaced processes dial again and again. |
-| 2 GiB + 3 states of disk | A member kept each joiner's checkpoint and up to 4 uncommitted ones, whatever their size. Under scattered writes each is a whole copy. | Above a [disk budget](../docs/recovery.md#what-a-joiner-costs-and-keeps) it releases the oldest pinned checkpoint, and starts no second uncommitted one. | That joiner restarts from a newer checkpoint, and keeps its verified nodes. |
+| 2 GiB + 3 states of disk | A member kept each joiner's checkpoint and up to 4 uncommitted ones, whatever their size. Under scattered writes each is a whole copy. | Above 2.5 states and 512 MiB it releases the oldest pinned checkpoint, and starts no second uncommitted one. | That joiner restarts from a newer checkpoint, and keeps its verified nodes. |
 
 Raising the limits was rejected: at 80 links for each client a hostile replica could take all ephemeral ports, and at 13 copies the disk.
 
 **Tests.** `DeliveryTest.displacesTheLinksOfTheLargestClientsBelowTheDescriptorLimit` and `releasesAJoinersCheckpointOnlyAboveTheDiskBudget`.
-The second counts each checkpoint as a whole copy of a large state, and compares their peak with the host's limit.
+The second adds the 512 MiB to the real size of a small state.

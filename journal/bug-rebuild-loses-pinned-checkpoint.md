@@ -1,4 +1,4 @@
-# Members released a joiner's checkpoint far below their disk limit (partly open)
+# Members released a joiner's checkpoint far below their disk limit (open)
 
 **Found by.** An independent tester (a model) suspected it from the source of [the disk budget](bug-correct-replica-exceeds-resource-limits.md), after two rebuilds under
 scattered writes had taken 59 s and 70 s. A test of a replica's core reproduced the release. No release of Gridcast had it.
@@ -8,15 +8,7 @@ By the source, a joiner that needs longer for its transfer then waits for 15 s a
 
 **Cause.** The budget was 2.5 times the present state, and a pinned checkpoint is the third copy.
 
-**Fix.** The budget [follows `state_mib`](bug-paced-checkpoint-stalls-group.md). Even above it, members keep the pinned checkpoints if whole copies of them and of 3 others fit under the host's limit.
-So one joiner keeps its checkpoint under any writes, up to a state of 75% of `state_mib`.
+**Tried and failed.** A budget that follows `state_mib`, and keeping pinned checkpoints while whole copies fit under the host's limit. That
+[got correct members killed](bug-pinned-checkpoint-exceeds-disk-limit.md), and is undone.
 
-**Cost.** More disk space during a rebuild, within the same limit.
-
-**Test.** `DeliveryTest.releasesAJoinersCheckpointOnlyAboveTheDiskBudget`.
-
-## What is still open
-
-With a larger state, or several joiners, the copies do not fit under the limit at which a host kills its replica. Writes that replace most leaves between two checkpoints
-can then keep a slow rebuild `overdue` until they end, or `state_mib` is raised. A higher limit would also give a hostile replica more disk, and was not tried.
-`DeliveryTest.keepsAJoinersCheckpointOfAFullStateUnderScatteredWrites` is expected to fail.
+**Test.** None: its test was undone with the attempt.

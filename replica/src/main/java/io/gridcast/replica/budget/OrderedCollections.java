@@ -8,6 +8,7 @@ import java.util.AbstractSet;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -191,12 +192,19 @@ public final class OrderedCollections {
 
   /** Finds the enums and classes that the JDK's own {@code hashCode} methods reach. */
   private static boolean hasIdentityHash(@Nullable Object key) {
-    if (key instanceof Collection<?> elements) {
-      return elements.stream().anyMatch(OrderedCollections::hasIdentityHash);
+    return hasIdentityHash(key, Collections.newSetFromMap(new IdentityHashMap<>()));
+  }
+
+  /** Shared objects are visited once, since this walk is not charged. */
+  private static boolean hasIdentityHash(@Nullable Object key, Set<Object> visited) {
+    if (key == null || !visited.add(key)) {
+      return false;
+    } else if (key instanceof Collection<?> elements) {
+      return elements.stream().anyMatch(element -> hasIdentityHash(element, visited));
     } else if (key instanceof Record) {
       return Arrays.stream(key.getClass().getDeclaredFields())
           .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
-          .anyMatch(field -> hasIdentityHash(InstanceSnapshot.readField(field, key)));
+          .anyMatch(field -> hasIdentityHash(InstanceSnapshot.readField(field, key), visited));
     }
     return key instanceof Enum || key instanceof Class;
   }

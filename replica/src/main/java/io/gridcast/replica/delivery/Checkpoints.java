@@ -20,15 +20,6 @@ public final class Checkpoints {
   /** With the batch log, this stays below the disk limit at which a host kills its replica. */
   private static final double MAX_STATE_COPIES = 2.5;
 
-  /** That limit is this many times the larger of the state and {@code state_mib}, and 2 GiB. */
-  private static final int HOST_STATE_COPIES = 3;
-
-  /** A store has up to two checkpoints in progress, and frees nothing before they are written. */
-  private static final int UNSYNCED_STATE_COPIES = 2;
-
-  /** Above the disk budget: two committed checkpoints, and one uncommitted. */
-  private static final int UNPINNED_STATE_COPIES = 3;
-
   private static final long EXTRA_DISK_BYTES = 512 << 20;
 
   private final ReplicaContext context;
@@ -48,9 +39,6 @@ public final class Checkpoints {
 
   /** A release frees space in the background, so each commit permits only one of a pinned root. */
   private boolean mayReleasePinned;
-
-  /** Disk usage peaks when a checkpoint is synced, before its commit releases an older one. */
-  private boolean wasOverDiskBudgetAtSync;
 
   /** The view in which {@link #advance} last ran, or -1 if its input has changed since. */
   private long advancedViewNumber = -1;
@@ -109,33 +97,12 @@ public final class Checkpoints {
 
   /** Under scattered writes the retained checkpoints share few nodes. */
   private boolean isOverDiskBudget() {
-    long stateBytes = store.getStatistics().stateBytes();
     return store.getRetainedBytes() - EXTRA_DISK_BYTES
-        > Math.max(
-            (long) (MAX_STATE_COPIES * (double) stateBytes),
-            getHostLimitBytes() - UNSYNCED_STATE_COPIES * stateBytes);
-  }
-
-  /** Returns whether the pinned checkpoints fit even if no two checkpoints share a node. */
-  private boolean canKeepPinnedCheckpoints() {
-    long pinnedCount =
-        syncedRoots.headMap(olderCommittedIndex).keySet().stream()
-            .filter(pinnedIndexes::containsValue)
-            .count();
-    return (pinnedCount + UNPINNED_STATE_COPIES) * store.getStatistics().stateBytes()
-        <= getHostLimitBytes() + EXTRA_DISK_BYTES;
-  }
-
-  /** Returns a lower bound of the host's limit, without the part for the batch log. */
-  private long getHostLimitBytes() {
-    return HOST_STATE_COPIES * ((long) context.getSettings().declaredLimits().stateMib() << 20);
+        > (long) (MAX_STATE_COPIES * (double) store.getStatistics().stateBytes());
   }
 
   void start(long index) {
     store.startCheckpoint(index);
-    if (wasOverDiskBudgetAtSync) {
-      store.expediteCheckpoints(); // The next checkpoint cannot start before this one commits.
-    }
     unsyncedCount++;
     advancedViewNumber = -1;
   }
@@ -144,7 +111,6 @@ public final class Checkpoints {
   void advance() {
     for (Checkpoint synced; (synced = store.pollSyncedCheckpoint()) != null; ) {
       unsyncedCount--;
-      wasOverDiskBudgetAtSync = isOverDiskBudget();
       syncedRoots.put(synced.index(), synced.root());
       advancedViewNumber = -1;
     }
@@ -212,7 +178,7 @@ public final class Checkpoints {
         List.copyOf(
             syncedRoots.headMap(Math.min(olderCommittedIndex, getSyncedIndex())).keySet())) {
       boolean isPinned = pinnedIndexes.containsValue(index);
-      if (!isPinned || (mayReleasePinned && isOverDiskBudget() && !canKeepPinnedCheckpoints())) {
+      if (!isPinned || (mayReleasePinned && isOverDiskBudget())) {
         mayReleasePinned &= !isPinned; // Its joiner restarts from a newer checkpoint.
         syncedRoots.remove(index);
         store.releaseCheckpoint(index);

@@ -243,7 +243,8 @@ class AgreedTimeTest {
             cell.findCoordinator().ifPresent(isolatedHosts::add);
             isolatedHosts.forEach(host -> stepAllClocks(-HOUR_MICROS));
           }
-          return isolatedHosts.stream().noneMatch(host -> host.index == sender || host.index == receiver);
+          return isolatedHosts.stream()
+              .noneMatch(host -> host.index == sender || host.index == receiver);
         };
     cell.hosts.forEach(SimulatedHost::start);
     cell.runFor(60_000);
