@@ -38,6 +38,13 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The gateway's tests mostly wait for its timers, on ephemeral ports, so several can run at once. -->
+          <forkCount>${integration.forks}</forkCount>
+        </configuration>
+      </plugin>
       <!-- The fuzz targets use this module's test fixtures. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
