@@ -44,6 +44,9 @@ final class CommandExchange {
   private static final String IGNORED_CONFIRMATION_DETAIL =
       "the only confirmation may be that of an earlier equal command";
 
+  private static final String DEFERRED_SELECT_DETAIL =
+      "not sent: the confirmation of an earlier equal select may still arrive";
+
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
   private final GatewaySettings settings;
@@ -66,6 +69,9 @@ final class CommandExchange {
 
   /** Whether a confirmation that answers this command was taken for an earlier one's. */
   private boolean hasIgnoredConfirmation;
+
+  /** Whether this select waits until its confirmation can be told from an earlier one's. */
+  private boolean isDeferred;
 
   private long polledAtNanos;
 
@@ -96,6 +102,10 @@ final class CommandExchange {
 
   boolean isSent() {
     return sentRequest != null;
+  }
+
+  boolean isDeferred() {
+    return isDeferred;
   }
 
   Asdu getSentRequest() {
@@ -133,9 +143,11 @@ final class CommandExchange {
    *
    * @param outputShutdown makes the link's writes fail, also one that another thread has begun
    */
-  void advanceTime(LinkLayer link, LeaseHolder lease, Runnable outputShutdown) throws IOException {
+  void advanceTime(
+      LinkLayer link, LeaseHolder lease, ConfirmationHistory history, Runnable outputShutdown)
+      throws IOException {
     if (sentRequest == null) {
-      sendCommand(link, lease, outputShutdown);
+      sendCommand(link, lease, history, outputShutdown);
       return;
     }
     long nowNanos = BootClock.getNanos();
@@ -323,7 +335,8 @@ final class CommandExchange {
         && (action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE);
   }
 
-  private void sendCommand(LinkLayer link, LeaseHolder lease, Runnable outputShutdown)
+  private void sendCommand(
+      LinkLayer link, LeaseHolder lease, ConfirmationHistory history, Runnable outputShutdown)
       throws IOException {
     Asdu request;
     try {
@@ -332,10 +345,20 @@ final class CommandExchange {
       completeWith(Status.FAILED, "not sent: " + e.getMessage());
       return;
     }
+    // An unknown select is useless, and its own confirmation would make the next one unknown. No
+    // deferral begins under a full receive window, which stops the earlier select's timeout.
+    isDeferred =
+        isSelect()
+            && (isDeferred || !link.isReceiveWindowFull())
+            && history.expectsRetryConfirmation(request.withCause(getConfirmationCause()));
     long exclusionEndNanos = lease.getExclusionEndNanos();
     long nowNanos = BootClock.getNanos();
     if (nowNanos - expiryNanos >= 0) {
       completeWith(Status.EXPIRED, "");
+    } else if (isDeferred) {
+      if (isNextCommandOverdue.getAsBoolean()) {
+        completeWith(Status.FAILED, DEFERRED_SELECT_DETAIL);
+      }
     } else if (link.canSendAsdu() && exclusionEndNanos - nowNanos > DELIVERY_TIMEOUT_NANOS) {
       long deadlineNanos = Math.min(expiryNanos, exclusionEndNanos);
       CompletableFuture<Boolean> isLate =

@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.BootClock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +41,23 @@ final class ConfirmationHistory {
     /** Since when a missing confirmation has not been held back by a full receive window. */
     long unblockedAtNanos;
 
-    /** How long after {@code unblockedAtNanos} a missing confirmation is expected. */
-    long timeoutNanos;
+    /** Whether the command was given up with a confirmation that was taken for an earlier one's. */
+    boolean isRetry;
+
+    /** What is left of a retry's confirmation timeout. */
+    long remainingNanos;
 
     Entry(Asdu confirmation, boolean mirrorsRequest, boolean isUnresolved) {
       this.confirmation = confirmation;
       this.mirrorsRequest = mirrorsRequest;
       this.isUnresolved = isUnresolved;
       isTerminated = confirmation.describeRefusal() != null && !isUnresolved;
+    }
+
+    boolean expects(Asdu response) {
+      return isMissing
+          && response.isResponseTo(confirmation)
+          && (response.getCause() == confirmation.getCause() || response.hasUnknownFieldCause());
     }
   }
 
@@ -56,8 +66,7 @@ final class ConfirmationHistory {
 
   private final long confirmationTimeoutNanos;
 
-  /** The timeout of the last entry that has taken a confirmation from a command in progress. */
-  private long takenTimeoutNanos;
+  private long polledAtNanos = BootClock.getNanos();
 
   ConfirmationHistory(Duration confirmationTimeout) {
     confirmationTimeoutNanos = confirmationTimeout.toNanos();
@@ -65,17 +74,22 @@ final class ConfirmationHistory {
 
   /**
    * Ends the wait for each missing confirmation that no backlog explains. An outstation that has
-   * confirmed a later command has also processed the earlier one, so a shorter timeout suffices.
+   * confirmed a later command has also processed the earlier one, so a shorter timeout suffices. A
+   * retry may have been given up early, and always gets the rest of its own timeout.
    */
   void advanceTime(long nowNanos, boolean isReceiveWindowFull) {
     long timeoutNanos = confirmationTimeoutNanos;
+    long unblockedNanos = isReceiveWindowFull ? 0 : nowNanos - polledAtNanos;
+    polledAtNanos = nowNanos;
     for (Entry entry : entries) {
-      entry.timeoutNanos = Math.min(entry.timeoutNanos, timeoutNanos);
       if (!entry.isUnresolved) {
         timeoutNanos = Math.min(timeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
+      } else if (entry.isRetry) {
+        entry.remainingNanos -= unblockedNanos;
+        entry.isMissing &= entry.remainingNanos > 0;
       } else if (isReceiveWindowFull) {
         entry.unblockedAtNanos = nowNanos;
-      } else if (nowNanos - entry.unblockedAtNanos >= entry.timeoutNanos) {
+      } else if (nowNanos - entry.unblockedAtNanos >= timeoutNanos) {
         entry.isMissing = false;
       }
     }
@@ -107,27 +121,29 @@ final class ConfirmationHistory {
 
   /** Records the {@code expected} confirmation of a command that was given up without one. */
   void addMissingConfirmation(Asdu expected) {
-    addMissingConfirmation(expected, confirmationTimeoutNanos);
+    addConfirmation(expected, expected, true);
+    entries.getFirst().isMissing = true;
+    entries.getFirst().unblockedAtNanos = BootClock.getNanos();
   }
 
   /**
-   * Like {@link #addMissingConfirmation(Asdu)}, for a command whose only confirmation was taken for
-   * an earlier one's. It gets the rest of that one's timeout: with a new one, each retry would take
-   * the confirmation of the next.
+   * Like {@link #addMissingConfirmation}, for a command whose only confirmation was taken for an
+   * earlier one's. It gets the rest of its own timeout: with a new one, each retry would take the
+   * confirmation of the next.
    *
    * @param waitNanos the time since its write in which the receive window was not full
    */
   void addIgnoredConfirmation(Asdu expected, long waitNanos) {
-    long minTimeoutNanos = Math.min(confirmationTimeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
-    addMissingConfirmation(expected, Math.max(takenTimeoutNanos, minTimeoutNanos) - waitNanos);
+    addMissingConfirmation(expected);
+    Entry entry = entries.getFirst();
+    entry.isRetry = true;
+    entry.remainingNanos = confirmationTimeoutNanos - waitNanos;
+    entry.isMissing = entry.remainingNanos > 0;
   }
 
-  private void addMissingConfirmation(Asdu expected, long timeoutNanos) {
-    addConfirmation(expected, expected, true);
-    Entry entry = entries.getFirst();
-    entry.isMissing = timeoutNanos > 0;
-    entry.unblockedAtNanos = BootClock.getNanos();
-    entry.timeoutNanos = timeoutNanos;
+  /** Returns whether {@code confirmation} would be taken for the missing one of a retry. */
+  boolean expectsRetryConfirmation(Asdu confirmation) {
+    return entries.stream().anyMatch(entry -> entry.isRetry && entry.expects(confirmation));
   }
 
   /**
@@ -138,15 +154,12 @@ final class ConfirmationHistory {
    */
   boolean takeMissingConfirmation(Asdu response, @Nullable Asdu request) {
     boolean mirrorsRequest = request != null && response.hasSameObjects(request);
-    for (Entry entry : entries) {
-      if (entry.isMissing
-          // A mirrored time tag identifies the command.
-          && (!mirrorsRequest || response.hasSameObjects(entry.confirmation))
-          && response.isResponseTo(entry.confirmation)
-          && (response.getCause() == entry.confirmation.getCause()
-              || response.hasUnknownFieldCause())) {
+    for (Iterator<Entry> iterator = entries.descendingIterator(); iterator.hasNext(); ) {
+      Entry entry = iterator.next();
+      // A mirrored time tag identifies the command.
+      if (entry.expects(response)
+          && (!mirrorsRequest || response.hasSameObjects(entry.confirmation))) {
         entry.isMissing = false;
-        takenTimeoutNanos = request == null ? takenTimeoutNanos : entry.timeoutNanos;
         entry.isTerminated |= response.describeRefusal() != null;
         return true;
       }

@@ -222,7 +222,8 @@ final class OutstationConnection {
       advanceExchange();
     }
     // A command that is still unsent may wait for a renewal, which further updates would delay.
-    publisher.submitUpdates(BootClock.getNanos(), exchange != null && !exchange.isSent());
+    publisher.submitUpdates(
+        BootClock.getNanos(), exchange != null && !exchange.isSent() && !exchange.isDeferred());
     checkOpen(byteCount);
     long nowNanos = BootClock.getNanos();
     acknowledger.releaseCommittedFrames();
@@ -339,7 +340,7 @@ final class OutstationConnection {
 
   private void advanceExchange() throws IOException {
     if (exchange != null) {
-      exchange.advanceTime(link, lease, this::shutDownOutput);
+      exchange.advanceTime(link, lease, confirmations, this::shutDownOutput);
       finishExchange();
     }
   }

@@ -203,7 +203,11 @@ class GatewayCommandOrderTest extends ScriptedGatewayFixture {
             () -> false,
             () -> false);
     while (!exchange.isSent() && !exchange.getResult().isDone()) {
-      exchange.advanceTime(link, lease, () -> isShutDown.complete(true));
+      exchange.advanceTime(
+          link,
+          lease,
+          new ConfirmationHistory(confirmationTimeout),
+          () -> isShutDown.complete(true));
     }
 
     assertThat(isWrittenInTime).containsOnly(true);

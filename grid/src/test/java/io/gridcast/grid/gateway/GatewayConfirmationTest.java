@@ -407,6 +407,54 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(awaitStatus(secondNumber)).isEqualTo(Status.UNKNOWN);
   }
 
+  /** The outstation confirms the first retry within the timeout, and refuses the second. */
+  @ParameterizedTest
+  @CsvSource({"DIRECT_OPERATE, true", "DIRECT_OPERATE, false", "SELECT, true"})
+  void slowConfirmationOfRetryDoesNotDecideSecondRetry(Action action, boolean confirmsOtherPoint)
+      throws Exception {
+    confirmationTimeout = Duration.ofSeconds(6);
+    GatewayProcess process = abandonUnconfirmedCommand(action);
+    String request = outstation.commands.get(0);
+    long retryNumber = issueCommand(7, action);
+    waitUntilLogged("ignoring the late confirmation");
+    outstation.responder =
+        command ->
+            command.equals(request) ? List.of() : List.of(replaceCause(command, CONFIRMATION));
+    process.pointResultGate.complete(null);
+    if (confirmsOtherPoint) {
+      issueCommand(9, Duration.ofSeconds(2));
+    }
+    long secondNumber = issueCommand(createCommand(action).withLifetime(8_000));
+    issueCommand(10, Action.DIRECT_OPERATE);
+    Thread.sleep(4_500);
+    outstation.sendEvents(replaceCause(request, CONFIRMATION));
+    Thread.sleep(500);
+    outstation.sendEvents(replaceCause(request, NEGATIVE_CONFIRMATION));
+
+    assertThat(awaitStatus(retryNumber)).isEqualTo(Status.UNKNOWN);
+    assertThat(awaitStatus(secondNumber)).isNotEqualTo(Status.SUCCEEDED);
+  }
+
+  @Test
+  void deferredSelectDelaysNoAlarmAndFailsBeforeNextCommandExpires() throws Exception {
+    confirmationTimeout = Duration.ofSeconds(8);
+    GatewayProcess process = abandonUnconfirmedCommand(Action.SELECT);
+    issueCommand(7, Action.SELECT);
+    waitUntilLogged("ignoring the late confirmation");
+    awaitStatus(issueCommand(9, Duration.ofMillis(500)));
+    process.pointResultGate.complete(null);
+    waitUntilPublished();
+    waitUntilPublished();
+    int writeCount = outstation.commands.size();
+    long number = issueCommand(7, Action.SELECT);
+    Thread.sleep(200);
+    waitUntilPublished();
+
+    assertThat(awaitStatus(issueCommand(10, Duration.ofSeconds(4)))).isEqualTo(Status.SUCCEEDED);
+    assertThat(findResult(number).status()).isEqualTo(Status.FAILED);
+    assertThat(outstation.commands).hasSize(writeCount + 1);
+  }
+
   private GatewayProcess abandonUnconfirmedCommand() throws Exception {
     return abandonUnconfirmedCommand(Action.DIRECT_OPERATE);
   }
