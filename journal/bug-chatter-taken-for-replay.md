@@ -1,14 +1,27 @@
 # A change with the time tag of an equal one was taken for its replay
 
-**Found by.** An independent tester (a model), from reading. It was reproduced with a scripted outstation and the grid application in one process.
+**Found by.** Independent testers (models): the first two cases from reading, the third on a `gridcast dev` cell with a scripted outstation.
 
-**How it showed.** A point went on, off and on with one time tag, and the last change raised no alarm, in two cases. A replaced gateway held all three, and its
-successor had committed the first. Or a gateway had committed the first, and the next connection got the others.
+**How it showed.** A point changed several times with one time tag, and alarms were missing:
 
-**Cause.** The two reports have one fingerprint. `LateAlarmPublisher` omitted both for one commit, and `ReplayFilter` matched the second with the first.
+1. A replaced gateway held on, off and on, and its successor had committed the first.
+2. A gateway had committed the first, and the next connection got the others.
+3. A gateway had committed on and off, and the next connection got on and off again. With 6 changes for each tag and a reconnection among them, 12 of 48 alarms were lost.
 
-**Fix.** A committed fingerprint omits one late alarm. A match that directly follows a new report with its point and time tag is a possible repeat.
+**Cause.** Equal reports have one fingerprint. `LateAlarmPublisher` omitted both for one commit, and `ReplayFilter` matched the second with the first.
 
-**Limit.** Any other such match is still dropped, as the manual's table says. If it was the point's last change, the interrogation raises it.
+**Fix.** A committed fingerprint omits one late alarm. A match is a possible repeat if it directly follows a new report with its point and time tag. So is a match of an
+acknowledged report, if it differs from the point's last report and has that one's time tag. The third case then raises 48 of 48.
 
-**Test.** `GatewayOutageTest.committedFingerprintExcludesOneOfTwoEqualReports` and `reportWithTimeTagOfPrecedingNewReportIsNotDroppedAsReplay`.
+**Cost.** An outstation with an event queue for each gateway replays acknowledged reports. If such a replay starts with a point's last pulse, and that has one time tag, it is
+raised again with `possible_repeat`. After an older acknowledged report, the rest is dropped as before.
+
+**Still open.** The third case loses alarms if the acknowledgement of the first pulse is unverified. No fix is possible there within the promise that a 56-bit time tag identifies a
+replay. The gateway commits on and off, acknowledges them, and the connection ends before the test frame is confirmed. Either the acknowledgement was lost and the outstation replays the
+pulse, or it arrived and the point pulses again with that tag. The frames are equal; `GatewayRestartTest` requires no alarm for the first, and the second needs two.
+
+The match is also dropped if a polled value has replaced the stored time tag before the reconnection, which needs one tag to outlast an interrogation. In both forms, the
+interrogation raises a last change.
+
+**Test.** `GatewayChatterTest`, `GatewayOutageTest.committedFingerprintExcludesOneOfTwoEqualReports` and `reportWithTimeTagOfPrecedingNewReportIsNotDroppedAsReplay`.
+`GatewayChatterTest.raisesPulseThatEqualsOneWhoseAcknowledgementIsUnverified` is expected to fail.

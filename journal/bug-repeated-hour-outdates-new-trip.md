@@ -10,7 +10,7 @@ The alarm had `possible_repeat` and `not_topical`, although its source time, 01:
 **Fix.** Once a point has had a set bit, its source time decides the order. The gateway remembers that across connections, and for each point, since one
 outstation may forward the tags of several devices. A report of 02:55 with the bit that arrives after the trip is now flagged; it was not.
 
-**Limit.** A process that has seen no set bit at the point cannot tell the trip from an old report of a device that never sets it, and still flags it. See
+**Limit.** A device that never sets the bit still has its trip flagged. For a new process, see
 [restart-in-repeated-hour-flags-trip](bug-restart-in-repeated-hour-flags-trip.md). The update keeps the flag `ambiguous_time`.
 
 **Test.** `GatewaySummerTimeTest`.

@@ -1,7 +1,17 @@
-# A replaced gateway can raise a change that never occurred
+# A replaced gateway raised a change that never occurred
 
-**Open.** Found by an independent tester (a model) of [the fix for its polled alarms](bug-replaced-gateway-drops-inferred-alarms.md), in 2 of 2 runs.
+**Found by.** An independent tester (a model) of [the fix for its polled alarms](bug-replaced-gateway-drops-inferred-alarms.md), in 2 of 2 runs.
 
-**Cause.** It compares its old interrogation with its successor's newer values, and raises the difference as a late alarm, flagged `possible_repeat` and `not_topical`.
+**How it showed.** The uplink was cut during the first interrogation, with 500 = 0. A second gateway took over, and the point tripped. When the uplink returned, a late alarm
+500 = 0 followed.
 
-The fix stays, since the alarms that were lost without it are worse. There is no attempt and no test yet.
+**Cause.** The frame still waited for the stored value. That was read after the takeover, so the old polled value was compared with the successor's newer one.
+
+**Fix.** `UnfencedAlarms` records each alarm that is inferred from a value which was read outside the lease's 3 s of exclusion. A replaced gateway omits those if the
+successor has committed any report. Otherwise the successor has changed no value, and the comparison holds. A report of the same change keeps the alarm.
+
+**Cost.** The value before the takeover is gone by then. So an unreported change raises no alarm if only that unacknowledged frame shows it, it is undone before the
+successor's interrogation, and the successor raises some other alarm.
+
+**Test.** `GatewayOutageTest.replacedGatewayInfersNoAlarmFromChangeThatSuccessorHasStored`. `replacedGatewayRaisesInferredAlarmThatReportConfirms` and
+`replacedGatewayInfersAlarmIfSuccessorHasRaisedNone` guard the alarms that must remain.

@@ -38,12 +38,14 @@ final class LeaseHolder {
   private CompletableFuture<?> renewal = CompletableFuture.completedFuture(null);
   private long acknowledgedReportCount;
   private long sentAcknowledgedCount;
+  private long renewedAtNanos;
   private volatile long commandWaitingSinceNanos = Long.MAX_VALUE;
 
   private LeaseHolder(GroupCalls group, GatewayLeaseState initialState, long submittedAtNanos) {
     this.group = group;
     this.initialState = initialState;
     extendedAtNanos = new AtomicLong(submittedAtNanos);
+    renewedAtNanos = submittedAtNanos;
     acknowledgedReportCount = initialState.acknowledgedReportCount();
     sentAcknowledgedCount = acknowledgedReportCount;
   }
@@ -119,9 +121,13 @@ final class LeaseHolder {
     boolean isCommandDelayed =
         commandWaitingSinceNanos <= nowNanos - COMMAND_RENEWAL_INTERVAL_NANOS;
     long intervalNanos = isCommandDelayed ? COMMAND_RENEWAL_INTERVAL_NANOS : RENEWAL_INTERVAL_NANOS;
+    // Updates extend the lease without the count, and a successor awaits a replay of the rest.
+    long unsentCount = acknowledgedReportCount - sentAcknowledgedCount;
     if (renewalRequested.getAndSet(false)
         || nowNanos - extendedAtNanos.get() >= intervalNanos
-        || acknowledgedReportCount - sentAcknowledgedCount >= MAX_UNSENT_ACKNOWLEDGEMENTS) {
+        || (unsentCount > 0 && nowNanos - renewedAtNanos >= RENEWAL_INTERVAL_NANOS)
+        || unsentCount >= MAX_UNSENT_ACKNOWLEDGEMENTS) {
+      renewedAtNanos = nowNanos;
       sentAcknowledgedCount = acknowledgedReportCount;
       GatewayLeaseUpdate update =
           new GatewayLeaseUpdate(

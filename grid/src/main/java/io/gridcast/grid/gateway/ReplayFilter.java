@@ -1,6 +1,8 @@
 package io.gridcast.grid.gateway;
 
+import io.gridcast.grid.application.Quotas;
 import io.gridcast.grid.gateway.ChangeReport.Verdict;
+import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +31,13 @@ final class ReplayFilter {
   /** The committed reports that may be the first of two transmissions. */
   private final Map<Long, Integer> firstTransmissionCounts = new HashMap<>();
 
+  /** For each point, the last report with its current time tag. */
+  private final Map<PointId, PointUpdate> lastReports = new HashMap<>();
+
   private long deadlineNanos = TIMEOUT_NANOS;
+
+  /** Whether the outstation replays acknowledged reports, from a queue for each gateway. */
+  private boolean replaysAcknowledgedReports;
 
   /** The last report with a unique fingerprint that has matched no committed one. */
   private @Nullable PointUpdate lastNewUpdate;
@@ -66,6 +74,14 @@ final class ReplayFilter {
         && (hasAmbiguousReports() || !unacknowledgedUniqueCounts.isEmpty());
   }
 
+  /** Records a stored value or a new report. A polled value has no source time. */
+  void recordLastReport(PointUpdate update) {
+    if (lastReports.size() < Quotas.MAX_POINTS_PER_SUBSTATION
+        || lastReports.containsKey(update.point())) {
+      lastReports.put(update.point(), update);
+    }
+  }
+
   Verdict filterReport(ChangeReport report, long nowNanos) {
     long fingerprint = report.fingerprint();
     boolean isExpected = nowNanos < deadlineNanos;
@@ -81,11 +97,13 @@ final class ReplayFilter {
         deadlineNanos = isExpected ? nowNanos + TIMEOUT_NANOS : deadlineNanos;
         // A later match may be new: some outstations keep a time tag when only the quality changes.
         boolean isDue = isExpected || (isUnacknowledged && nowNanos < LATE_REPLAY_TIMEOUT_NANOS);
-        return isDue && !followsNewChange(report.update())
+        boolean mayBeNew = recordMatch(report.update(), isUnacknowledged);
+        return isDue && !mayBeNew && !followsNewChange(report.update())
             ? Verdict.REPEAT
             : Verdict.POSSIBLE_REPEAT;
       }
       lastNewUpdate = report.update();
+      recordLastReport(report.update());
     }
     return report.hasTimeTag() && takeMatch(firstTransmissionCounts, report.untaggedFingerprint())
         ? Verdict.POSSIBLE_REPEAT
@@ -97,6 +115,22 @@ final class ReplayFilter {
       ambiguousCounts.clear();
       firstTransmissionCounts.clear();
     }
+  }
+
+  /**
+   * Returns whether {@code update}, which equals a committed report, may be a further change with
+   * the time tag of the point's last report. The replay of an unacknowledged report is expected.
+   */
+  private boolean recordMatch(PointUpdate update, boolean isUnacknowledged) {
+    PointUpdate lastReport = lastReports.get(update.point());
+    if (lastReport == null || lastReport.sourceTimeMicros() != update.sourceTimeMicros()) {
+      replaysAcknowledgedReports |= !isUnacknowledged;
+      return false;
+    }
+    recordLastReport(update);
+    return !isUnacknowledged
+        && !replaysAcknowledgedReports
+        && !new Reading(lastReport).equals(new Reading(update));
   }
 
   /** A point can return to a value within the resolution of its time tag. */

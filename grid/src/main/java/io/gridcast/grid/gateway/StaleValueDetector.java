@@ -57,6 +57,14 @@ final class StaleValueDetector {
     }
   }
 
+  /** Records the stored value of a point, which an earlier process may have published. */
+  void addStoredReport(PointUpdate update, long nowNanos) {
+    if (TimeTag.impliesSummerTimeBit(update, zone)) {
+      recordSummerTimeBit(update.point());
+    }
+    recordReportTime(update, nowNanos);
+  }
+
   /**
    * Records a report's time tag, and returns whether it precedes that of an earlier report, other
    * than by a step of the outstation's clock.

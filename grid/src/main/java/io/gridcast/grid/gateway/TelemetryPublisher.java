@@ -18,6 +18,7 @@ import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,11 @@ final class TelemetryPublisher {
   static final CompletableFuture<Long> NO_COMMIT = CompletableFuture.completedFuture(0L);
   private static final long DRAIN_POLL_MILLIS = 2;
 
+  /**
+   * Exceeds an outstation's usual window, which bounds the frames that precede a replayed report.
+   */
+  private static final int MAX_REPLAYED_CYCLIC_FRAMES = 64;
+
   private final GatewaySettings settings;
   private final GroupCalls group;
   private final LeaseHolder lease;
@@ -46,9 +52,17 @@ final class TelemetryPublisher {
   private final AlarmPointScanner scanner;
   private final UpdateQueue queue;
   private final AlarmDetector alarms = new AlarmDetector();
+  private final UnfencedAlarms unfencedAlarms = new UnfencedAlarms();
   private final StaleValueDetector staleValues;
   private final BacklogClock clock = new BacklogClock();
   private final long startNanos = BootClock.getNanos();
+
+  /** The points of dropped reports. The fingerprints and the point quota bound them. */
+  private final Set<PointId> droppedReportPoints = new HashSet<>();
+
+  // Since the start of the connection, or the last report that matched a committed one.
+  private long cyclicFrameCount;
+  private long lastMatchNanos = startNanos;
 
   private ReplayFilter replayFilter = new ReplayFilter(List.of(), 0);
   private long lastAmbiguousReportNumber;
@@ -131,7 +145,10 @@ final class TelemetryPublisher {
     loader.runTasks();
     replayFilter.advanceTime(clock.getNanos());
     for (PointUpdate update : staleValues.takeContradictedUpdates(nowNanos)) {
-      alarms.recordDataLoss(update.point());
+      // A withheld cyclic value hides no report, so its drift must not become an alarm.
+      if (droppedReportPoints.remove(update.point())) {
+        alarms.recordDataLoss(update.point());
+      }
       queue.addUpdate(markNotTopical(update.withAlarm(false)), Kind.VALUE, 0);
     }
     queue.submitUpdates(nowNanos, isPaused);
@@ -222,16 +239,26 @@ final class TelemetryPublisher {
   void drainReports(BooleanSupplier isCancelled, LateAlarmPublisher lateAlarms)
       throws InterruptedException {
     queue.limitToReports();
-    boolean isReplaced = false;
+    List<LateAlarmPublisher.Report> lateReports = null;
     try {
-      isReplaced = commitBacklog(isCancelled);
+      lateReports = commitBacklog(isCancelled) ? listLateAlarms() : null;
     } finally {
-      if (isReplaced) {
-        lateAlarms.addReports(queue.listUncommittedAlarms(), queue.getCommittedReportCount());
+      if (lateReports != null) {
+        lateAlarms.addReports(lateReports, queue.getCommittedReportCount());
       } else {
         lateAlarms.logUncommittedAlarms(queue.listUncommittedAlarms());
       }
     }
+  }
+
+  /** A successor changes the stored value of an alarm point only with a numbered report. */
+  private List<LateAlarmPublisher.Report> listLateAlarms() throws InterruptedException {
+    List<LateAlarmPublisher.Report> reports = queue.listUncommittedAlarms();
+    boolean mayBeOverwritten =
+        !unfencedAlarms.isEmpty()
+            && group.callQuery(GridQuery.ReadGatewayLease::new).reportCount()
+                > queue.getCommittedReportCount();
+    return mayBeOverwritten ? unfencedAlarms.excludeAlarms(reports) : reports;
   }
 
   /** Returns whether it has ended because the lease was replaced. */
@@ -270,13 +297,17 @@ final class TelemetryPublisher {
   private void addStoredReading(StoredReading stored) {
     mapper.addStoredType(stored.update().point(), stored.update().type());
     alarms.addStoredPoint(stored, clock.getNanos());
-    staleValues.recordReportTime(stored.update(), BootClock.getNanos());
+    replayFilter.recordLastReport(stored.update());
+    staleValues.addStoredReport(stored.update(), BootClock.getNanos());
+    if (!lease.isExclusiveUntil(BootClock.getNanos())) {
+      unfencedAlarms.recordUnfencedRead(stored.update().point());
+    }
   }
 
   private CompletableFuture<Long> publishObjects(
       List<MonitorObject> objects, Asdu asdu, boolean followsInterrogation) {
     List<CompletableFuture<Long>> commits = new ArrayList<>();
-
+    cyclicFrameCount += asdu.isInterrogated() || asdu.isChangeReport() ? 0 : 1;
     for (MonitorObject object : objects) {
       PointUpdate update = mapper.mapUpdate(object.update(), asdu.isInterrogated());
       if (object.hasSummerTimeBit()) {
@@ -297,7 +328,7 @@ final class TelemetryPublisher {
                 ChangeReport.createReport(update, object.digest(), object.untaggedDigest())));
       } else if (!asdu.isInterrogated()
           && alarms.isChange(update)
-          && (!followsInterrogation || replayFilter.isAwaitingReplay(clock.getNanos()))) {
+          && (!followsInterrogation || mayReplayCyclicValues())) {
         // A replayed cyclic value may be older than the stored one, so an interrogation decides.
         staleValues.recordReplay(update, BootClock.getNanos());
       } else {
@@ -305,26 +336,45 @@ final class TelemetryPublisher {
             alarms.mayBeReplayed(update.point()) || alarms.isInferred(update, clock.getNanos());
         Kind alarmKind = mayRepeat ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
         boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
+        unfencedAlarms.recordPolledValue(update.withAlarm(alarm));
         commits.add(publishValue(update.withAlarm(alarm), alarm ? alarmKind : Kind.ALARM_BASELINE));
       }
     }
     return combineCommits(commits);
   }
 
+  /**
+   * Cyclic frames that keep the window full stop {@code clock}, so their count also ends the wait.
+   */
+  private boolean mayReplayCyclicValues() {
+    return replayFilter.isAwaitingReplay(clock.getNanos())
+        && (cyclicFrameCount <= MAX_REPLAYED_CYCLIC_FRAMES
+            || BootClock.getNanos() - lastMatchNanos < ReplayFilter.TIMEOUT_NANOS);
+  }
+
+  private CompletableFuture<Long> dropReport(PointUpdate update) {
+    droppedReportPoints.add(update.point());
+    staleValues.recordReplay(update, BootClock.getNanos());
+    return NO_COMMIT;
+  }
+
   private CompletableFuture<Long> publishReport(ChangeReport report) {
     Verdict replayVerdict = replayFilter.filterReport(report, clock.getNanos());
+    if (replayVerdict != Verdict.NEW) {
+      cyclicFrameCount = 0;
+      lastMatchNanos = BootClock.getNanos();
+    }
     PointUpdate update = report.update();
     if (replayVerdict == Verdict.REPEAT
         || (replayVerdict == Verdict.POSSIBLE_REPEAT && alarms.isUnchangedStatus(update))) {
       alarms.recordReplay(report, clock.getNanos());
-      staleValues.recordReplay(update, BootClock.getNanos());
-      return NO_COMMIT;
+      return dropReport(update);
     }
     boolean isOutdated = staleValues.recordReportTime(update, BootClock.getNanos());
     Verdict verdict = alarms.evaluateChangeReport(report, isOutdated, clock.getNanos());
+    unfencedAlarms.recordReport(update, verdict != Verdict.REPEAT);
     if (verdict == Verdict.REPEAT && isOutdated) {
-      staleValues.recordReplay(update, BootClock.getNanos());
-      return NO_COMMIT;
+      return dropReport(update);
     }
     boolean mayRepeat = isOutdated || verdict != Verdict.NEW || replayVerdict != Verdict.NEW;
     boolean alarm = verdict != Verdict.REPEAT;

@@ -95,12 +95,21 @@ public final class TimeTag {
       LocalDateTime time, ZoneId zone, PointUpdate update) {
     Instant zoned = time.atZone(zone).withEarlierOffsetAtOverlap().toInstant();
     Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
-    if (standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD))) {
+    boolean isUnambiguous =
+        standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD));
+    // impliesSummerTimeBit needs the flag on each clear bit of a repeated hour.
+    if (isUnambiguous && !isInRepeatedHour(zoned, zone)) {
       return setSourceTime(update, zoned);
     }
-    boolean followsTransition = findRecentTransition(standard, zone) != null;
+    boolean followsTransition = !isUnambiguous && findRecentTransition(standard, zone) != null;
     return setSourceTime(update, followsTransition ? standard : zoned)
         .withQuality(update.quality().withFlag(Quality.Flag.AMBIGUOUS_TIME));
+  }
+
+  /** Returns whether only a time tag with the summer-time bit can have given {@code update}. */
+  public static boolean impliesSummerTimeBit(PointUpdate update, ZoneId zone) {
+    return !update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
+        && isInRepeatedHour(Instant.EPOCH.plus(update.sourceTimeMicros(), ChronoUnit.MICROS), zone);
   }
 
   /** Returns the source time of {@code update}, or the earlier reading of an ambiguous one. */
@@ -113,6 +122,10 @@ public final class TimeTag {
     return transition == null
         ? timeMicros
         : timeMicros - transition.getDuration().abs().toMillis() * 1000;
+  }
+
+  private static boolean isInRepeatedHour(Instant instant, ZoneId zone) {
+    return zone.getRules().getValidOffsets(LocalDateTime.ofInstant(instant, zone)).size() > 1;
   }
 
   private static @Nullable ZoneOffsetTransition findRecentTransition(Instant instant, ZoneId zone) {

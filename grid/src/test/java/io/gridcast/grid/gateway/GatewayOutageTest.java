@@ -16,6 +16,7 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.BootClock;
@@ -149,6 +150,33 @@ class GatewayOutageTest extends ScriptedGatewayFixture {
     assertThat(hasGoodValue(500, 0)).isTrue();
   }
 
+  @Test
+  void replacedGatewayInfersNoAlarmFromChangeThatSuccessorHasStored() throws Exception {
+    replaceGatewayThatAwaitsStoredValue(
+        createAsdu(30, 3, 501, "01" + createTimeTag(0)), createAsdu(1, 20, 501, "00"));
+
+    assertThat(listAlarms()).containsExactly("501=1.0", "502=1.0?");
+  }
+
+  /** The report is dropped as a repeat of the inferred alarm, which must therefore be raised. */
+  @Test
+  void replacedGatewayRaisesInferredAlarmThatReportConfirms() throws Exception {
+    replaceGatewayThatAwaitsStoredValue(
+        createAsdu(30, 3, 501, "01" + createTimeTag(100)),
+        createAsdu(1, 20, 501, "00"),
+        createAsdu(1, 3, 501, "00"));
+
+    assertThat(listAlarms()).containsExactly("501=1.0", "501=0.0?", "502=1.0?");
+  }
+
+  @Test
+  void replacedGatewayInfersAlarmIfSuccessorHasRaisedNone() throws Exception {
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(501), 0));
+    replaceGatewayThatAwaitsStoredValue(createAsdu(1, 20, 501, "00"), createAsdu(1, 20, 501, "01"));
+
+    assertThat(listAlarms()).containsExactly("501=1.0?", "502=1.0?");
+  }
+
   /** The outstation has sent only the first change to the successor. */
   @Test
   void committedFingerprintExcludesOneOfTwoEqualReports() throws Exception {
@@ -251,6 +279,23 @@ class GatewayOutageTest extends ScriptedGatewayFixture {
     group.applyUpdate(SUBSTATION, delayedUpdates.get(0));
 
     assertThat(hasGoodValue(7, 1)).isFalse();
+  }
+
+  /** A report of the point 502 follows {@code asdus}, so that there is always a late alarm. */
+  private void replaceGatewayThatAwaitsStoredValue(String successorAsdu, String... asdus)
+      throws Exception {
+    outstation.buffersEvents = false;
+    receiveEventsDuringOutage(
+        Stream.concat(Stream.of(asdus), Stream.of(createAsdu(1, 3, 502, "01")))
+            .toArray(String[]::new));
+    // The group's clock was advanced, but the gateway's own lease timer runs in real time.
+    TimeUnit.MICROSECONDS.sleep(GatewayLeaseState.PROBE_TIMEOUT_MICROS);
+    startActiveGateway();
+    outstation.sendEvents(successorAsdu);
+    waitUntilPublished();
+    active.uplink.isCut = false;
+    waitUntilLogged("the lease was replaced");
+    active.gateway.close();
   }
 
   private void replaceLeaseWithFailingLateAlarms(BooleanSupplier isFailing) throws Exception {

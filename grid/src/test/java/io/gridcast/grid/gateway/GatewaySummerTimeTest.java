@@ -3,7 +3,6 @@ package io.gridcast.grid.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.grid.message.Quality;
-import io.gridcast.testing.ExpectedFailure;
 import java.time.ZoneId;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,7 +35,6 @@ class GatewaySummerTimeTest extends ScriptedGatewayFixture {
   }
 
   @Test
-  @ExpectedFailure("restart-in-repeated-hour-flags-trip")
   void acceptsLaterReportInRepeatedHourAfterRestart() throws Exception {
     reportPosition(500, 1, 50, true);
     active.gateway.close();
@@ -44,6 +42,20 @@ class GatewaySummerTimeTest extends ScriptedGatewayFixture {
     reportPosition(500, 0, 10, false);
 
     assertThat(listAlarms()).containsExactly("500=1.0", "500=0.0");
+  }
+
+  @Test
+  void flagsEarlierReadingOfPointThatNeverHadSummerTimeBitAfterRestart() throws Exception {
+    // 02:50 on 31 October 2060. Standard time is in the future, as for a live report of 00:50Z.
+    outstation.sendEvents(ScriptedOutstation.createAsdu(30, 3, 500, "01000032021f0a3c"));
+    waitUntilPublished();
+    assertThat(readPoint("500").quality().getFlags()).containsExactly(Quality.Flag.AMBIGUOUS_TIME);
+    reportPosition(501, 1, 50, false);
+    active.gateway.close();
+    startActiveGateway();
+    reportPosition(501, 0, 10, false);
+
+    assertThat(listAlarms()).containsExactly("500=1.0", "501=1.0", "501=0.0?");
   }
 
   @Test

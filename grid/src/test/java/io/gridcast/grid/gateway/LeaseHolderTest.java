@@ -42,4 +42,18 @@ class LeaseHolderTest extends ScriptedGatewayFixture {
 
     assertThat(readLease().acknowledgedReportCount()).isEqualTo(1_024);
   }
+
+  @Test
+  void commitsOneAcknowledgementOfBusyGatewayWithinRenewalInterval() throws Exception {
+    GroupCalls calls = new GroupCalls(createIdlePort(), logLines::add);
+    LeaseHolder lease = LeaseHolder.acquireLease(calls);
+    GatewayOrigin origin = new GatewayOrigin(lease.getLeaseId(), 1, 1);
+    lease.submitPointUpdate(new PointUpdate(PointId.ofNumber(1), 1).withOrigin(origin)).join();
+    lease.setAcknowledgedReportCount(1);
+    long nowNanos = BootClock.getNanos() + TimeUnit.SECONDS.toNanos(2);
+    lease.recordExtension(nowNanos);
+    lease.renewLease(nowNanos);
+
+    assertThat(readLease().acknowledgedReportCount()).isEqualTo(1);
+  }
 }

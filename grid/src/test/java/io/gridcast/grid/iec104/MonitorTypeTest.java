@@ -51,9 +51,9 @@ class MonitorTypeTest {
       tag.put(3, (byte) (tag.get(3) & 0x7f)).flip();
       PointUpdate update =
           TimeTag.readSourceTime(tag, zone, new PointUpdate(PointId.ofNumber(1), 0));
-      // In the second occurrence of a repeated hour, both readings are possible.
+      // A repeated hour has two readings.
       boolean isRepeated =
-          !instant.atZone(zone).withEarlierOffsetAtOverlap().toInstant().equals(instant);
+          zone.getRules().getValidOffsets(instant.atZone(zone).toLocalDateTime()).size() == 2;
       assertThat(update.sourceTimeMicros()).isEqualTo(instant.toEpochMilli() * 1000);
       assertThat(update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)).isEqualTo(isRepeated);
     }
