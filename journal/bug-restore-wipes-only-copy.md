@@ -17,6 +17,6 @@ exactly as an admission does, which also erases the other directory.
 Renaming the directory to the other endpoint's name would have been smaller, but loses a copy that was taken during a rebuild, when both exist.
 
 **Cost.** After a power failure between a rebuild's launch and its join, that slot starts twice and may copy its state twice. After one during a swap, the successor waits for its
-predecessor. On a full disk a slot with both directories still erases the new one, since that space may be what the quorum needs.
+predecessor. A [full disk](bug-full-disk-erases-only-copy.md) does not end the wait.
 
 **Tests.** `MissingBatchScenarioTest.restoreDuringASecondRebuildKeepsTheOnlyCopy` and `restoreDuringASecondSwapKeepsTheOnlyCopy`, and `WipeDeferralTest`.

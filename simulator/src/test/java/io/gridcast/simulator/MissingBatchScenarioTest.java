@@ -140,6 +140,40 @@ class MissingBatchScenarioTest {
     assertGroupServes();
   }
 
+  /** The backup also has the first rebuild's empty directory, and the restore fills the disk. */
+  @Test
+  void restoreOntoAFullDiskKeepsTheOnlyCopy() {
+    commitCheckpoints(2);
+    saveReplicaBackups();
+    commitCheckpoints(3);
+    long checkpointIndex = scenario.group.getLog().getCheckpoint().index();
+    SimulatedReplica member = scenario.getReplica(6);
+    scenario.faults.orderRebuild(6, 0, 6);
+    scenario.waitUntil(
+        "the join", () -> !scenario.group.getLog().getView().listJoiners().isEmpty());
+    scenario.cell.getHost(6).getReplicaDirectories(0).forEach(ReplicaDirectory::saveBackup);
+    scenario.waitForSuccessor(member);
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
+    scenario.faults.orderRebuild(6, 0, 6);
+    scenario.waitUntil("the removal", () -> !scenario.group.getLog().getView().isMember(6));
+    scenario.cell.getHosts().forEach(SimulatedHost::saveWormholeBackup);
+    List<Fault> outages = cutPowerOfAllHosts();
+    Faults.ALL_HOSTS.forEach(host -> scenario.faults.loseHostDisk(host, true));
+    Fault fullDisk = scenario.faults.fillDisk(6);
+    Fault partition = scenario.faults.partitionLinks(List.of(6));
+    outages.forEach(Fault::end);
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    scenario.faults.killReplica(0, 6); // It exits before any peer has fetched the checkpoint.
+    scenario.cell.runFor(5 * Nanos.SECOND);
+    fullDisk.end();
+    partition.end();
+
+    recoverGroup();
+
+    assertThat(scenario.group.getTruncationIndexes()).allMatch(index -> index >= checkpointIndex);
+    assertGroupServes();
+  }
+
   /**
    * Slot 6 alone has the checkpoint, beside an empty successor's directory. The log is read during
    * the slot's second swap, before or after the successor has joined.

@@ -115,7 +115,7 @@ final class LocalEndpoint {
         && occupant.stopCause == StopCause.DISK_FULL
         && occupant.lastBootId == context.bootId()
         && occupant.incarnation != erasedIncarnation
-        && !deferral.defersErasureOnFullDisk(group, occupant)) {
+        && !deferral.defersErasure(group, occupant)) {
       erasedIncarnation = occupant.incarnation;
       context.ports().eraseDirectory(groupId, endpoint);
     }

@@ -17,10 +17,10 @@ final class WipeDeferral {
     this.context = context;
   }
 
-  /** A full disk may be what prevents the quorum, so only the slot's last directory is kept. */
-  boolean defersErasureOnFullDisk(GroupState group, Occupant occupant) {
-    return mayHoldOnlyCopy(group, occupant.endpoint)
-        && !context.ports().hasDirectory(group.id, 1 - occupant.endpoint);
+  /** Also true on a full disk. A launched successor has passed {@link #defersSuccessor}. */
+  boolean defersErasure(GroupState group, Occupant occupant) {
+    return occupant.equals(group.slots[context.host()].current)
+        && mayHoldOnlyCopy(group, occupant.endpoint);
   }
 
   /** A successor serves no peer, so its predecessor first reads its directory and is admitted. */
@@ -33,9 +33,7 @@ final class WipeDeferral {
 
   /** Returns whether the launch of {@code occupant} wipes its directory, and records the answer. */
   boolean decideWipe(GroupState group, Occupant occupant) {
-    if (occupant.wipePending
-        && occupant.equals(group.slots[context.host()].current)
-        && mayHoldOnlyCopy(group, occupant.endpoint)) {
+    if (occupant.wipePending && defersErasure(group, occupant)) {
       deferredEndpoint = occupant.endpoint;
       return false;
     }

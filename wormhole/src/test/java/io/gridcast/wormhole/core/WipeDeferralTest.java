@@ -84,6 +84,26 @@ class WipeDeferralTest {
     assertThat(host.launches).hasSize(2).noneMatch(ReplicaLaunch::wipesDirectory);
   }
 
+  @Test
+  void fullDiskErasesNeitherDirectoryUntilTheGroupHasAQuorum() {
+    host.onReplicaStarted = replica -> replica.reportsSyncs = false;
+    restartCellWithStalledHosts(6);
+    cell.runFor(2000);
+
+    host.freeBytes = 0;
+    host.core.onReplicaExited(0, cell.getReplica(0, 6).launch.incarnation());
+    cell.runFor(2000);
+
+    assertThat(host.directories).hasSize(2);
+    assertThat(host.launches).hasSize(2).noneMatch(ReplicaLaunch::wipesDirectory);
+
+    for (SimulatedHost other : otherHosts.subList(0, 4)) {
+      other.onReplicaStarted = replica -> {};
+      other.core.onReplicaExited(0, cell.getReplica(0, other.index).launch.incarnation());
+    }
+    cell.waitUntil(5000, () -> host.launches.stream().anyMatch(ReplicaLaunch::wipesDirectory));
+  }
+
   private void restartCellWithStalledHosts(int stalledHostCount) {
     otherHosts.forEach(SimulatedHost::crash);
     for (SimulatedHost stalled : otherHosts.subList(0, stalledHostCount)) {
