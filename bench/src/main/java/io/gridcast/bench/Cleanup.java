@@ -1,6 +1,11 @@
 package io.gridcast.bench;
 
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -24,6 +29,13 @@ final class Cleanup implements AutoCloseable {
 
   synchronized void addStep(Step step) {
     steps.push(step);
+  }
+
+  /** Deletes the host's file in /dev/shm. Call it before adding the step that stops the host. */
+  void addSyncMarker(HostBundle host) throws IOException {
+    Path file =
+        SyncMarker.getFile(WormholeKeys.read(host.getKeyFile()).getControlKey(), host.getSlot());
+    addStep(() -> Files.deleteIfExists(file));
   }
 
   @Override

@@ -97,9 +97,9 @@ public final class DistributedBench {
       boolean resumed = Files.exists(data.resolve(STARTED_MARKER)) || hasStarted(clock);
       Isolation isolation = Isolation.createWithSharedNetwork();
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));
-      Host host =
-          Host.open(
-              installBundle(index, data), HostDriver.createLaunchOptions(workload, log), isolation);
+      HostBundle bundle = installBundle(index, data);
+      cleanup.addSyncMarker(bundle);
+      Host host = Host.open(bundle, HostDriver.createLaunchOptions(workload, log), isolation);
       cleanup.addStep(
           () -> {
             host.close();

@@ -9,6 +9,7 @@ import io.gridcast.bench.report.ReportBuilder;
 import io.gridcast.bench.result.RunResults;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.host.Host;
 import io.gridcast.deployment.host.Isolation;
@@ -86,6 +87,9 @@ public final class LocalBench {
     Inventory inventory = Inventories.createForLoopback(workload, basePort);
     Deployment deployment =
         Deployment.createDevelopment(data.resolve("deployment"), inventory, null);
+    for (HostBundle host : deployment.getHostBundles()) {
+      cleanup.addSyncMarker(host);
+    }
     Isolation isolation = Isolation.createLocal();
     if (!isolation.getMissingGuards().isEmpty()) {
       log.accept("running without " + String.join(", ", isolation.getMissingGuards()));

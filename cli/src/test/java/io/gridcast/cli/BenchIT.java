@@ -4,9 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,11 +87,14 @@ class BenchIT {
               !run.process().isAlive() || Files.readString(run.errorFile()).contains("warming up"));
       List<ProcessHandle> descendants = run.process().descendants().toList();
       assertThat(descendants).hasSizeGreaterThanOrEqualTo(14);
+      List<Path> syncMarkers = listSyncMarkers();
+      assertThat(syncMarkers).hasSize(7).allMatch(Files::exists);
       run.process().destroy();
       assertThat(run.waitForExit().exitCode()).isNotZero();
       // An orphan stays a zombie, which has no command, until init reaps it.
       assertThat(descendants).allMatch(process -> process.info().command().isEmpty());
       assertThat(dataDirectory).isEmptyDirectory();
+      assertThat(syncMarkers).noneMatch(Files::exists);
     }
   }
 
@@ -96,6 +104,17 @@ class BenchIT {
     Installation.Outcome outcome = startBench().waitForExit();
     assertThat(outcome.exitCode()).isEqualTo(2);
     assertThat(outcome.errors()).hasLineCount(1).contains("warmup = 5");
+  }
+
+  private List<Path> listSyncMarkers() throws IOException {
+    Path hosts = FileTrees.listDirectory(dataDirectory).get(0).resolve("deployment/hosts");
+    List<Path> markers = new ArrayList<>();
+    for (Path host : FileTrees.listDirectory(hosts)) {
+      HostBundle bundle = HostBundle.open(host);
+      byte[] controlKey = WormholeKeys.read(bundle.getKeyFile()).getControlKey();
+      markers.add(SyncMarker.getFile(controlKey, bundle.getSlot()));
+    }
+    return markers;
   }
 
   private Installation.Run startBench() throws IOException {

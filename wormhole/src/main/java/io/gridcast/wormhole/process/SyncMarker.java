@@ -20,7 +20,7 @@ import java.util.Set;
  * The timestamp of the newest record that this host has synced since its machine booted. The file
  * is in memory, so a rollback of the data directory does not change it, and a reboot removes it.
  */
-final class SyncMarker {
+public final class SyncMarker {
   private static final int FILE_BYTES = 2 * Long.BYTES;
 
   private final Path file;
@@ -43,7 +43,7 @@ final class SyncMarker {
   }
 
   /** Every user can write to /dev/shm, but without the key none can predict the name. */
-  static Path getFile(byte[] controlKey, int host) throws IOException {
+  public static Path getFile(byte[] controlKey, int host) throws IOException {
     byte[] bootId = Files.readAllBytes(Path.of("/proc/sys/kernel/random/boot_id"));
     Digest name =
         Digest.compute(
