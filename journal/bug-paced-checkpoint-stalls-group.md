@@ -16,5 +16,8 @@ of the checkpoint in progress.
 ## What is still open
 
 Applying still waits for the rest of the checkpoint, at the disk's own speed. In one run after the fix, at a load average of 81, the longest pause was 6.6 s, and no write failed.
-The budget follows the present state, and is far below the host's limit, which follows `state_mib`. It also counts released checkpoints that wait to be freed. Changing
-either was not tried. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` is expected to fail.
+With 1,000 MiB of state that each checkpoint rewrote whole, one paused joiner, and 7 hosts on one machine at a load average of about 45, a pause took about 30 s, and 32 writes timed out.
+
+The budget follows the present state, and can be far below the host's limit, which follows `state_mib`. A budget that followed `state_mib`
+[got correct members killed](bug-pinned-checkpoint-exceeds-disk-limit.md), and is undone. The budget also counts released checkpoints that wait to be freed; changing
+that was not tried. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` is expected to fail.

@@ -54,6 +54,8 @@ class DeliveryTest {
   private static final byte[] SIGNATURE = new byte[Signer.SIGNATURE_BYTES];
   private static final int KEY_COUNT = 200;
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
+  private static final long STATE_LIMIT_BYTES = (long) GroupLimits.DEFAULT.stateMib() << 20;
+  private static final long HOST_LIMIT_BYTES = 3 * STATE_LIMIT_BYTES + (2L << 30);
 
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
   private final MemoryDisk predecessorDisk = new MemoryDisk();
@@ -64,6 +66,11 @@ class DeliveryTest {
   private final Set<Link> openLinks = new HashSet<>();
   private final List<Long> releasedIndexes = new ArrayList<>();
   private long extraRetainedBytes;
+
+  /** If positive, the store reports this size for the state and for each synced checkpoint. */
+  private long copyBytes;
+
+  private int copyCount = 1;
   private boolean isExpedited;
   private View view;
   private StateService stateService;
@@ -237,6 +244,38 @@ class DeliveryTest {
     assertThat(releasedIndexes.contains(pinnedIndex)).isEqualTo(isOverBudget);
   }
 
+  /** Each checkpoint is a whole copy of the state, and the host would admit 8 of them. */
+  @Test
+  @ExpectedFailure("rebuild-loses-pinned-checkpoint")
+  void keepsAJoinersCheckpointFarBelowTheHostsDiskLimit() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    copyBytes = STATE_LIMIT_BYTES * 2 / 5;
+    long pinnedIndex = commitCheckpoint(1);
+    commitView(1, Member.State.JOINING);
+
+    IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
+
+    assertThat(releasedIndexes).doesNotContain(pinnedIndex);
+  }
+
+  @Test
+  @ExpectedFailure("uncommitted-checkpoints-exceed-disk-limit")
+  void staysBelowTheHostsDiskLimitWhileNoCheckpointCommits() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    copyBytes = STATE_LIMIT_BYTES * 9 / 10;
+    IntStream.rangeClosed(1, 2).forEach(this::commitCheckpoint);
+
+    for (int period = 3; period <= 6; period++) {
+      commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
+      core.poll(nowNanos); // The next checkpoint is due before a worker has written this one.
+    }
+    runUntilIdle();
+
+    assertThat(copyCount * copyBytes).isLessThanOrEqualTo(HOST_LIMIT_BYTES);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void expeditesTheCheckpointInProgressOnlyIfApplyingWaitsForIt(boolean isOverBudget) {
@@ -327,6 +366,15 @@ class DeliveryTest {
         (proxy, method, arguments) -> {
           if (method.getName().equals("releaseCheckpoint")) {
             releasedIndexes.add((Long) arguments[0]);
+            copyCount--;
+          } else if (method.getName().equals("pollSyncedCheckpoint")) {
+            Checkpoint synced = store.pollSyncedCheckpoint();
+            copyCount += synced == null ? 0 : 1;
+            return synced;
+          } else if (method.getName().equals("getRetainedBytes") && copyBytes > 0) {
+            return copyCount * copyBytes;
+          } else if (method.getName().equals("getStatistics") && copyBytes > 0) {
+            return new StateStore.Statistics(copyBytes, 0, 0, 0);
           }
           isExpedited |= method.getName().equals("expediteCheckpoints");
           return method.getName().equals("getRetainedBytes")
