@@ -10,8 +10,9 @@
 **Fix.** `UnfencedAlarms` records each alarm that is inferred from a value which was read outside the lease's 3 s of exclusion. A replaced gateway omits those if the
 successor has committed any report. Otherwise the successor has changed no value, and the comparison holds. A report of the same change keeps the alarm.
 
-**Cost.** The value before the takeover is gone by then. So an unreported change raises no alarm if only that unacknowledged frame shows it, it is undone before the
-successor's interrogation, and the successor raises some other alarm.
+**Still open.** The value before the takeover is gone by then. So an unreported change raises no alarm if only that unacknowledged frame shows it, it is undone before the
+successor's interrogation, and the successor raises some other alarm. The gateway then reads the same value and report count as in the case above. Telling them apart
+needs each point's last alarm in the stored row, which was not built.
 
 **Test.** `GatewayOutageTest.replacedGatewayInfersNoAlarmFromChangeThatSuccessorHasStored`. `replacedGatewayRaisesInferredAlarmThatReportConfirms` and
-`replacedGatewayInfersAlarmIfSuccessorHasRaisedNone` guard the alarms that must remain.
+`replacedGatewayInfersAlarmIfSuccessorHasRaisedNone` guard the alarms that must remain. `replacedGatewayInfersAlarmIfSuccessorHasRaisedOneAtAnotherPoint` is expected to fail.

@@ -12,5 +12,17 @@ of a gateway that is stopped before it has learned whether it was replaced.
 **Still open.** The gateway must exit within 5 s and keeps nothing on disk. So alarms that the link cannot carry in that time, as during an outage, are only in the
 log, unless the outstation sends them again. Frames that still wait for a stored value have no alarms yet, and are not logged.
 
+**Tried and failed.** In a prototype, a stopping gateway went on for up to 60 s more while it had uncommitted alarms. An outstation without an event buffer sent a pulse during a
+cut of the uplink, and SIGTERM came 2 s into the cut. Each case ran once, on a `gridcast dev` cell:
+
+| gateway | outage | exit after | alarms of 2 |
+| --- | --- | --- | --- |
+| present | 20 s | 4.6 s | 0 |
+| prototype | 20 s | 18.7 s | 2 |
+| prototype | 80 s | 64.6 s | 0 |
+
+It breaks the promised exit within 5 s, on which a restart or a supervisor's timeout can depend, and still loses the alarms of a longer outage. No fix keeps both promises:
+if the outage outlasts the 5 s and the outstation has no buffer, the process's memory is the only copy at its exit.
+
 **Test.** `GatewayOutageTest.stopRaisesLateAlarmsUntilItsDeadline`, `stopLogsLateAlarmsThatRemainAtItsDeadline` and `stopDuringOutageLogsUncommittedAlarms`.
 `stopDuringOutageLosesNoAlarm` is expected to fail.

@@ -177,6 +177,16 @@ class GatewayOutageTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("501=1.0?", "502=1.0?");
   }
 
+  @Test
+  @ExpectedFailure("replaced-gateway-invents-alarm")
+  void replacedGatewayInfersAlarmIfSuccessorHasRaisedOneAtAnotherPoint() throws Exception {
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(501), 0));
+    outstation.interrogatedAsdus = List.of(createAsdu(1, 20, 501, "00"));
+    replaceGatewayThatAwaitsStoredValue(createAsdu(1, 3, 503, "01"), createAsdu(1, 20, 501, "01"));
+
+    assertThat(listAlarms()).containsExactly("503=1.0", "501=1.0?", "502=1.0?");
+  }
+
   /** The outstation has sent only the first change to the successor. */
   @Test
   void committedFingerprintExcludesOneOfTwoEqualReports() throws Exception {
