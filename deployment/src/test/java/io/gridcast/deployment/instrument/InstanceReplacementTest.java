@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.security.Security;
 import java.security.Signature;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,9 @@ public class InstanceReplacementTest {
     assertThat(runQuery(application, 0)).isEqualTo("true");
 
     WeakReference<ClassLoader> rejectedLoader = CALLED_LOADERS.get(0);
-    for (int attempt = 0; attempt < 10 && !rejectedLoader.refersTo(null); attempt++) {
+    // The JVM can hold a loader for about 100 ms more. A leak holds it for the thread's lifetime.
+    long deadlineNanos = System.nanoTime() + Duration.ofSeconds(10).toNanos();
+    while (!rejectedLoader.refersTo(null) && System.nanoTime() - deadlineNanos < 0) {
       System.gc();
     }
     assertThat(rejectedLoader.get()).isNull();
@@ -252,6 +255,32 @@ public class InstanceReplacementTest {
     assertThat(runQuery(application, 0)).isEqualTo("true");
     assertThat(CALLED_LOADERS.get(0).refersTo(CALLED_LOADERS.get(2).get()))
         .isEqualTo(expectedLoaderCount == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "static class Counter { final Integer count = 0; } Object counter = new Counter();",
+        "enum Counter { ONLY; final int count = ordinal(); } Object counter = Counter.ONLY;"
+      })
+  void resetsAFinalFieldThatReflectionHasChanged(String counterDeclaration) throws IOException {
+    resetsACacheAtACheckpointAndKeepsLocalCallsOutOfIt(
+        counterDeclaration
+            + """
+            record Constant(Runnable action) {}
+            final Constant constant = new Constant(() -> toString());
+            boolean setCount() {
+              try {
+                java.lang.reflect.Field field = Counter.class.getDeclaredField("count");
+                field.setAccessible(true);
+                boolean isInitial = field.get(counter).equals(0);
+                field.set(counter, 1);
+                return isInitial;
+              } catch (ReflectiveOperationException e) { throw new IllegalStateException(e); }
+            }
+            """,
+        "setCount()",
+        1);
   }
 
   @Test

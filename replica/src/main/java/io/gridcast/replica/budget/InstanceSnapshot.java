@@ -185,10 +185,18 @@ public final class InstanceSnapshot {
     }
     if (!JdkContents.getCollectorFieldName(field.getDeclaringClass()).isEmpty()) {
       preconditions.add(() -> readField(field, owner) == value);
-    } else if (!Modifier.isFinal(field.getModifiers())) {
+    } else if (isWritable(field)) {
       reserveBytes(FIELD_BYTES);
       restoreActions.add(() -> writeField(field, owner, value));
     }
+  }
+
+  /** Reflection can change a final field of the jar's objects, except a record's or a lambda's. */
+  private boolean isWritable(Field field) {
+    Class<?> type = field.getDeclaringClass();
+    int modifiers = field.getModifiers();
+    return !Modifier.isFinal(modifiers)
+        || (!Modifier.isStatic(modifiers) && isInJar(type) && !type.isRecord() && !type.isHidden());
   }
 
   static @Nullable Object readField(Field field, @Nullable Object owner) {
