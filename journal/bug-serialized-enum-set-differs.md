@@ -8,13 +8,15 @@
 
 **Fix.** With an enum or a class in a key, also inside a record or a collection, they are written in the JDK's own form, but in insertion order.
 
-**Cost.** It needs a private constructor of `java.util.CollSer`, which JDK 17 and 25 have. A key whose own `hashCode` method uses an enum's breaks the manual's rule, and is not detected.
+[Other keys](bug-serialized-set-of-objects-differs.md) had the same bug.
+
+**Cost.** It needs a private constructor of `java.util.CollSer`, which JDK 17 and 25 have.
 
 **Test.** The case `serialized enums` in `CallBudgetTest`.
 
 ## What is still open
 
-Java serialization reads such a value back as the JDK's table. A call that serializes that table again writes other bytes at each replica, as in release 0.2.0.
+Java serialization reads such a value back as the JDK's table. If its keys are enums, arrays or plain objects, a call that serializes that table again writes other bytes at each replica, as in release 0.2.0.
 `CallBudgetTest.keepsTheOrderOfEnumsInADeserializedSet` is expected to fail.
 
 | attempt | result |

@@ -175,16 +175,48 @@ class CallBudgetTest {
     assertThat(runCase(caseName)).startsWith("rejected: ").contains(reason);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "plain objects",
+        "arrays",
+        "lambdas",
+        "queues",
+        "records of arrays",
+        "maps of enums",
+        "entries of enums",
+        "identity maps",
+        "hashed enums",
+        "locales",
+        "math contexts"
+      })
+  void serializesKeysWithJvmDependentHashesInInsertionOrder(String keyType) throws Exception {
+    assertThat(runCase("serialized keys: " + keyType)).isEqualTo("[true, true]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "serialized enums, '[true, true]'",
+    "serialized shared records, 3",
+    "serialized cyclic records, 3",
+    "serialized cyclic list, true",
+    "serialized deep records, 3"
+  })
+  void serializesASetWhoseKeysReachOtherObjects(String caseName, String expected) throws Exception {
+    assertThat(runCase(caseName)).isEqualTo(expected);
+  }
+
   @Test
   @ExpectedFailure("serialized-enum-set-differs")
   void keepsTheOrderOfEnumsInADeserializedSet() throws Exception {
     assertThat(runCase("deserialized enums")).isEqualTo("true");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"XPath loops", "compiled XPath loops"})
   @ExpectedFailure("jdk-work-stops-group")
-  void rejectsAnXPathThatVisitsMoreNodesThanTheBudgetHasSteps() throws Exception {
-    assertThat(runCase("XPath loops")).startsWith("rejected: ");
+  void rejectsAnXPathThatVisitsMoreNodesThanTheBudgetHasSteps(String caseName) throws Exception {
+    assertThat(runCase(caseName)).startsWith("rejected: ");
   }
 
   @Test
@@ -193,10 +225,12 @@ class CallBudgetTest {
     assertThat(runCase("XSLT loops")).startsWith("rejected: ");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"deserialized sets", "deserialized shared list", "deserialized array"})
   @ExpectedFailure("jdk-work-stops-group")
-  void rejectsADeserializationThatHashesMoreSetsThanTheBudgetHasSteps() throws Exception {
-    assertThat(runCase("deserialized sets")).startsWith("rejected: ");
+  void rejectsADeserializationThatDoesMoreWorkThanTheBudgetHasSteps(String caseName)
+      throws Exception {
+    assertThat(runCase(caseName)).startsWith("rejected: ");
   }
 
   @Test
@@ -275,7 +309,6 @@ class CallBudgetTest {
     "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
     "weak maps, true",
-    "serialized enums, '[true, true]'",
     "bulk operation, true 19999",
     "collected references, true",
     "method order, '[apply, bay, get, size, zone]'",

@@ -2,13 +2,10 @@ package io.gridcast.replica.budget;
 
 import java.io.Serializable;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Modifier;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,7 +63,7 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return hasIdentityHash(elements)
+      return elements.stream().anyMatch(KeyHashes::mayHaveJvmDependentHash)
           ? createSerialProxy(SET_TAG, elements.toArray())
           : Set.of(elements.toArray());
     }
@@ -103,7 +100,7 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return hasIdentityHash(entries.keySet())
+      return entries.keySet().stream().anyMatch(KeyHashes::mayHaveJvmDependentHash)
           ? createSerialProxy(
               MAP_TAG,
               entries.entrySet().stream()
@@ -188,25 +185,6 @@ public final class OrderedCollections {
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot create java.util.CollSer: " + e, e);
     }
-  }
-
-  /** Finds the enums and classes that the JDK's own {@code hashCode} methods reach. */
-  private static boolean hasIdentityHash(@Nullable Object key) {
-    return hasIdentityHash(key, Collections.newSetFromMap(new IdentityHashMap<>()));
-  }
-
-  /** Shared objects are visited once, since this walk is not charged. */
-  private static boolean hasIdentityHash(@Nullable Object key, Set<Object> visited) {
-    if (key == null || !visited.add(key)) {
-      return false;
-    } else if (key instanceof Collection<?> elements) {
-      return elements.stream().anyMatch(element -> hasIdentityHash(element, visited));
-    } else if (key instanceof Record) {
-      return Arrays.stream(key.getClass().getDeclaredFields())
-          .filter(field -> !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible())
-          .anyMatch(field -> hasIdentityHash(InstanceSnapshot.readField(field, key), visited));
-    }
-    return key instanceof Enum || key instanceof Class;
   }
 
   private static void putUnique(Map<Object, Object> map, Object key, Object value) {
