@@ -14,29 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A position in one stream of one history. Save {@link #toString}, and resume with {@link #parse}
- * and {@link StreamStart#at(StreamCursor)}.
- *
- * @param deployment the {@link GroupAccess#getDeploymentId} of the subscriber
- * @param nextSequence the sequence number after that of the last handled event
- * @param maxPreviousMicros an upper bound on the timestamp of the event before {@code
- *     nextSequence}, or {@link #NO_TIMESTAMP}. A later event has reused that sequence number.
- * @param firstSequence the events from this one to {@code nextSequence - 1} were all handled
- * @param lastEntry the log entry that this position depends on, which a restore or a replay may
- *     withdraw
- * @param progress that of the listener whose start this cursor derives from, if any. It is neither
- *     saved nor compared.
+ * and {@link StreamStart#at(StreamCursor)}. It is no record, since a public constructor would allow
+ * a position without the timestamp and the log entry that detect a restore.
  */
-public record StreamCursor(
-    String deployment,
-    HistoryId historyId,
-    int group,
-    ClientId client,
-    StreamId stream,
-    long nextSequence,
-    long maxPreviousMicros,
-    long firstSequence,
-    BranchPosition lastEntry,
-    @Nullable StreamProgress progress) {
+public final class StreamCursor {
   public static final long NO_TIMESTAMP = 0;
 
   /** The {@code maxPreviousMicros} of an earlier release's cursor that has no timestamp. */
@@ -47,7 +28,22 @@ public record StreamCursor(
           "v[12]/([0-9a-f]{16})/([0-9a-f]{16})/(\\d+)/([a-z]+)-(\\d+)/([A-Z]+)/(\\d+)/(\\d+)"
               + "(?:/(\\d+)/(\\d+)/(\\d+)/(\\d+))?");
 
-  public StreamCursor(
+  private final String deployment;
+  private final HistoryId historyId;
+  private final int group;
+  private final ClientId client;
+  private final StreamId stream;
+  private final long nextSequence;
+  private final long maxPreviousMicros;
+  private final long firstSequence;
+  private final BranchPosition lastEntry;
+
+  /**
+   * That of the listener whose start this cursor derives from. It is neither saved nor compared.
+   */
+  private final @Nullable StreamProgress progress;
+
+  private StreamCursor(
       String deployment,
       HistoryId historyId,
       int group,
@@ -56,18 +52,18 @@ public record StreamCursor(
       long nextSequence,
       long maxPreviousMicros,
       long firstSequence,
-      BranchPosition lastEntry) {
-    this(
-        deployment,
-        historyId,
-        group,
-        client,
-        stream,
-        nextSequence,
-        maxPreviousMicros,
-        firstSequence,
-        lastEntry,
-        null);
+      BranchPosition lastEntry,
+      @Nullable StreamProgress progress) {
+    this.deployment = deployment;
+    this.historyId = historyId;
+    this.group = group;
+    this.client = client;
+    this.stream = stream;
+    this.nextSequence = nextSequence;
+    this.maxPreviousMicros = maxPreviousMicros;
+    this.firstSequence = firstSequence;
+    this.lastEntry = lastEntry;
+    this.progress = progress;
   }
 
   /** The result detects no restore until it has a timestamp and a log entry. */
@@ -82,7 +78,8 @@ public record StreamCursor(
         nextSequence,
         NO_TIMESTAMP,
         nextSequence,
-        BranchPosition.START);
+        BranchPosition.START,
+        null);
   }
 
   /**
@@ -113,7 +110,56 @@ public record StreamCursor(
             : new BranchPosition(
                 Long.parseLong(fields.group(10)),
                 Long.parseLong(fields.group(11)),
-                Long.parseLong(fields.group(12))));
+                Long.parseLong(fields.group(12))),
+        null);
+  }
+
+  /** Returns the {@link GroupAccess#getDeploymentId} of the subscriber. */
+  public String deployment() {
+    return deployment;
+  }
+
+  public HistoryId historyId() {
+    return historyId;
+  }
+
+  public int group() {
+    return group;
+  }
+
+  public ClientId client() {
+    return client;
+  }
+
+  public StreamId stream() {
+    return stream;
+  }
+
+  /** Returns the sequence number after that of the last handled event. */
+  public long nextSequence() {
+    return nextSequence;
+  }
+
+  /**
+   * Returns an upper bound on the timestamp of the event before {@link #nextSequence}, or {@link
+   * #NO_TIMESTAMP}. A later event has reused that sequence number.
+   */
+  public long maxPreviousMicros() {
+    return maxPreviousMicros;
+  }
+
+  /**
+   * Returns the sequence number from which all events up to {@code nextSequence - 1} were handled.
+   */
+  public long firstSequence() {
+    return firstSequence;
+  }
+
+  /**
+   * Returns the log entry that this position depends on, which a restore or a replay may withdraw.
+   */
+  public BranchPosition lastEntry() {
+    return lastEntry;
   }
 
   /** Returns the position after {@code event}. */
@@ -174,7 +220,7 @@ public record StreamCursor(
     return createCopy(nextSequence, maxPreviousMicros, value, lastEntry);
   }
 
-  public StreamCursor withLastEntry(BranchPosition value) {
+  StreamCursor withLastEntry(BranchPosition value) {
     return createCopy(nextSequence, maxPreviousMicros, firstSequence, value);
   }
 

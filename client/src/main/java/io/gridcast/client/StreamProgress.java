@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The position that one listener has reached in one history. It gives a time and a log entry to the
  * cursors that the listener advances by a number. The listener's calls write it, one at a time.
  */
-public final class StreamProgress {
+final class StreamProgress {
   /** Precedes every event. */
   private static final long MIN_TIMESTAMP_MICROS = StreamCursor.NO_TIMESTAMP + 1;
 

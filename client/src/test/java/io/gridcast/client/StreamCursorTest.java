@@ -71,6 +71,12 @@ class StreamCursorTest {
     assertThat(recorder.calls).containsExactly("start 6", "InvalidCursorException");
   }
 
+  /** A caller cannot know the timestamp and the log entry by which a cursor detects a restore. */
+  @Test
+  void hasNoPublicConstructor() {
+    assertThat(StreamCursor.class.getConstructors()).isEmpty();
+  }
+
   @Test
   void refusesSequencePastEnd() {
     subscribe(StreamStart.at(7));

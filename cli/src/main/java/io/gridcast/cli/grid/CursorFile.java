@@ -99,20 +99,26 @@ final class CursorFile {
     if (previousMicros == StreamCursor.NO_TIMESTAMP && !json.has(BRANCH_KEY)) {
       previousMicros = StreamCursor.BEFORE_UPGRADE;
     }
-    return Optional.of(
-        new StreamCursor(
-            access.getDeploymentId(),
-            parseHistoryId(json),
-            access.getGroup(),
-            access.credential().client(),
-            stream,
-            sequence,
-            previousMicros,
-            json.path(FIRST_SEQUENCE_KEY).asLong(sequence),
-            new BranchPosition(
+    String text =
+        "v2/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s/%s"
+            .formatted(
+                access.getDeploymentId(),
+                parseHistoryId(json),
+                access.getGroup(),
+                access.credential().client(),
+                stream,
+                sequence,
+                previousMicros,
+                json.path(FIRST_SEQUENCE_KEY).asLong(sequence),
                 json.path(BRANCH_KEY).longValue(),
                 json.path(ENTRY_INDEX_KEY).longValue(),
-                json.path(ENTRY_TIMESTAMP_KEY).longValue())));
+                json.path(ENTRY_TIMESTAMP_KEY).longValue());
+    try {
+      return Optional.of(StreamCursor.parse(text));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          "cursor file " + file + " has a negative sequence number, index or time", e);
+    }
   }
 
   /** Returns the {@code unconfirmed} ranges that {@link #readCursor} has found. */

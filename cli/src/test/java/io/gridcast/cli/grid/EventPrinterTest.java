@@ -2,11 +2,8 @@ package io.gridcast.cli.grid;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.api.ClientId;
-import io.gridcast.client.BranchPosition;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.protocol.Event;
-import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.HistoryId;
 import java.io.BufferedWriter;
 import java.io.PrintWriter;
@@ -82,16 +79,8 @@ class EventPrinterTest {
     EventPrinter printer =
         new EventPrinter(output, null, 10, true, firstGapSequence, pendingSequences);
     printer.onStart(
-        new StreamCursor(
-            "0",
-            HistoryId.UPGRADED,
-            0,
-            ClientId.ofSubstation(0),
-            StreamId.OUTBOX,
-            1,
-            1,
-            1,
-            BranchPosition.START));
+        StreamCursor.parse(
+            "v2/0000000000000000/" + HistoryId.UPGRADED + "/0/substation-0/OUTBOX/1/1/1/0/0/0"));
     return printer;
   }
 }
