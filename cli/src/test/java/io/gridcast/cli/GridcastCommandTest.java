@@ -90,6 +90,7 @@ class GridcastCommandTest {
         "client add --console 9 --groups 7",
         "client revoke --console 9",
         "image build",
+        "dev --base-port 9000",
         "upgrade"
       })
   void waitsForAnotherChangeOfTheDeployment(String command) throws Exception {

@@ -78,11 +78,16 @@ public final class DevCommand extends OperatorCommand {
 
   private LocalCell startCell(Path directory, Inventory inventory)
       throws IOException, InterruptedException {
-    if (Deployment.isDeployment(directory) && Deployment.open(directory).isDevelopment()) {
-      Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
+    Deployment updatedDeployment;
+    DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
+    try (changeLock) {
+      if (Deployment.isDeployment(directory) && Deployment.open(directory).isDevelopment()) {
+        Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
+      }
+      updatedDeployment = Deployment.createDevelopment(directory, inventory, application.jar);
     }
     return LocalCell.start(
-        Deployment.createDevelopment(directory, inventory, application.jar),
+        updatedDeployment,
         LaunchOptions.DEFAULT.withLog(this::printNote),
         isolationDisabled ? Isolation.createDisabled() : Isolation.createLocal());
   }
