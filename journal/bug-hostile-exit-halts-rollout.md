@@ -8,7 +8,15 @@ slots keep the old image, with the flaw that the rollout was to remove, until an
 **Cause.** Up to that exit, the wormholes see what a faulty image produces. The manual promises that the first such failure halts the rollout, and
 `RolloutTest.haltsAtFirstSlotThatFailsBeforeOrAfterAdmission` requires that no second host starts the image. The expected failure below has the same events up to the exit, and requires the opposite.
 
-**Not built.** Halting only at the third failed slot of a group would give up that promise, and would not remove the attack. The bound of 2 holds at each instant, so an attacker can take
-three first incarnations one after another. It would also start a faulty image in 2 slots of every group, and after an order or an exclusion such a slot has no member meanwhile.
+**Tried and failed.** `Rollout` kept a mask of the hosts on which the pinned image had failed, and halted at the third, one more than the attackers can own. On the
+wormhole's simulated cores, with one group:
+
+| case | result |
+| --- | --- |
+| one hostile exit | the rollout completes, and the test below passes |
+| one attacker, who takes the first incarnation on 3 hosts in turn | it still halts, with the new image in 2 of 7 slots |
+| an image that always fails, before or after admission | it starts on 3 hosts and not 1, so both cases of `haltsAtFirstSlotThatFailsBeforeOrAfterAdmission` fail; the group keeps at least 6 members |
+
+The bound of 2 holds at each instant, not over a rollout, so no threshold removes the attack. The change gave up the promise that the first failure halts, and was undone.
 
 **Test.** `RolloutTest.oneHostileExitDoesNotKeepTheOldImageInTheOtherSlots`, expected to fail.
