@@ -13,8 +13,9 @@ final class GroupCalls {
   private GroupCalls() {}
 
   /**
-   * Returns once all {@code results}, which are by group, are done. It fails the pending ones after
-   * a {@code connectTimeout} in which none completed, unless one of their groups is connected.
+   * Returns once all {@code results}, which are by group, are done. From {@code connectTimeout} on,
+   * it fails the pending ones with {@link TimeoutException} after half that time in which none
+   * completed, unless one of their groups is connected.
    */
   static void failDisconnectedCalls(
       Map<Integer, ? extends CompletableFuture<?>> results,
@@ -22,14 +23,16 @@ final class GroupCalls {
       Duration connectTimeout) {
     int[] pendingGroups = listPendingGroups(results);
     int previousCount;
+    int waitCount = 0;
     do {
       previousCount = pendingGroups.length;
       CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new))
           .exceptionally(failure -> null)
-          .completeOnTimeout(null, connectTimeout.toNanos(), TimeUnit.NANOSECONDS)
+          .completeOnTimeout(null, connectTimeout.toNanos() / 2, TimeUnit.NANOSECONDS)
           .join();
       pendingGroups = listPendingGroups(results);
-    } while (pendingGroups.length < previousCount
+    } while (++waitCount < 2
+        || pendingGroups.length < previousCount
         || Arrays.stream(pendingGroups).anyMatch(isConnected));
     TimeoutException timeout =
         new TimeoutException("no member was connected after " + connectTimeout.toMillis() + " ms");

@@ -21,19 +21,25 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 
 /** Adds and revokes clients, both in the administrator's directory and in the running groups. */
 public final class Provisioner {
   private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
 
-  /** Short, since adding a client waits twice, and also works on a machine that is offline. */
-  private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofMillis(2500);
+  /** Short, since adding a client also works on a machine that is offline. */
+  private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
   /** Above the timeout of the calls themselves, whose failure says more. */
   private static final Duration REVOCATION_CONNECT_TIMEOUT =
       SendOptions.DEFAULT.timeout().multipliedBy(2);
 
   private final Deployment deployment;
+
+  /**
+   * Whether no group of the last call was connected, so that an announcement need not wait again.
+   */
+  private boolean isOffline;
 
   private interface GroupCall<T> {
     CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
@@ -149,6 +155,9 @@ public final class Provisioner {
    * @throws IOException if one did not confirm
    */
   public void announceRosters(Set<Integer> groups) throws IOException {
+    if (isOffline) {
+      throw new IOException("groups=" + groups + " did not confirm: no member was connected");
+    }
     sendRosters(groups, List.of(), ANNOUNCEMENT_CONNECT_TIMEOUT);
   }
 
@@ -224,6 +233,7 @@ public final class Provisioner {
     Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
     List<Integer> failedGroups = new ArrayList<>();
     String cause = "";
+    int disconnectedCount = 0;
     try (ClientRuntime runtime = ClientRuntime.start()) {
       Map<Integer, GroupClient> groupClients = new TreeMap<>();
       for (int group : groups) {
@@ -242,10 +252,12 @@ public final class Provisioner {
           handler.handleAnswer(result.getKey(), result.getValue().join());
         } catch (CompletionException e) {
           failedGroups.add(result.getKey());
+          disconnectedCount += e.getCause() instanceof TimeoutException ? 1 : 0;
           cause = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
         }
       }
     }
+    isOffline = disconnectedCount == groups.size();
     if (!failedGroups.isEmpty()) {
       throw new IOException("groups=" + failedGroups + " did not confirm: " + cause);
     }

@@ -7,6 +7,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.host.Ports;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
@@ -24,8 +25,10 @@ import java.nio.file.StandardWatchEventKinds;
 import java.nio.file.WatchKey;
 import java.nio.file.WatchService;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.jar.JarFile;
 import java.util.jar.JarOutputStream;
@@ -308,6 +311,42 @@ class DeploymentTest {
     assertThat(restored.getClientRegistry().findBundle(client))
         .matches(
             bundle -> bundle.isEmpty() || !deployment.getClientRegistry().isRevoked(bundle.get()));
+  }
+
+  @Test
+  void backupKeepsTheClientInServiceValid(@TempDir Path backup) throws IOException {
+    ClientId client = ClientId.ofSubstation(4);
+    Deployment deployment = Deployment.create(directory, INVENTORY, null);
+    FileTrees.copyTree(directory, backup.resolve("fleet"));
+    List<Integer> groups = Provisioner.open(deployment).supersedeUnknownBundles(client);
+    ClientBundle bundleInService = deployment.issueClientBundle(client, groups);
+
+    Deployment restored =
+        Deployment.create(backup.resolve("fleet"), INVENTORY.withClients(5, 1, 2), null);
+
+    int group = groups.get(0);
+    assertThat(RosterStore.open(restored.getHostBundle("host-0"), group).readEntries().get(client))
+        .matches(
+            entry ->
+                entry.generation() <= bundleInService.getGroup(group).credential().generation());
+  }
+
+  @Test
+  void additionSpendsItsWholeOfflineTimeOnTheFirstConnection() throws IOException {
+    int basePort = Ports.findFreeRange(Inventory.getLocalPortCount(1));
+    Provisioner provisioner =
+        Provisioner.open(Deployment.create(directory, Inventory.createLocal(1, basePort), null));
+    Duration offlineTime = Duration.ofSeconds(5);
+
+    long startNanos = System.nanoTime();
+    assertThatThrownBy(() -> provisioner.fetchEntries(ClientId.ofConsole(0)))
+        .hasMessageContaining("no member was connected");
+    long fetchEndNanos = System.nanoTime();
+    assertThatThrownBy(() -> provisioner.announceRosters(Set.of(0)))
+        .hasMessageContaining("no member was connected");
+
+    assertThat(Duration.ofNanos(fetchEndNanos - startNanos)).isGreaterThanOrEqualTo(offlineTime);
+    assertThat(Duration.ofNanos(System.nanoTime() - fetchEndNanos)).isLessThan(offlineTime);
   }
 
   private static List<Integer> listProvisionedGroups(Deployment deployment, ClientId client)

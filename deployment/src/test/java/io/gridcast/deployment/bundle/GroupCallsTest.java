@@ -3,6 +3,7 @@ package io.gridcast.deployment.bundle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,20 @@ class GroupCallsTest {
 
     assertThat(firstResult).isCompletedWithValue("entry");
     assertThat(secondResult).isCompletedExceptionally();
+  }
+
+  /** Until the timeout, the events equal those of the next test, whose calls must fail. */
+  @Test
+  @ExpectedFailure("add-abandons-connected-group")
+  void waitsForAGroupThatConnectsAfterTheConnectTimeout() {
+    AtomicInteger checkCount = new AtomicInteger();
+
+    GroupCalls.failDisconnectedCalls(
+        Map.of(0, firstResult),
+        group -> checkCount.incrementAndGet() > 1 && firstResult.complete("entry"),
+        CONNECT_TIMEOUT);
+
+    assertThat(firstResult).isCompletedWithValue("entry");
   }
 
   @Test
