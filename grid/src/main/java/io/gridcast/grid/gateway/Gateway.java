@@ -79,7 +79,7 @@ public final class Gateway implements AutoCloseable {
     this.log = log;
     group = new GroupCalls(port, log);
     role = new GatewayRole(group, log);
-    invalidator = new PointInvalidator(group, role::isPublishing);
+    invalidator = new PointInvalidator(group, () -> role.isPublishing() || (!stopping && role.isAwaitingTakeover()));
     invalidationThread = new Thread(() -> runTask(invalidator::runScans), "gateway-invalidation");
     lateAlarms = new LateAlarmPublisher(group, log);
     lateAlarmThread = new Thread(() -> runTask(lateAlarms::publishBatches), "gateway-late-alarms");
@@ -296,6 +296,7 @@ public final class Gateway implements AutoCloseable {
         .getPublisher()
         .drainReports(() -> BootClock.getNanos() >= drainDeadlineNanos, lateAlarms);
     lease.releaseLease(connection.mayHaveOpenConnection());
+    role.recordRelease();
     if (servedNanos > 0) {
       invalidator.requestScan();
     }

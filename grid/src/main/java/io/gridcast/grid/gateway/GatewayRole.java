@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class GatewayRole {
   private static final long NEVER = Long.MAX_VALUE;
 
+  /** Covers the TCP handshake between the end of the standby and the acquisition. */
+  private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final GroupCalls group;
   private final Consumer<String> log;
 
@@ -20,6 +23,7 @@ final class GatewayRole {
   private @Nullable LeaseHolder lease;
   private @Nullable OutstationConnection connection;
   private long disconnectedSinceNanos = NEVER;
+  private long takeoverEndNanos = Long.MIN_VALUE;
   private boolean mayHoldLease;
   private boolean hasWaitingCommand;
   private boolean noticeReceived;
@@ -47,12 +51,14 @@ final class GatewayRole {
       }
       if (state.remainingMicros() == 0) {
         markDisconnected();
+        setTakeoverEnd(isStandby ? BootClock.getNanos() + HANDSHAKE_TIMEOUT_NANOS : Long.MIN_VALUE);
         return hasExpired || isStandby;
       }
       if (!isStandby) {
         isStandby = true;
         log.accept("standing by: another gateway holds the substation's lease");
         setLease(null);
+        setTakeoverEnd(NEVER);
       }
       if (probeDue || state.leaseId() != probedLeaseId) {
         state = probeLease();
@@ -122,6 +128,16 @@ final class GatewayRole {
     return connection == null ? mayHoldLease : connection.hasBacklog();
   }
 
+  /** Records the release of the lease, which a standby that has probed it will now take. */
+  synchronized void recordRelease() {
+    takeoverEndNanos = noticeReceived ? NEVER : Long.MIN_VALUE;
+  }
+
+  /** Returns whether another gateway, or this one's takeover, may need the link to the group. */
+  synchronized boolean isAwaitingTakeover() {
+    return connection == null && BootClock.getNanos() < takeoverEndNanos;
+  }
+
   synchronized boolean waitUntilConnected(long deadlineNanos) throws InterruptedException {
     waitUntil(() -> connection != null, deadlineNanos);
     return connection != null;
@@ -136,6 +152,10 @@ final class GatewayRole {
 
   synchronized boolean isDisconnectedSince(long nanos) {
     return disconnectedSinceNanos <= nanos;
+  }
+
+  private synchronized void setTakeoverEnd(long endNanos) {
+    takeoverEndNanos = endNanos;
   }
 
   private GatewayLeaseState probeLease() throws InterruptedException {

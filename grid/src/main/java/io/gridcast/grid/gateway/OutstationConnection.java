@@ -377,6 +377,8 @@ final class OutstationConnection {
       interrogations.recordResponse();
       publisher.recordInterrogationEnd();
       log.accept("interrogation complete");
+    } else if (response.getCause() == Asdu.CAUSE_ACTIVATION_CONFIRMATION) {
+      interrogations.recordConfirmation();
     }
   }
 

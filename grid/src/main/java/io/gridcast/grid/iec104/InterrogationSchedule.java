@@ -15,12 +15,18 @@ public final class InterrogationSchedule {
 
   private static final long MAX_POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A running interrogation has ended after this long without data. It is the default t1. */
+  private static final long DATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private final long intervalNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private long recoveryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private long dueNanos;
   private long sendNanos;
   private boolean awaitingResponse;
+  private boolean sendsConfirmations;
+  private boolean awaitingConfirmation;
+  private long polledAtNanos;
   private boolean dataLost;
   private boolean isFirst = true;
   private long backlogEndNanos = Long.MIN_VALUE;
@@ -35,6 +41,7 @@ public final class InterrogationSchedule {
 
   /** Returns whether an interrogation is due, in which case the caller must send it. */
   public boolean pollInterrogation(long nowNanos) {
+    polledAtNanos = nowNanos;
     if (nowNanos < dueNanos && !(dataLost && nowNanos - sendNanos >= recoveryDelayNanos)) {
       return false;
     }
@@ -54,6 +61,7 @@ public final class InterrogationSchedule {
             : MIN_RETRY_DELAY_NANOS;
     dataLost = false;
     awaitingResponse = true;
+    awaitingConfirmation = sendsConfirmations;
     sendNanos = nowNanos;
     dueNanos =
         nowNanos
@@ -63,9 +71,18 @@ public final class InterrogationSchedule {
     return true;
   }
 
+  /** Records a positive activation confirmation. */
+  public void recordConfirmation() {
+    sendsConfirmations = true;
+    awaitingConfirmation = false;
+  }
+
   /** Records interrogated data or a termination. Not every outstation sends the latter. */
   public void recordResponse() {
-    if (awaitingResponse) {
+    if (awaitingResponse && awaitingConfirmation) {
+      // It belongs to an earlier interrogation, during which the outstation may ignore a request.
+      dueNanos = Math.max(dueNanos, polledAtNanos + DATA_TIMEOUT_NANOS);
+    } else if (awaitingResponse) {
       awaitingResponse = false;
       dueNanos = intervalNanos == 0 ? Long.MAX_VALUE : sendNanos + intervalNanos;
     }

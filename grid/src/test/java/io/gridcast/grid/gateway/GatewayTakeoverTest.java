@@ -39,6 +39,34 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
     assertWithinTimeout("the lease is released", () -> readLease().leaseId() != leaseId);
   }
 
+  /** The gateways may share a slow link, on which the invalidation would delay the successor. */
+  @Test
+  void replacedGatewayLeavesInvalidationToSuccessor() throws Exception {
+    GatewayProcess first = startActiveGateway();
+    sendPoints(300);
+    waitUntilPublished();
+    int eventCount = group.getOutbox(SUBSTATION).size();
+    GatewayProcess standby =
+        new GatewayProcess(
+            outstation.getPort(), next -> next.pointQueryGate = new CompletableFuture<>());
+    waitUntil(() -> group.getOutbox(SUBSTATION).size() > eventCount);
+    waitUntilPublished();
+    waitUntil(outstation::isAcknowledged);
+    long leaseId = readLease().leaseId();
+    int updateCount = first.pointUpdateCount.get();
+    first.failingUpdates =
+        update ->
+            update instanceof GatewayLeaseUpdate lease
+                && lease.action() == GatewayLeaseUpdate.Action.ACQUIRE;
+    outstation.closeConnection();
+    waitUntil(() -> !List.of(0L, leaseId).contains(readLease().leaseId()));
+    Thread.sleep(1_500);
+
+    assertThat(first.pointUpdateCount).hasValue(updateCount);
+    standby.pointQueryGate.complete(null);
+    assertWithinTimeout("the last point is invalidated", () -> isInvalidatedInStream(1299));
+  }
+
   @Test
   void stopPublishesAllPointsAsNotTopical() throws Exception {
     GatewayProcess process = startActiveGateway();

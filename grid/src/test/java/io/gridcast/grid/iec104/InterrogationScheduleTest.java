@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InterrogationScheduleTest {
   private InterrogationSchedule schedule = new InterrogationSchedule(Duration.ZERO, 0);
@@ -66,6 +68,29 @@ class InterrogationScheduleTest {
   void backlogPostponesFirstInterrogationForBoundedTimeButNoRetry() {
     schedule.recordBacklog(TimeUnit.SECONDS.toNanos(100));
     assertThat(listSendSeconds(80, nowNanos -> {})).containsExactly(10, 40, 70);
+  }
+
+  /** The outstation ignores a request while the first interrogation sends its data. */
+  @ParameterizedTest
+  @CsvSource({"6, 32", "100, 115"})
+  void dataOfRunningInterrogationDoesNotAnswerUnconfirmedOne(int endSecond, int retrySecond) {
+    List<Integer> sendSeconds = new ArrayList<>();
+    for (int second = 0; second < 200; second++) {
+      if (schedule.pollInterrogation(TimeUnit.SECONDS.toNanos(second))) {
+        sendSeconds.add(second);
+        if (second == 0 || second > endSecond) {
+          schedule.recordConfirmation();
+          schedule.recordResponse();
+        }
+      }
+      if (second == 1) {
+        schedule.recordDataLoss();
+      }
+      if (second <= endSecond) {
+        schedule.recordResponse();
+      }
+    }
+    assertThat(sendSeconds).containsExactly(0, 2, retrySecond);
   }
 
   private List<Integer> listSendSeconds(int endSecond, LongConsumer outstation) {
