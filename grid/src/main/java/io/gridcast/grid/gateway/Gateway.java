@@ -79,7 +79,9 @@ public final class Gateway implements AutoCloseable {
     this.log = log;
     group = new GroupCalls(port, log);
     role = new GatewayRole(group, log);
-    invalidator = new PointInvalidator(group, () -> role.isPublishing() || (!stopping && role.isAwaitingTakeover()));
+    invalidator =
+        new PointInvalidator(
+            group, () -> role.isPublishing() || (!stopping && role.isAwaitingTakeover()));
     invalidationThread = new Thread(() -> runTask(invalidator::runScans), "gateway-invalidation");
     lateAlarms = new LateAlarmPublisher(group, log);
     lateAlarmThread = new Thread(() -> runTask(lateAlarms::publishBatches), "gateway-late-alarms");
