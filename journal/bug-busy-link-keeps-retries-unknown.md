@@ -10,7 +10,7 @@ queues its confirmations behind its telemetry sends the same frames, and may ref
 [`succeeded`](bug-slow-confirmation-decides-later-retry.md).
 
 **Tried and failed.** The gateway reset the connection once such a select had been blocked for the confirmation timeout, with no command queued. An outstation without
-an event buffer then lost both alarms of a pulse that waited behind its window. `GatewayConfirmationTest.retryWhoseConfirmationIsIgnoredKeepsAlarmsBehindBacklog` failed,
+an event buffer then lost both alarms of a pulse that waited behind its window. `GatewayBusyLinkTest.retryWhoseConfirmationIsIgnoredKeepsAlarmsBehindBacklog` failed,
 and a lost alarm is worse than this bug.
 
-**Test.** `GatewayConfirmationTest.secondRetryOfUnconfirmedSelectSucceedsWhileReceiveWindowStaysFull`, expected to fail.
+**Test.** `GatewayBusyLinkTest.secondRetryOfUnconfirmedSelectSucceedsWhileReceiveWindowStaysFull`, expected to fail.

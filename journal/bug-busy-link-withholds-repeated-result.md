@@ -10,4 +10,4 @@
 **Why it is open.** No fix was built. Until the contradiction, an outstation that sends a copy and queues its genuine response behind its telemetry sends the same frames. A bound
 in real time would give that command a wrong result, or this one `unknown` in place of a late, correct one.
 
-**Test.** `GatewayConfirmationTest.repeatedRefusalHasResultWhileReceiveWindowStaysFull`, expected to fail.
+**Test.** `GatewayBusyLinkTest.repeatedRefusalHasResultWhileReceiveWindowStaysFull`, expected to fail.

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.Command.Action;
 import io.gridcast.grid.message.CommandResult.Status;
-import io.gridcast.grid.message.PointId;
 import io.gridcast.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only a confirmation that matches the command decides its result. */
-class GatewayConfirmationTest extends ScriptedGatewayFixture {
+class GatewayConfirmationTest extends ConfirmationFixture {
   @ParameterizedTest
   @CsvSource({
     "type, 0, 0x2e",
@@ -250,10 +249,6 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
         .containsOnly(Status.SUCCEEDED);
   }
 
-  private static Command createCommand(Action action) {
-    return new Command(3, PointId.ofNumber(7), action, Command.Type.SINGLE, 1);
-  }
-
   private void startGatewayWithTerminatedCommand() throws Exception {
     startActiveGateway();
     outstation.responder =
@@ -455,74 +450,8 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(outstation.commands).hasSize(writeCount + 1);
   }
 
-  /** The receive window stays full, as under steady telemetry. */
-  @Test
-  @ExpectedFailure("busy-link-keeps-retries-unknown")
-  void secondRetryOfUnconfirmedSelectSucceedsWhileReceiveWindowStaysFull() throws Exception {
-    confirmationTimeout = Duration.ofSeconds(1);
-    abandonUnconfirmedCommand(Action.SELECT);
-    issueCommand(7, Action.SELECT);
-    Thread.sleep(2 * confirmationTimeout.toMillis());
-    long number = issueCommand(createCommand(Action.SELECT).withLifetime(4_000));
-    issueCommand(9, Duration.ofSeconds(6));
-
-    assertThat(awaitStatus(number)).isEqualTo(Status.SUCCEEDED);
-  }
-
-  @Test
-  @ExpectedFailure("busy-link-withholds-repeated-result")
-  void repeatedRefusalHasResultWhileReceiveWindowStaysFull() throws Exception {
-    confirmationTimeout = Duration.ofSeconds(1);
-    GatewayProcess process = startActiveGateway();
-    outstation.responder = command -> List.of(replaceCause(command, NEGATIVE_CONFIRMATION));
-    awaitStatus(issueCommand(7, Action.DIRECT_OPERATE));
-    fillReceiveWindow(process);
-    long number = issueCommand(7, Action.DIRECT_OPERATE);
-    waitUntil(() -> outstation.commands.size() == 2);
-    Thread.sleep(3 * confirmationTimeout.toMillis());
-
-    assertThat(findResult(number)).isNotNull();
-    assertThat(findResult(number).status()).isEqualTo(Status.FAILED);
-  }
-
-  /** A reset would discard the events of an outstation without a buffer. */
-  @Test
-  void retryWhoseConfirmationIsIgnoredKeepsAlarmsBehindBacklog() throws Exception {
-    confirmationTimeout = Duration.ofSeconds(1);
-    outstation.buffersEvents = false;
-    GatewayProcess process = abandonUnconfirmedCommand(Action.SELECT);
-    issueCommand(7, Action.SELECT);
-    waitUntilLogged("ignoring the late confirmation");
-    outstation.sendWindow = 1;
-    outstation.sendEvents(
-        ScriptedOutstation.createAsdu(1, 3, 500, "01"),
-        ScriptedOutstation.createAsdu(1, 3, 500, "00"));
-    Thread.sleep(2 * confirmationTimeout.toMillis());
-    outstation.sendWindow = Integer.MAX_VALUE;
-    process.pointResultGate.complete(null);
-
-    assertWithinTimeout("both alarms are raised", () -> listAlarms().size() == 2);
-    assertThat(outstation.connectionCount).hasValue(1);
-  }
-
   private GatewayProcess abandonUnconfirmedCommand() throws Exception {
     return abandonUnconfirmedCommand(Action.DIRECT_OPERATE);
-  }
-
-  /** The outstation confirms each later command. The receive window stays full. */
-  private GatewayProcess abandonUnconfirmedCommand(Action action) throws Exception {
-    GatewayProcess process = startActiveGateway();
-    outstation.responder =
-        command ->
-            outstation.commands.size() == 1
-                ? List.of(ScriptedOutstation.createAsdu(1, 3, 7, "00"))
-                : List.of(replaceCause(command, CONFIRMATION));
-    fillReceiveWindow(process);
-    long abandonedNumber = issueCommand(7, action);
-    assertThat(awaitStatus(issueCommand(8, confirmationTimeout.plusSeconds(3))))
-        .isEqualTo(Status.SUCCEEDED);
-    assertThat(findResult(abandonedNumber).status()).isEqualTo(Status.UNKNOWN);
-    return process;
   }
 
   private void assertRetryStatus(Status expected) throws InterruptedException {
@@ -532,12 +461,6 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     assertThat(awaitStatus(retryNumber)).as("status of the retry").isEqualTo(expected);
     assertThat(awaitStatus(nextNumber)).isEqualTo(Status.SUCCEEDED);
     assertThat(outstation.connectionCount).hasValue(1);
-  }
-
-  private long issueCommand(int address, Duration lifetime) {
-    return issueCommand(
-        new Command(3, PointId.ofNumber(address), Action.DIRECT_OPERATE, Command.Type.SINGLE, 1)
-            .withLifetime((int) lifetime.toMillis()));
   }
 
   @Test
@@ -582,14 +505,6 @@ class GatewayConfirmationTest extends ScriptedGatewayFixture {
     long number = issueCommand(7, Action.SELECT);
     assertWithinTimeout("the select has a result", () -> findResult(number) != null);
     assertThat(findResult(number).status()).isEqualTo(Status.SUCCEEDED);
-  }
-
-  private void fillReceiveWindow(GatewayProcess process) {
-    process.pointResultGate = new CompletableFuture<>();
-    outstation.sendEvents(
-        IntStream.range(1, 12)
-            .mapToObj(address -> ScriptedOutstation.createAsdu(1, 20, address, "01"))
-            .toArray(String[]::new));
   }
 
   private void assertNextCommandSucceeds(long blockingNumber) throws InterruptedException {
