@@ -271,6 +271,24 @@ class CallBudgetTest {
   }
 
   @Test
+  @ExpectedFailure("skip-list-step-count-diverges")
+  void takesEqualStepsInASkipList() throws Exception {
+    List<Integer> stepCounts = new ArrayList<>();
+    for (int call = 0; call < 10; call++) {
+      runCase("skip list");
+      stepCounts.add(Metered.getMeter(application).getUsedSteps());
+    }
+
+    assertThat(stepCounts).containsOnly(stepCounts.get(0));
+  }
+
+  @Test
+  @ExpectedFailure("nan-bits-depend-on-compilation")
+  void storesEqualBitsForEveryComputedNan() throws Exception {
+    assertThat(runCase("NaN bits")).isEqualTo("1");
+  }
+
+  @Test
   void limitsQueriesViewsAndSubscriptionChecks() {
     assertThatThrownBy(() -> application.answerQuery(createMessage("loop"), null))
         .hasMessage(STEP_REJECTION);
