@@ -57,8 +57,13 @@ final class Values {
       throw new IllegalArgumentException(
           "value=" + quoteText(text) + " is outside the range of a 64-bit float");
     }
+    // With an exponent, as in 2e23, the shortest decimal of a float names it too.
+    boolean isShortestForm =
+        stripped.toLowerCase(Locale.ROOT).contains("e")
+            && getShortestDecimal(value).compareTo(exact) == 0;
     if (exact.stripTrailingZeros().scale() <= 0
-        && new BigDecimal(formatNumber(value)).compareTo(exact) != 0) {
+        && new BigDecimal(value).compareTo(exact) != 0
+        && !isShortestForm) {
       throw new IllegalArgumentException(
           "value="
               + quoteText(text)
@@ -68,15 +73,25 @@ final class Values {
     return value;
   }
 
-  /** Formats the shortest decimal that parses to {@code value}; it is also a JSON number. */
+  /**
+   * Formats an integer below 1e21 exactly, and any other value as the shortest decimal that parses
+   * to it. The result is also a JSON number.
+   */
   static String formatNumber(double value) {
-    // Double.toString is not always shortest before JDK 19: it gives 1.9999999999999998E23 for
-    // 2e23.
-    BigDecimal decimal = new BigDecimal(NumberOutput.toString(value, true)).stripTrailingZeros();
     double magnitude = Math.abs(value);
-    return value == 0 || (magnitude >= 1e-7 && magnitude < 1e21)
+    if (magnitude < 1e21 && value == Math.rint(value)) {
+      return new BigDecimal(value).toPlainString();
+    }
+    BigDecimal decimal = getShortestDecimal(value);
+    return magnitude >= 1e-7 && magnitude < 1e21
         ? decimal.toPlainString()
         : decimal.toString().replace('E', 'e');
+  }
+
+  private static BigDecimal getShortestDecimal(double value) {
+    // Double.toString is not always shortest before JDK 19: it gives 1.9999999999999998E23 for
+    // 2e23.
+    return new BigDecimal(NumberOutput.toString(value, true)).stripTrailingZeros();
   }
 
   static PointId parsePoint(String text) {
