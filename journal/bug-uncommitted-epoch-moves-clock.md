@@ -10,6 +10,6 @@ first host resumed, the agreed time jumped by 44 s, which expires messages early
 **Fix.** Once its term has a committed record, a host ignores a later epoch than the committed one, unless it comes from a later term. The host that has such an epoch replaces it
 with its coordinator's.
 
-**Limit.** If that host returns while no term is committed, its epoch wins. The next term then commits it, so clients are told, as of any epoch.
+**Limit.** If that host returns before an election, its epoch wins. The next term then commits it or begins a later one, so clients are told, as of any epoch.
 
 **Test.** `AgreedTimeTest.uncommittedEpochFromBeforeAClockStepMovesNoClock`.

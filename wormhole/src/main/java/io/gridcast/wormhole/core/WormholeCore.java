@@ -365,6 +365,15 @@ public final class WormholeCore {
     }
 
     @Override
+    public long decodeEpoch(byte[] payload) {
+      return Command.decodeAll(payload).stream()
+          .mapToLong(
+              command -> command instanceof Command.BeginEpoch epoch ? epoch.epochMicros() : 0)
+          .max()
+          .orElse(0);
+    }
+
+    @Override
     public boolean hasPayload() {
       return coordinator != null && coordinator.queue.hasPayload();
     }

@@ -68,6 +68,7 @@ final class Coordinator {
       }
     }
     syncedIndex = termStartIndex - 1;
+    node.discardSupersededEpoch();
     if (!coldBoots.isEmpty() || !node.clock.isKnown()) {
       node.beginEpochIfNeeded(kind);
     }

@@ -34,6 +34,9 @@ public interface LogApplication {
   /** Returns the payload of a term's first record, which states when the clock's epoch began. */
   byte[] encodeEpoch(long epochMicros);
 
+  /** Returns the epoch in the payload of a term's first record, or 0 if it states none. */
+  long decodeEpoch(byte[] payload);
+
   /** Returns the latest epoch of the committed records. */
   long getEpochMicros();
 }

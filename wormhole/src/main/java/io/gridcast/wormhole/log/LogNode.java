@@ -236,6 +236,24 @@ final class LogNode {
   }
 
   /**
+   * Forgets the time unless the clock's epoch is the log's latest, or later than every record. A
+   * clock of any other epoch is not comparable with the log's timestamps and expiries.
+   */
+  void discardSupersededEpoch() {
+    long logEpochMicros = application.getEpochMicros();
+    for (long index = commitIndex + 1; index <= store.getLastIndex(); index++) {
+      LogRecord record = store.getRecord(index);
+      if (record.term() != store.getPosition(index - 1).term()) {
+        logEpochMicros = Math.max(logEpochMicros, application.decodeEpoch(record.payload()));
+      }
+    }
+    long epochMicros = clock.getEpochMicros();
+    if (epochMicros != logEpochMicros && epochMicros <= store.getLast().timestampMicros()) {
+      clock.discardEpochAfter(0);
+    }
+  }
+
+  /**
    * At a cold start, begins an epoch if no participant knows how long the outage was, or if the
    * cell's time lags the wall clocks. An epoch expires everything, so a step is safe then. A new
    * history or a rollback begins one too: it may have kept a command and lost its claim.
@@ -256,6 +274,9 @@ final class LogNode {
    * the wall clocks have stepped back since, so a term's committed epoch overrides it.
    */
   void adoptReading(int sender, ControlMessage.Probe probe) {
+    if (coordinatorHost == host && probe.epochMicros() != clock.getEpochMicros()) {
+      return; // The term's first record states the epoch of all of its timestamps.
+    }
     long committedMicros = application.getEpochMicros();
     boolean isTermCommitted =
         coordinatorHost != NO_HOST && store.getPosition(commitIndex).term() == store.getTerm();

@@ -259,6 +259,65 @@ class AgreedTimeTest {
     assertThat(cell.hosts).noneMatch(AgreedTimeTest::hasSkewAlarm);
   }
 
+  /** Host 6 misses an epoch, and is the only host with a clock at the next cold start. */
+  @ParameterizedTest
+  @ValueSource(longs = {-HOUR_MICROS, 15_000_000})
+  void clockOfASupersededEpochDoesNotMeasureAnOutage(long stepMicros) {
+    long firstEpochMicros = getEpochMicros();
+    cell.hosts.forEach(SimulatedHost::crash);
+    cell.runFor(20_000);
+    List<SimulatedHost> rebootedHosts = cell.hosts.subList(0, 6);
+    rebootedHosts.forEach(host -> host.machineBootCount++);
+    stepAllClocks(stepMicros);
+    rebootedHosts.forEach(SimulatedHost::start);
+    cell.runFor(60_000);
+    stepAllClocks(-stepMicros);
+    cell.runTraffic(0, 100);
+    assertThat(getEpochMicros()).isGreaterThan(firstEpochMicros);
+    long lastMicros = cell.entries.get(0).lastEntry().getValue().timestampMicros();
+    rebootedHosts.forEach(host -> host.machineBootCount++);
+
+    restartCellAfter(20_000);
+
+    assertThat(getEpochMicros()).isGreaterThan(lastMicros);
+  }
+
+  /** The abandoned epoch is later than the cell's, but earlier than the last record. */
+  @Test
+  void clockOfAnAbandonedEpochDoesNotMeasureAnOutage() {
+    SimulatedHost isolatedHost = isolateCoordinatorOfNewEpoch();
+    stepAllClocks(-20_000_000);
+    cell.runFor(60_000);
+    cell.runTraffic(0, 100);
+    long lastMicros = cell.entries.get(0).lastEntry().getValue().timestampMicros();
+    cell.hosts.stream()
+        .filter(host -> host != isolatedHost)
+        .forEach(host -> host.machineBootCount++);
+    cell.linkFilter = (sender, receiver) -> true;
+
+    restartCellAfter(1000);
+
+    assertThat(getEpochMicros()).isGreaterThan(lastMicros);
+  }
+
+  @Test
+  void abandonedEpochDoesNotMoveTheClockOfACoordinatorBeforeItsFirstCommit() {
+    SimulatedHost isolatedHost = isolateCoordinatorOfNewEpoch();
+    stepAllClocks(-HOUR_MICROS);
+    List<byte[]> frames = new ArrayList<>();
+    isolatedHost.onFrameSent = frames::add;
+    SimulatedHost coordinator = runUntilElection(isolatedHost.index);
+
+    // A probe has type 0 after the frame's header.
+    List.copyOf(frames).stream()
+        .filter(frame -> frame[33] == 0)
+        .forEach(frame -> coordinator.core.onControlFrame(isolatedHost.index, frame));
+    cell.runFor(5000);
+    cell.runTraffic(0, 100);
+
+    assertThat(getLeadMicros()).isBetween(HOUR_MICROS - 100_000, HOUR_MICROS + 100_000);
+  }
+
   @Test
   void coldStartAdoptsWallClocksThatWereCorrectedForward() {
     long epochMicros = getEpochMicros();
@@ -291,6 +350,36 @@ class AgreedTimeTest {
 
     assertThat(cell.countBatches(0)).isGreaterThan(batchCount);
     assertThat(getEpochMicros()).isGreaterThan(epochMicros);
+  }
+
+  /** Reboots all hosts 2 hours ahead, and cuts off the first coordinator at its election. */
+  private SimulatedHost isolateCoordinatorOfNewEpoch() {
+    cell.hosts.forEach(host -> host.machineBootCount++);
+    cell.hosts.forEach(SimulatedHost::crash);
+    stepAllClocks(2 * HOUR_MICROS);
+    List<SimulatedHost> isolatedHosts = new ArrayList<>();
+    cell.linkFilter =
+        (sender, receiver) -> {
+          if (isolatedHosts.isEmpty()) {
+            cell.findCoordinator().ifPresent(isolatedHosts::add);
+          }
+          return isolatedHosts.stream()
+              .noneMatch(host -> host.index == sender || host.index == receiver);
+        };
+    cell.hosts.forEach(SimulatedHost::start);
+    return runUntilElection(-1);
+  }
+
+  private SimulatedHost runUntilElection(int excludedHost) {
+    for (int elapsedMillis = 0; elapsedMillis < 60_000; elapsedMillis++) {
+      cell.runFor(1);
+      for (SimulatedHost host : cell.hosts) {
+        if (host.index != excludedHost && host.getLogStatus().coordinatorHost() == host.index) {
+          return host;
+        }
+      }
+    }
+    throw new AssertionError("no election within timeoutMillis=60000");
   }
 
   private void restartCellAfter(long outageMillis) {
