@@ -47,6 +47,18 @@ final class ChildProcesses {
     return isInstalled("setpriv") ? List.of("setpriv", "--pdeathsig", "KILL") : List.of();
   }
 
+  /**
+   * Returns the prefix that kills a command and its process group with its parent. A daemon with a
+   * session of its own survives, and so does any process once the command has exited.
+   */
+  static List<String> getParentDeathGroupPrefix() {
+    // Bash runs no trap during a foreground command, and ignores 2 signals in a background one.
+    String script = "trap 'kill -KILL 0' TERM; (trap - INT QUIT; \"$@\") & wait $!";
+    return isInstalled("setpriv")
+        ? List.of("setpriv", "--pdeathsig", "TERM", "setsid", "bash", "-c", script, "hook")
+        : List.of();
+  }
+
   static Process startProcess(ProcessBuilder builder) throws IOException {
     List<String> command = new ArrayList<>(getParentDeathPrefix());
     if (isInstalled("setsid")) {

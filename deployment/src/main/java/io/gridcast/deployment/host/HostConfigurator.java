@@ -90,9 +90,12 @@ final class HostConfigurator {
     checkHook(bundle, "replica_wrapper", recovery.replicaWrapper());
     List<String> command = new ArrayList<>(isolation.getChildPrefix());
     if (!recovery.reimageCommand().isEmpty()) {
-      String wordCount = Integer.toString(recovery.reimageCommand().size());
+      // A hook that outlived its wormhole would destroy the guest of the slot's next member.
+      List<String> hook = new ArrayList<>(ChildProcesses.getParentDeathGroupPrefix());
+      hook.addAll(recovery.reimageCommand());
+      String wordCount = Integer.toString(hook.size());
       command.addAll(List.of("bash", "-c", REIMAGE_SCRIPT, "reimage", wordCount));
-      command.addAll(recovery.reimageCommand());
+      command.addAll(hook);
     }
     if (recovery.replicaWrapper().isEmpty()) {
       List<String> readOnlyPaths = new ArrayList<>();

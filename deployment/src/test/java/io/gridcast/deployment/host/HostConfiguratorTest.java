@@ -11,7 +11,10 @@ import io.gridcast.deployment.config.RecoverySpec;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,40 @@ class HostConfiguratorTest {
   @Test
   void startsNoReplicaIfReimageCommandFails() throws Exception {
     assertThat(runCommand(createReplicaCommand(List.of("false", "{endpoint}")), "1")).isEmpty();
+  }
+
+  /** The wormhole's death sends SIGKILL to the process that it started, and to no other. */
+  @Test
+  void killsReimageCommandAndItsChildrenWithTheLauncher() throws Exception {
+    List<String> hook =
+        List.of("bash", "-c", "trap '' TERM; sleep 60 & echo $$ $!; wait", "{endpoint}");
+    Process launcher = startCommand(createReplicaCommand(hook), "1");
+    List<ProcessHandle> processes =
+        Stream.of(launcher.inputReader(StandardCharsets.UTF_8).readLine().split(" "))
+            .map(pid -> ProcessHandle.of(Long.parseLong(pid)).orElseThrow())
+            .toList();
+    try {
+      launcher.destroyForcibly();
+
+      // A zombie has no command.
+      BooleanSupplier haveExited =
+          () -> processes.stream().allMatch(process -> process.info().command().isEmpty());
+      assertThat(ChildProcesses.waitUntil(haveExited, Duration.ofSeconds(20))).isTrue();
+    } finally {
+      processes.forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void keepsBackgroundProcessOfFinishedReimageCommand() throws Exception {
+    List<String> hook = List.of("bash", "-c", "sleep 60 &>/dev/null & echo $!", "{endpoint}");
+    List<String> output = runCommand(createReplicaCommand(hook), "1");
+    ProcessHandle process = ProcessHandle.of(Long.parseLong(output.get(0))).orElseThrow();
+    try {
+      assertThat(process.info().command()).isPresent();
+    } finally {
+      process.destroyForcibly();
+    }
   }
 
   @ParameterizedTest
@@ -67,8 +104,12 @@ class HostConfiguratorTest {
   }
 
   private static List<String> runCommand(List<String> command, String wiped) throws IOException {
+    return startCommand(command, wiped).inputReader(StandardCharsets.UTF_8).lines().toList();
+  }
+
+  private static Process startCommand(List<String> command, String wiped) throws IOException {
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().put("GRIDCAST_WIPED", wiped);
-    return builder.start().inputReader(StandardCharsets.UTF_8).lines().toList();
+    return builder.start();
   }
 }
