@@ -1,12 +1,21 @@
-# `upgrade` can drop an application's last confirmed writes
+# `upgrade` dropped an application's last confirmed writes
 
-**Open, with no test and no attempt.** Found by an independent tester (a model), from both releases.
+Found by an independent tester (a model), from both releases.
 
-**How it shows.** An application depends on the replicas' security provider, as `Cipher.getInstance("AES/CBC/PKCS7Padding")` does, or on a property from
-`GRIDCAST_REPLICA_JAVA_OPTIONS`. After a clean stop and `upgrade`, a counter with 20 confirmed increments reads 0. The command exits with 0. The entries after the last
-checkpoint are lost, up to 10 s of them.
+**How it showed.** An application depends on the replicas' security provider, as `Cipher.getInstance("AES/CBC/PKCS7Padding")` does, or on a property from
+`GRIDCAST_REPLICA_JAVA_OPTIONS`. After a clean stop and `upgrade`, a counter with 20 confirmed increments read 0. The command exited with 0. The entries after the last
+checkpoint were lost, up to 10 s of them.
 
-**Cause.** `ReplayMain` does not call the release's `CryptoProvider.install`, and `Replay` builds its command line without those options. The application throws in the replay,
-which counts as a rejection, and nothing compares that with the replicas' results.
+**Cause.** `ReplayMain` did not call the release's `CryptoProvider.install`, and `Replay` built its command line without those options. The application threw in the replay,
+which counts as a rejection. The replicas' results after the last checkpoint are not on disk, so nothing can be compared with them.
 
-**Proposed fix.** Install the release's provider in `ReplayMain`, whose sandbox must then load its native library, and pass the options in `Replay`.
+**Fix.** The replay installs the release's provider, and fails if the host can load it but the replay cannot. It takes its flags from `JvmProfile`, as a replica does.
+The variable is the service's and the operator's shell rarely has it, so `ReleasedJavaOptions` reads the options from the command line that 0.2.0 left in `state/run`.
+The jar of a 0.1.0 application gets its own class loader, as it had in a replica.
+
+**Cost.** The replay of each group loads the native provider and runs its self-tests. An option that prints to standard output makes `upgrade` fail until it is left out.
+
+**What still differs.** The JDK, if `upgrade` runs on another one than the service; the options, if `state/run` is gone and the variable is unset, which `upgrade` prints;
+the environment of replicas that ran without the sandbox or under `replica_wrapper`; and the collector and compiler of large groups. The manual names the first three.
+
+**Test.** `ReplayTest`.

@@ -126,6 +126,11 @@ final class HostUpgrade {
       log = reader.readLatestLog(hosts);
     }
     ReleasedApplications applications = new ReleasedApplications(log, bundleImage, progress);
+    List<String> javaOptions =
+        ReleasedJavaOptions.readOptions(bundle, release, System.getenv(), progress);
+    if (!javaOptions.isEmpty()) {
+      progress.accept("applying the last entries with the replicas' options=" + javaOptions);
+    }
     localHost.archiveLog(bundleImage.digest());
     List<InitialGroup> groups = new ArrayList<>();
     List<Path> stagedDirectories = new ArrayList<>();
@@ -136,7 +141,7 @@ final class HostUpgrade {
           new InitialGroup(
               group.id(),
               group.view(),
-              convertGroup(group, applications.getCode(group.id()), hosts, directory),
+              convertGroup(group, applications.getCode(group.id()), javaOptions, hosts, directory),
               applications.getConvertedVersion(group.id())));
       progress.accept(
           "converted group %d (%d of %d)"
@@ -204,6 +209,7 @@ final class HostUpgrade {
   private Checkpoint convertGroup(
       ReleasedLog.Group group,
       ReleasedApplications.GroupCode code,
+      List<String> javaOptions,
       List<ReleasedHost> hosts,
       Path directory)
       throws IOException, InterruptedException {
@@ -215,7 +221,13 @@ final class HostUpgrade {
     try (OfflineState state = new OfflineState(directory, stateFiles)) {
       StateStore store = state.restoreRoot(group.checkpoint().root());
       Replay.applyEntries(
-          bundle.inventory().isolation(), code, group, batches, store, state::flushWrites);
+          bundle.inventory().isolation(),
+          javaOptions,
+          code,
+          group,
+          batches,
+          store,
+          state::flushWrites);
       StateMigration.migrateState(store, state::flushWrites);
       return new Checkpoint(
           group.checkpoint().index() + group.entries().size(), state.flushWrites());

@@ -3,6 +3,8 @@ package io.gridcast.upgrade;
 import io.gridcast.deployment.bundle.ImageStore;
 import io.gridcast.deployment.config.IsolationSpec;
 import io.gridcast.deployment.host.Sandbox;
+import io.gridcast.protocol.crypto.CryptoProvider;
+import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.wormhole.api.Digest;
 import java.io.EOFException;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +27,10 @@ final class Replay {
 
   private Replay() {}
 
+  /** The JVM has a replica's profile and {@code javaOptions}, since either can decide results. */
   static void applyEntries(
       IsolationSpec isolation,
+      List<String> javaOptions,
       ReleasedApplications.GroupCode code,
       ReleasedLog.Group group,
       Map<Digest, byte[]> batches,
@@ -34,25 +39,31 @@ final class Replay {
       throws IOException, InterruptedException {
     Path image = code.image().getDirectory();
     Path upgradeJar = ImageStore.locateClass(ReplayMain.class.getName());
-    List<String> command =
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-XX:TieredStopAtLevel=1",
-            "-XX:+UseSerialGC",
-            "-XX:-UsePerfData",
-            "-Xlog:disable",
-            "-Xmx768m",
-            "-Djava.util.concurrent.ForkJoinPool.common.parallelism=0",
-            "-cp",
-            String.join(
-                File.pathSeparator, image + "/*", image + "/application/*", upgradeJar.toString()),
-            ReplayMain.class.getName(),
-            code.image().release().name(),
-            Integer.toString(group.id()),
-            Long.toString(group.checkpoint().index()),
-            image.toString(),
-            code.firstVersion().toString());
     try (Sandbox sandbox = Sandbox.open(isolation)) {
+      // The scratch directory is an empty start-up cache, so only the verified image supplies code.
+      String scratch = sandbox.getScratchDirectory().toString();
+      List<String> command = new ArrayList<>(List.of(Sandbox.JAVA_PROGRAM));
+      command.addAll(
+          JvmProfile.getReplicaArguments(scratch, image + "/*" + File.pathSeparator + upgradeJar));
+      for (String option : javaOptions) {
+        command.add(
+            option
+                .replace("{group}", Integer.toString(group.id()))
+                .replace("{image}", image.toString())
+                .replace("{directory}", scratch));
+      }
+      command.addAll(
+          List.of(
+              // Standard output is the channel, so these follow and override javaOptions.
+              "-Xlog:disable",
+              "-XX:+DisplayVMOutputToStderr",
+              ReplayMain.class.getName(),
+              code.image().release().name(),
+              Integer.toString(group.id()),
+              Long.toString(group.checkpoint().index()),
+              image.toString(),
+              code.firstVersion().toString(),
+              Boolean.toString(CryptoProvider.getLoadingError() == null)));
       Process process = sandbox.startProcess(List.of(image, upgradeJar), command);
       new Thread(
               new FutureTask<>(() -> process.getErrorStream().transferTo(System.err)),

@@ -2,6 +2,8 @@ package io.gridcast.upgrade;
 
 import io.gridcast.upgrade.ReplayChannel.Call;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -35,8 +37,8 @@ public final class ReplayMain {
   }
 
   /**
-   * Takes the release, the group, the index of its checkpoint, the image's directory, and the
-   * application version at that checkpoint.
+   * Takes the release, the group, the index of its checkpoint, the image's directory, the
+   * application version at that checkpoint, and whether this host can load the native provider.
    */
   public static void main(String[] arguments) throws ExecutionException, InterruptedException {
     ReplayMain replay = new ReplayMain(Release.valueOf(arguments[0]), Path.of(arguments[3]));
@@ -44,6 +46,7 @@ public final class ReplayMain {
     FutureTask<Boolean> task =
         new FutureTask<>(
             () -> {
+              installProvider(Boolean.parseBoolean(arguments[5]));
               replay.applyEntries(
                   Integer.parseInt(arguments[1]), Long.parseLong(arguments[2]), arguments[4]);
               return true;
@@ -52,6 +55,17 @@ public final class ReplayMain {
     thread.setDaemon(true); // The application's threads inherit this, and so cannot delay the exit.
     thread.start();
     task.get();
+  }
+
+  /** Without a replica's provider, an application would reject updates that were confirmed. */
+  private static void installProvider(boolean isRequired) throws IOException {
+    ReleasedObject provider = loadClass("protocol.crypto.CryptoProvider").callMethod("install");
+    if (provider.callMethod("getLoadingError").value() instanceof Throwable error) {
+      if (isRequired) {
+        throw new IOException("the replay cannot load the replicas' security provider", error);
+      }
+      System.err.println("warning: the replay uses the JDK's security providers: " + error);
+    }
   }
 
   private void applyEntries(int group, long checkpointIndex, String version) throws IOException {
@@ -88,10 +102,15 @@ public final class ReplayMain {
     channel.flushOutput();
   }
 
-  private ReleasedObject createApplication(String version) {
+  private ReleasedObject createApplication(String version) throws IOException {
     if (release == Release.V0_1_0) {
+      // As in a replica, the jar is not visible to the context class loader.
+      URL jar = imageDirectory.resolve(ReleasedImage.APPLICATION_JAR).toUri().toURL();
+      ClassLoader loader = new URLClassLoader(new URL[] {jar}, RELEASE);
       return new ReleasedObject(
-          ServiceLoader.load(loadClass("api.StateMachine").getType()).findFirst().orElseThrow());
+          ServiceLoader.load(loadClass("api.StateMachine").getType(), loader)
+              .findFirst()
+              .orElseThrow());
     }
     ReleasedObject applications =
         loadClass("replica.execution.Applications")

@@ -90,6 +90,7 @@ class ReleasedLogTest {
             hosts.get(0).listReplicaFiles(1, "state.dat"))) {
       Replay.applyEntries(
           bundle.inventory().isolation(),
+          List.of(),
           new ReleasedApplications.GroupCode(image, version, version),
           group,
           ReleasedBatches.readBatches(group, hosts),
