@@ -9,6 +9,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
@@ -271,7 +272,6 @@ class CallBudgetTest {
   }
 
   @Test
-  @ExpectedFailure("skip-list-step-count-diverges")
   void takesEqualStepsInASkipList() throws Exception {
     List<Integer> stepCounts = new ArrayList<>();
     for (int call = 0; call < 10; call++) {
@@ -280,6 +280,21 @@ class CallBudgetTest {
     }
 
     assertThat(stepCounts).containsOnly(stepCounts.get(0));
+  }
+
+  @Test
+  void keepsASkipListInAFieldBalancedAndEqualAtEachMember() throws Exception {
+    StateMachine joiner = ApplicationLoader.load(instrumentedJar);
+    Metered.getMeter(application).resetFields();
+    for (int logIndex = 1; logIndex <= 3000; logIndex++) {
+      Message message = new Message(CLIENT, logIndex, 1, "shared skip list".getBytes(UTF_8));
+      application.applyUpdate(message, null);
+      joiner.applyUpdate(message, null);
+
+      assertThat(Metered.getMeter(application).getUsedSteps())
+          .isEqualTo(Metered.getMeter(joiner).getUsedSteps())
+          .isLessThan(20_000); // Every case takes about 16,500.
+    }
   }
 
   @Test
@@ -292,7 +307,8 @@ class CallBudgetTest {
   void limitsQueriesViewsAndSubscriptionChecks() {
     assertThatThrownBy(() -> application.answerQuery(createMessage("loop"), null))
         .hasMessage(STEP_REJECTION);
-    assertThatThrownBy(() -> application.applyView(null, null)).hasMessage(STEP_REJECTION);
+    assertThatThrownBy(() -> application.applyView(new Membership(1, 1, 1, List.of()), null))
+        .hasMessage(STEP_REJECTION);
     assertThatThrownBy(() -> application.mayFollowGroup(CLIENT)).hasMessage(STEP_REJECTION);
   }
 

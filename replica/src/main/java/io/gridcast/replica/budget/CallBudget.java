@@ -40,6 +40,7 @@ public final class CallBudget {
 
   /** Starts the budget of one class initializer, or of the state machine's constructor. */
   public void startInitializer() {
+    SkipListLevels.setSeed(0);
     startCall(MAX_INITIALIZER_STEPS, 0);
     isInitializing = true;
   }

@@ -6,7 +6,7 @@ import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 
 /**
- * Gives a snapshot access to the fields of the JDK's objects. {@code --add-opens} would open them
+ * Gives the replica access to the fields of the JDK's objects. {@code --add-opens} would open them
  * to the application too, whose libraries would then read the internals of one JDK version.
  */
 final class JdkFields {

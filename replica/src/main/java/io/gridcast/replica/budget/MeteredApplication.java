@@ -10,6 +10,7 @@ import io.gridcast.api.Transaction;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ public final class MeteredApplication implements StateMachine, Metered {
   private final Loader loader;
   private final Holder replicated = new Holder();
   private final Holder local = new Holder();
+  private final CRC32C payloadChecksum = new CRC32C();
   private Holder current = replicated;
   private @Nullable Supplier<Instance> spare;
   private int toleratedSteps;
@@ -122,12 +124,12 @@ public final class MeteredApplication implements StateMachine, Metered {
 
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
-    return runCall(StateMachine::applyUpdate, message, transaction);
+    return runCall(StateMachine::applyUpdate, message, transaction, computeSeed(message));
   }
 
   @Override
   public byte[] answerQuery(Message message, StateReader state) {
-    return runCall(StateMachine::answerQuery, message, state);
+    return runCall(StateMachine::answerQuery, message, state, computeSeed(message));
   }
 
   @Override
@@ -138,12 +140,14 @@ public final class MeteredApplication implements StateMachine, Metered {
           return true;
         },
         membership,
-        transaction);
+        transaction,
+        membership.logIndex());
   }
 
   @Override
   public boolean mayFollowGroup(ClientId client) {
-    return runCall((target, follower, unused) -> target.mayFollowGroup(follower), client, client);
+    return runCall(
+        (target, follower, unused) -> target.mayFollowGroup(follower), client, client, 0);
   }
 
   private Instance getInstance() {
@@ -159,8 +163,16 @@ public final class MeteredApplication implements StateMachine, Metered {
     return instance;
   }
 
-  private <A, B, R> R runCall(Call<A, B, R> call, A first, B second) {
+  /** With one seed for all calls, a skip list that gains one node in each would be unbalanced. */
+  private long computeSeed(Message message) {
+    payloadChecksum.reset();
+    payloadChecksum.update(message.payload());
+    return message.logIndex() + payloadChecksum.getValue();
+  }
+
+  private <A, B, R> R runCall(Call<A, B, R> call, A first, B second, long seed) {
     Instance instance = getInstance();
+    SkipListLevels.setSeed(seed);
     current.isModified = true;
     CallBudget budget = instance.budget;
     budget.startCall(stepLimit, toleratedSteps);
