@@ -76,6 +76,9 @@ public final class JarInstrumenter {
           if (addsCounters) {
             new FlowInstrumenter(method).addProbes();
           }
+          if (!isLarge) {
+            NanInstrumenter.addProbes(method, classes);
+          }
         }
       }
       CallSubstitutions.replaceClasses(type);
