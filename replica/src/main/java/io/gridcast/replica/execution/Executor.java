@@ -22,7 +22,9 @@ import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Applies committed entries to the replicated state. Its results depend on the log alone. */
@@ -43,6 +45,10 @@ public final class Executor {
   private static final Outcome OVER_BUDGET =
       OperationRunner.createFailure(
           "not applied: the sender's earlier calls have used up its work budget; send it again later");
+
+  private static final Set<Operation.Kind> OUTBOX_SCANS =
+      EnumSet.of(
+          Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
 
   /** Receives what applying produces. */
   public interface Listener {
@@ -292,9 +298,11 @@ public final class Executor {
     long workNanos = -getLocalWorkNanos();
     for (Operation operation : request.operations()) {
       long limitNanos = ledger.getLimitNanos(sender);
+      boolean scansOutbox = OUTBOX_SCANS.contains(operation.kind());
       if (limitNanos == 0
           && (operation.kind() == Operation.Kind.UPDATE
-              || operation.kind() == Operation.Kind.QUERY)) {
+              || operation.kind() == Operation.Kind.QUERY
+              || (scansOutbox && ledger.hasExhaustedOutboxReserve(sender, operation.kind())))) {
         outcomes.add(OVER_BUDGET);
         continue;
       }
@@ -302,7 +310,12 @@ public final class Executor {
       Outcome outcome = runner.runOperation(operation, sender, origin);
       meter.chargeReply(outcome.value().length);
       outcomes.add(outcome);
-      workNanos += ledger.chargeOperation(sender, meter.getUsedNanos(), meter.getStepNanos());
+      long chargedNanos =
+          ledger.chargeOperation(sender, meter.getUsedNanos(), meter.getStepNanos());
+      if (scansOutbox) {
+        ledger.chargeOutboxReserve(sender, operation.kind(), chargedNanos);
+      }
+      workNanos += chargedNanos;
     }
     return workNanos + getLocalWorkNanos();
   }

@@ -2,6 +2,7 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.Operation;
 import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Encoder;
@@ -33,6 +34,14 @@ final class WorkLedger implements Encodable {
   /** What each sender, and each call, may still use in an exhausted entry. */
   private static final long RESIDUAL_NANOS = 2_000_000;
 
+  /**
+   * What a sender beyond its limit may still use in one entry for each kind of outbox operation, so
+   * that neither updates nor reads make its acknowledgements fail. It covers 4 full scans.
+   */
+  private static final long OUTBOX_RESERVE_NANOS = 10_000_000;
+
+  private record OutboxReserve(ClientId sender, Operation.Kind kind) {}
+
   /** For each sender that has a debt without its steps, the agreed time at which it is repaid. */
   private final Map<ClientId, Long> repaidMicros = new LinkedHashMap<>();
 
@@ -40,6 +49,7 @@ final class WorkLedger implements Encodable {
   private final Map<ClientId, Long> totalRepaidMicros = new HashMap<>();
 
   private final Map<ClientId, Long> entryNanosBySender = new HashMap<>();
+  private final Map<OutboxReserve, Long> usedNanosByReserve = new HashMap<>();
   private long entryNanos;
   private long nowMicros;
 
@@ -48,6 +58,7 @@ final class WorkLedger implements Encodable {
     if (entryNanos > 0) {
       entryNanos = 0;
       entryNanosBySender.clear();
+      usedNanosByReserve.clear();
     }
   }
 
@@ -75,6 +86,18 @@ final class WorkLedger implements Encodable {
       addDebt(totalRepaidMicros, sender, chargedNanos);
     }
     return chargedNanos;
+  }
+
+  /** {@code chargedNanos} is a result of {@link #chargeOperation}. */
+  void chargeOutboxReserve(ClientId sender, Operation.Kind kind, long chargedNanos) {
+    if (chargedNanos > 0) {
+      usedNanosByReserve.merge(new OutboxReserve(sender, kind), chargedNanos, Long::sum);
+    }
+  }
+
+  boolean hasExhaustedOutboxReserve(ClientId sender, Operation.Kind kind) {
+    return usedNanosByReserve.getOrDefault(new OutboxReserve(sender, kind), 0L)
+        > OUTBOX_RESERVE_NANOS;
   }
 
   /** Leaves exactly what a member has that restores the checkpoint at {@code timestampMicros}. */

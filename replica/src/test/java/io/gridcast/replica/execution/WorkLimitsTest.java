@@ -9,6 +9,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation.Kind;
 import io.gridcast.protocol.Outcome;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkLimitsTest {
@@ -86,6 +88,55 @@ class WorkLimitsTest {
     assertThat(new String(outcomes.get(2).value(), UTF_8)).endsWith("budget of steps=25000000");
     assertThat(new String(outcomes.get(3).value(), UTF_8)).contains("not applied", "work budget");
     assertThat(fixture.store.get(StateKeys.getApplicationKey(PAYLOAD))).isNull();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READ_SEQUENCES", "READ_CHECKSUMS", "ACKNOWLEDGE"})
+  void boundsTheOutboxScansOfOneEntry(Kind kind) {
+    fillOutbox();
+    byte[] lastEvent =
+        new Acknowledgement(256, 256, Acknowledgement.ANY_TIMESTAMP, List.of()).encode();
+
+    List<Outcome> outcomes = fixture.commitOperations(CLIENT, kind, 256, lastEvent);
+
+    assertThat(outcomes.stream().filter(Outcome::succeeded).count()).isBetween(40L, 60L);
+    assertThat(new String(outcomes.get(255).value(), UTF_8)).contains("not applied", "work budget");
+  }
+
+  @Test
+  void acknowledgesAFullOutboxOfASenderBeyondItsLimit() {
+    fillOutbox();
+    byte[] allEvents = Acknowledgement.createCumulative(256).encode();
+    fixture.commitOperations(CLIENT, Kind.READ_SEQUENCES, 256, allEvents);
+
+    for (Kind kind : List.of(Kind.READ_SEQUENCES, Kind.READ_CHECKSUMS, Kind.ACKNOWLEDGE)) {
+      assertThat(fixture.commitOperations(CLIENT, kind, 1, allEvents)).allMatch(Outcome::succeeded);
+      assertThat(fixture.commitOperations(CLIENT, Kind.UPDATE, 1, PAYLOAD))
+          .noneMatch(Outcome::succeeded);
+    }
+    assertThat(fixture.readStream(StreamKey.resolve(StreamId.OUTBOX, CLIENT))).isEmpty();
+  }
+
+  @Test
+  void acknowledgesAfterABurstOfReadsInTheSameEntry() {
+    fillOutbox();
+    byte[] allEvents = Acknowledgement.createCumulative(256).encode();
+
+    var replies =
+        fixture.commitRequests(
+            List.of(
+                fixture.createRequest(CLIENT, 1, Kind.READ_SEQUENCES, 256, allEvents),
+                fixture.createRequest(CLIENT, 1, Kind.ACKNOWLEDGE, 1, allEvents)));
+
+    assertThat(replies.get(0).outcomes().get(255).succeeded()).isFalse();
+    assertThat(replies.get(1).outcomes().get(0).succeeded()).isTrue();
+  }
+
+  private void fillOutbox() {
+    fixture.updateHandler =
+        (message, transaction) ->
+            transaction.sendEvent(CLIENT, new byte[8000], Transaction.NO_EXPIRY);
+    fixture.commitOperations(CLIENT, Kind.UPDATE, 256, PAYLOAD);
   }
 
   @Test
