@@ -22,3 +22,4 @@ Java serialization reads such a value back as the JDK's table. If its keys are e
 | attempt | result |
 | --- | --- |
 | Write an unmodifiable `LinkedHashSet` or `LinkedHashMap` | It kept the order through a read, but [an application's input filter refused its own records](bug-enum-set-makes-record-unreadable.md). |
+| Replace the table in `resolveObject` of an `ObjectInputStream` subclass, as a standalone prototype on JDK 17 and 25 | The hook gets the finished table and is not called for back references, so the order is lost if a key occurred earlier in the stream. The input filter also checks the replacement's class, and refused it. |

@@ -186,6 +186,8 @@ class CallBudgetTest {
         "records of arrays",
         "maps of enums",
         "entries of enums",
+        "optionals of enums",
+        "maps with enum keys",
         "identity maps",
         "hashed enums",
         "locales",

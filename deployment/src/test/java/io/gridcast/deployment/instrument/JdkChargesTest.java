@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
+import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
@@ -66,6 +67,7 @@ import org.objectweb.asm.Type;
 
 /** Calls the running JDK's methods with large operands, and compares allocation with the charge. */
 public class JdkChargesTest {
+  private static final Message MESSAGE = new Message(ClientId.ofSubstation(1), 1, 1, new byte[0]);
   private static final int ELEMENT_COUNT = 20_000;
   private static final int LARGE_COUNT = 4_000_000;
   private static final int STEP_LIMIT = 2_000_000;
@@ -128,7 +130,7 @@ public class JdkChargesTest {
                 allocatedBytes[0] += threads.getCurrentThreadAllocatedBytes();
               };
           try {
-            application.applyUpdate(null, null);
+            application.applyUpdate(MESSAGE, null);
           } catch (RejectedMessageException e) {
             // What was allocated before the rejection is checked too.
           }
