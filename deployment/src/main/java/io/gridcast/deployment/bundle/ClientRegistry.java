@@ -7,6 +7,7 @@ import io.gridcast.client.GroupAccess;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.TomlSection;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
@@ -72,7 +73,7 @@ public final class ClientRegistry {
 
   /** Records a revocation, so that the client's next bundle gets {@code minimumGeneration}. */
   public void recordRevocation(ClientId client, long minimumGeneration) throws IOException {
-    FileTrees.writePrivateFile(
+    InheritedOwnership.writeFile(
         getRevocationFile(client),
         "version = " + VERSION + "\nminimum_generation = " + minimumGeneration + "\n");
   }
@@ -133,8 +134,25 @@ public final class ClientRegistry {
             inventory.groupCount(),
             inventory.getHedgeDelayNanos(),
             groups);
-    bundle.write(getBundleFile(client));
+    writeBundle(bundle, getBundleFile(client));
     return bundle;
+  }
+
+  /** Root gives a client's key only to the user who has the authority's key. */
+  private void writeBundle(ClientBundle bundle, Path file) throws IOException {
+    Path authorityFile = deploymentDirectory.resolve(Deployment.AUTHORITY_FILE);
+    if (!InheritedOwnership.needsOwnerChange(directory)
+        || !Files.getOwner(directory).equals(Files.getOwner(authorityFile))) {
+      bundle.write(file);
+      return;
+    }
+    Path temporaryFile = Files.createTempFile("gridcast", BUNDLE_SUFFIX);
+    try {
+      bundle.write(temporaryFile);
+      InheritedOwnership.writeFile(file, Files.readAllBytes(temporaryFile));
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
   }
 
   /** Returns the roster entry that {@code bundle} needs in {@code group}. */

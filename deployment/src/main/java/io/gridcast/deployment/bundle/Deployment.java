@@ -8,6 +8,7 @@ import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
@@ -322,7 +323,7 @@ public final class Deployment {
         images.buildImage(
             applicationJar == null && hasApplication ? keptJar : applicationJar, earlierVersions);
     // First, so that no later build inherits a jar whose version is not counted.
-    FileTrees.writePrivateFile(directory.resolve(LATEST_IMAGE_FILE), image + "\n");
+    InheritedOwnership.writeFile(directory.resolve(LATEST_IMAGE_FILE), image + "\n");
     keepApplicationJar(directory, applicationJar);
     if (!isDevelopment()) {
       for (HostBundle host : getHostBundles()) {
@@ -335,7 +336,7 @@ public final class Deployment {
   /** Keeps the newest application, which later images then inherit. */
   static void keepApplicationJar(Path directory, @Nullable Path jar) throws IOException {
     if (jar != null) {
-      FileTrees.writePrivateFile(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar));
+      InheritedOwnership.writeFile(directory.resolve(APPLICATION_FILE), Files.readAllBytes(jar));
     }
   }
 

@@ -6,6 +6,7 @@ import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.deployment.config.RecoveryPlan;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -80,7 +81,7 @@ final class DeploymentWriter {
           directory.resolve(PENDING_INVENTORY_FILE), inventoryFile, StandardCopyOption.ATOMIC_MOVE);
       FileTrees.syncPath(directory);
     } else {
-      FileTrees.writePrivateFile(inventoryFile, InventoryFile.format(inventory));
+      InheritedOwnership.writeFile(inventoryFile, InventoryFile.format(inventory));
     }
   }
 

@@ -5,7 +5,7 @@ import io.gridcast.deployment.config.HostSpec;
 import io.gridcast.deployment.config.Inventory;
 import io.gridcast.deployment.config.InventoryFile;
 import io.gridcast.deployment.config.TomlSection;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.deployment.files.SocketDirectories;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
@@ -237,8 +237,9 @@ public record HostBundle(
     for (int slot = 0; slot < wormholeKeys.size(); slot++) {
       text.append("wormhole_key_" + slot + " = \"" + wormholeKeys.get(slot) + "\"\n");
     }
-    FileTrees.writePrivateFile(directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
-    FileTrees.writePrivateFile(directory.resolve(HOST_FILE), text.toString());
+    InheritedOwnership.writeFile(
+        directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
+    InheritedOwnership.writeFile(directory.resolve(HOST_FILE), text.toString());
   }
 
   private HostBundle withImage(Digest newImage) {

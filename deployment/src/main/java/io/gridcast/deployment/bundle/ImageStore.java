@@ -2,6 +2,7 @@ package io.gridcast.deployment.bundle;
 
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.deployment.instrument.JarInstrumenter;
 import io.gridcast.protocol.Limits;
@@ -105,7 +106,7 @@ public record ImageStore(Path directory) {
 
   /** Makes this release use {@code image} where a bundle names {@code releasedImage}. */
   public void recordUpgrade(Digest releasedImage, Digest image) throws IOException {
-    FileTrees.writePrivateFile(getUpgradeFile(releasedImage), image + "\n");
+    InheritedOwnership.writeFile(getUpgradeFile(releasedImage), image + "\n");
   }
 
   /** Returns the image that an upgrade has recorded for {@code image}, or else {@code image}. */

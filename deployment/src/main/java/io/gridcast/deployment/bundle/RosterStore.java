@@ -2,6 +2,7 @@ package io.gridcast.deployment.bundle;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
@@ -113,11 +114,11 @@ public final class RosterStore {
 
   void writeUpdate(RosterUpdate update) throws IOException {
     if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
+      InheritedOwnership.createDirectories(directory);
       FileTrees.syncPath(directory.resolve(".."));
       FileTrees.syncPath(parentDirectory);
     }
-    FileTrees.writePrivateFile(getFile(update), RosterFile.encodeUpdates(List.of(update)));
+    InheritedOwnership.writeFile(getFile(update), RosterFile.encodeUpdates(List.of(update)));
   }
 
   private boolean isAuthentic(RosterUpdate update) {

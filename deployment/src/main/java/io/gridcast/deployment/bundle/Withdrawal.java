@@ -2,7 +2,7 @@ package io.gridcast.deployment.bundle;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.deployment.config.TomlSection;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.deployment.files.InheritedOwnership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +36,7 @@ record Withdrawal(List<Integer> groups, boolean isPending) {
   }
 
   void writeFile(Deployment deployment, ClientId client) throws IOException {
-    FileTrees.writePrivateFile(
+    InheritedOwnership.writeFile(
         getFile(deployment, client),
         "version = " + VERSION + "\ngroups = " + groups + "\npending = " + isPending + "\n");
   }
