@@ -16,6 +16,9 @@ final class GatewayRole {
   /** Covers the TCP handshake between the end of the standby and the acquisition. */
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** After this wait for the confirmation of STARTDT, a lease holder counts as idle. */
+  private static final long START_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final GroupCalls group;
   private final Consumer<String> log;
 
@@ -125,7 +128,9 @@ final class GatewayRole {
 
   /** Returns whether a connection needs the link to the group. */
   synchronized boolean isPublishing() {
-    return connection == null ? mayHoldLease : connection.hasBacklog();
+    boolean isStartOverdue =
+        lease != null && isDisconnectedSince(BootClock.getNanos() - START_TIMEOUT_NANOS);
+    return connection == null ? mayHoldLease && !isStartOverdue : connection.hasBacklog();
   }
 
   /** Records the release of the lease, which a standby that has probed it will now take. */

@@ -68,6 +68,21 @@ class GatewayTakeoverTest extends ScriptedGatewayFixture {
   }
 
   @Test
+  void leaseHolderInvalidatesPointsWhileStartOfDataTransferIsUnconfirmed() throws Exception {
+    startGatewayWithStandby();
+    sendPoints(1000);
+    waitUntilPublished();
+    waitUntil(outstation::isAcknowledged);
+    outstation.ignoresNewConnections = true;
+    outstation.closeConnection();
+    long closeNanos = System.nanoTime();
+
+    assertWithinTimeout("the last point is invalidated", () -> isInvalidatedInStream(1999));
+    // The connection attempt ends after t1, which is 15 s.
+    assertThat(Duration.ofNanos(System.nanoTime() - closeNanos)).isLessThan(Duration.ofSeconds(14));
+  }
+
+  @Test
   void stopPublishesAllPointsAsNotTopical() throws Exception {
     GatewayProcess process = startActiveGateway();
     sendPoints(300);

@@ -47,6 +47,7 @@ final class ScriptedOutstation implements AutoCloseable {
   volatile int sendWindow = Integer.MAX_VALUE;
   volatile boolean buffersEvents = true;
   volatile boolean acceptsOneConnection;
+  volatile boolean ignoresNewConnections;
   volatile Function<String, List<String>> responder =
       command -> List.of(replaceCause(command, CONFIRMATION));
 
@@ -180,7 +181,7 @@ final class ScriptedOutstation implements AutoCloseable {
     private int acknowledgedCount;
     private int sentCount;
     private int receivedCount;
-    private boolean discarding;
+    private boolean discarding = ignoresNewConnections;
 
     Session(Socket socket) throws IOException {
       output = new BufferedOutputStream(socket.getOutputStream());
