@@ -12,8 +12,8 @@ confirmation of another point also cut it to 2 s. The next retry then accepted t
 that lacks one. That alone would make each select of a quickly repeated select-before-operate `unknown`, since its operate ends its wait early. So an equal select is
 not written until that time has passed or the confirmation has arrived.
 
-**Cost.** Such a select waits for about 5 s with the defaults, and is `failed` if a queued command reaches half of its lifetime first. An execute is not delayed, but
-stays `unknown` for as long as queued commands cut each retry's wait short. Time-tagged commands avoid both.
+**Cost.** Such a select waits for about 5 s with the defaults, and is `failed` if a queued command reaches half of its lifetime first. Time-tagged commands avoid that.
+This fix caused [periodic-command-stays-unknown](bug-periodic-command-stays-unknown.md), and missed a [sequential outstation](bug-sequential-outstation-refused-retry-succeeds.md).
 
 **Limit.** The rule counts one confirmation for each command, so it does not close [b12-copy-of-confirmation](bug-b12-copy-of-confirmation.md).
 

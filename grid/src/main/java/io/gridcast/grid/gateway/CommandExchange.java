@@ -1,6 +1,7 @@
 package io.gridcast.grid.gateway;
 
 import io.gridcast.grid.iec104.Asdu;
+import io.gridcast.grid.iec104.InterrogationSchedule;
 import io.gridcast.grid.iec104.LinkLayer;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
@@ -32,8 +33,7 @@ final class CommandExchange {
 
   private static final long MAX_SHUTDOWN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** The longest interrogation, of 65,536 points at 64 kbit/s, takes less. */
-  private static final long MAX_BLOCKED_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long MAX_BLOCKED_NANOS = InterrogationSchedule.MAX_DURATION_NANOS;
 
   private static final String CONTRADICTION_DETAIL =
       "the outstation both confirmed and refused the command";
@@ -44,8 +44,8 @@ final class CommandExchange {
   private static final String IGNORED_CONFIRMATION_DETAIL =
       "the only confirmation may be that of an earlier equal command";
 
-  private static final String DEFERRED_SELECT_DETAIL =
-      "not sent: the confirmation of an earlier equal select may still arrive";
+  private static final String DEFERRED_COMMAND_DETAIL =
+      "not sent: the confirmation of an earlier equal command may still arrive";
 
   private final GridEvent.CommandIssued issued;
   private final long expiryNanos;
@@ -70,13 +70,16 @@ final class CommandExchange {
   /** Whether a confirmation that answers this command was taken for an earlier one's. */
   private boolean hasIgnoredConfirmation;
 
-  /** Whether this select waits until its confirmation can be told from an earlier one's. */
+  /** Whether this command waits until its confirmation can be told from an earlier one's. */
   private boolean isDeferred;
 
   private long polledAtNanos;
 
   /** The time since the write in which unacknowledged frames may have held back a response. */
   private long blockedNanos;
+
+  /** The start of the confirmation timeout, less the {@code blockedNanos} of that time. */
+  private long timeoutStartNanos;
 
   /**
    * {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry.
@@ -125,7 +128,7 @@ final class CommandExchange {
     if (sentRequest != null && lastConfirmation == null) {
       Asdu expected = sentRequest.withCause(getConfirmationCause());
       if (hasIgnoredConfirmation) {
-        history.addIgnoredConfirmation(expected, polledAtNanos - blockedNanos - sendNanos);
+        history.addIgnoredConfirmation(expected, polledAtNanos - blockedNanos - timeoutStartNanos);
       } else {
         history.addMissingConfirmation(expected);
       }
@@ -170,7 +173,7 @@ final class CommandExchange {
           "the outstation did not acknowledge a command before its expiry");
     }
     boolean isTimedOut =
-        nowNanos - blockedNanos - sendNanos >= settings.confirmationTimeout().toNanos();
+        nowNanos - blockedNanos - timeoutStartNanos >= settings.confirmationTimeout().toNanos();
     if (hasIgnoredConfirmation
         && lastConfirmation == null
         && (isTimedOut || isNextCommandOverdue.getAsBoolean())) {
@@ -210,8 +213,17 @@ final class CommandExchange {
         || response.hasUnknownFieldCause();
   }
 
-  void recordIgnoredConfirmation() {
-    hasIgnoredConfirmation = true;
+  /**
+   * Restarts a retry's timeout, which causes no reset: an outstation that processes commands
+   * sequentially begins the retry only after the earlier commands.
+   *
+   * @param answersCommand whether the confirmation could also answer this command
+   */
+  void recordIgnoredConfirmation(boolean answersCommand) {
+    hasIgnoredConfirmation |= answersCommand;
+    if (hasIgnoredConfirmation) {
+      timeoutStartNanos = polledAtNanos - blockedNanos;
+    }
   }
 
   /** Handles a response that answers this command. */
@@ -345,19 +357,21 @@ final class CommandExchange {
       completeWith(Status.FAILED, "not sent: " + e.getMessage());
       return;
     }
-    // An unknown select is useless, and its own confirmation would make the next one unknown. No
-    // deferral begins under a full receive window, which stops the earlier select's timeout.
+    // This command would be unknown, and would make the next equal one unknown. An unknown select
+    // is useless, but an unknown execute takes effect, so only a long chain defers it. No deferral
+    // begins under a full receive window, which stops the earlier command's timeout.
+    long minChainNanos = isSelect() ? 0 : 2 * settings.confirmationTimeout().toNanos();
     isDeferred =
-        isSelect()
-            && (isDeferred || !link.isReceiveWindowFull())
-            && history.expectsRetryConfirmation(request.withCause(getConfirmationCause()));
+        (isDeferred || !link.isReceiveWindowFull())
+            && history.expectsRetryConfirmation(
+                request.withCause(getConfirmationCause()), minChainNanos);
     long exclusionEndNanos = lease.getExclusionEndNanos();
     long nowNanos = BootClock.getNanos();
     if (nowNanos - expiryNanos >= 0) {
       completeWith(Status.EXPIRED, "");
     } else if (isDeferred) {
       if (isNextCommandOverdue.getAsBoolean()) {
-        completeWith(Status.FAILED, DEFERRED_SELECT_DETAIL);
+        completeWith(Status.FAILED, DEFERRED_COMMAND_DETAIL);
       }
     } else if (link.canSendAsdu() && exclusionEndNanos - nowNanos > DELIVERY_TIMEOUT_NANOS) {
       long deadlineNanos = Math.min(expiryNanos, exclusionEndNanos);
@@ -380,6 +394,7 @@ final class CommandExchange {
     sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
     if (sendNanos - expiryNanos < 0 && sendNanos - scheduledAtNanos < MAX_SHUTDOWN_DELAY_NANOS) {
       polledAtNanos = sendNanos;
+      timeoutStartNanos = sendNanos;
       sentRequest = request; // Set first: a write that fails may still have reached the outstation.
       frameNumber = link.sendAsdu(request, sendNanos);
       link.verifyDelivery();

@@ -47,6 +47,9 @@ final class ConfirmationHistory {
     /** What is left of a retry's confirmation timeout. */
     long remainingNanos;
 
+    /** The {@code totalUnblockedNanos} at which the first command of a retry chain was given up. */
+    long chainStartNanos;
+
     Entry(Asdu confirmation, boolean mirrorsRequest, boolean isUnresolved) {
       this.confirmation = confirmation;
       this.mirrorsRequest = mirrorsRequest;
@@ -68,6 +71,9 @@ final class ConfirmationHistory {
 
   private long polledAtNanos = BootClock.getNanos();
 
+  /** The time of this connection in which the receive window was not full. */
+  private long totalUnblockedNanos;
+
   ConfirmationHistory(Duration confirmationTimeout) {
     confirmationTimeoutNanos = confirmationTimeout.toNanos();
   }
@@ -81,6 +87,7 @@ final class ConfirmationHistory {
     long timeoutNanos = confirmationTimeoutNanos;
     long unblockedNanos = isReceiveWindowFull ? 0 : nowNanos - polledAtNanos;
     polledAtNanos = nowNanos;
+    totalUnblockedNanos += unblockedNanos;
     for (Entry entry : entries) {
       if (!entry.isUnresolved) {
         timeoutNanos = Math.min(timeoutNanos, HELD_RESPONSE_TIMEOUT_NANOS);
@@ -124,6 +131,7 @@ final class ConfirmationHistory {
     addConfirmation(expected, expected, true);
     entries.getFirst().isMissing = true;
     entries.getFirst().unblockedAtNanos = BootClock.getNanos();
+    entries.getFirst().chainStartNanos = totalUnblockedNanos;
   }
 
   /**
@@ -136,14 +144,24 @@ final class ConfirmationHistory {
   void addIgnoredConfirmation(Asdu expected, long waitNanos) {
     addMissingConfirmation(expected);
     Entry entry = entries.getFirst();
+    entries.stream()
+        .skip(1)
+        .filter(earlier -> earlier.isUnresolved && expected.isResponseTo(earlier.confirmation))
+        .findFirst()
+        .ifPresent(earlier -> entry.chainStartNanos = earlier.chainStartNanos);
     entry.isRetry = true;
     entry.remainingNanos = confirmationTimeoutNanos - waitNanos;
     entry.isMissing = entry.remainingNanos > 0;
   }
 
-  /** Returns whether {@code confirmation} would be taken for the missing one of a retry. */
-  boolean expectsRetryConfirmation(Asdu confirmation) {
-    return entries.stream().anyMatch(entry -> entry.isRetry && entry.expects(confirmation));
+  /**
+   * Returns whether {@code confirmation} would be taken for the missing one of a retry whose chain
+   * has lasted for {@code minChainNanos}, excluding periods with a full receive window.
+   */
+  boolean expectsRetryConfirmation(Asdu confirmation, long minChainNanos) {
+    return entries.stream()
+        .filter(entry -> entry.isRetry && entry.expects(confirmation))
+        .anyMatch(entry -> totalUnblockedNanos - entry.chainStartNanos >= minChainNanos);
   }
 
   /**
@@ -161,10 +179,17 @@ final class ConfirmationHistory {
           && (!mirrorsRequest || response.hasSameObjects(entry.confirmation))) {
         entry.isMissing = false;
         entry.isTerminated |= response.describeRefusal() != null;
+        iterator.forEachRemaining(this::restartTimeout);
         return true;
       }
     }
     return false;
+  }
+
+  /** An outstation that processes commands sequentially may only now begin a later one. */
+  private void restartTimeout(Entry entry) {
+    entry.unblockedAtNanos = polledAtNanos;
+    entry.remainingNanos = confirmationTimeoutNanos;
   }
 
   void recordTermination(Asdu termination) {

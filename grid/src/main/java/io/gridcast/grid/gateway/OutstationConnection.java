@@ -298,8 +298,8 @@ final class OutstationConnection {
       logIgnoredAsdu(asdu);
     } else if (confirmations.takeMissingConfirmation(asdu, findAnsweredRequest(asdu))) {
       log.accept("ignoring the late confirmation of a command whose result is unknown");
-      if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
-        exchange.recordIgnoredConfirmation();
+      if (exchange != null) {
+        exchange.recordIgnoredConfirmation(exchange.isAnsweredBy(asdu, link));
       }
     } else if (exchange != null && exchange.isAnsweredBy(asdu, link)) {
       exchange.handleResponse(asdu, confirmations);
@@ -369,6 +369,9 @@ final class OutstationConnection {
   }
 
   private void handleInterrogationResponse(Asdu response) {
+    if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
+      interrogations.recordTermination();
+    }
     String refusal = response.describeRefusal();
     if (refusal != null) {
       interrogations.recordRefusal(BootClock.getNanos());

@@ -18,6 +18,9 @@ public final class InterrogationSchedule {
   /** A running interrogation has ended after this long without data. It is the default t1. */
   private static final long DATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
+  /** The longest interrogation, of 65,536 points at 64 kbit/s, takes less. */
+  public static final long MAX_DURATION_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final long intervalNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private long recoveryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -26,6 +29,10 @@ public final class InterrogationSchedule {
   private boolean awaitingResponse;
   private boolean sendsConfirmations;
   private boolean awaitingConfirmation;
+
+  /** Whether a confirmed interrogation has not been terminated. */
+  private boolean isRunning;
+
   private long polledAtNanos;
   private boolean dataLost;
   private boolean isFirst = true;
@@ -74,18 +81,28 @@ public final class InterrogationSchedule {
   /** Records a positive activation confirmation. */
   public void recordConfirmation() {
     sendsConfirmations = true;
+    isRunning = true;
     awaitingConfirmation = false;
   }
 
   /** Records interrogated data or a termination. Not every outstation sends the latter. */
   public void recordResponse() {
     if (awaitingResponse && awaitingConfirmation) {
-      // It belongs to an earlier interrogation, during which the outstation may ignore a request.
-      dueNanos = Math.max(dueNanos, polledAtNanos + DATA_TIMEOUT_NANOS);
+      // It is unsolicited, or from an earlier interrogation, during which a request may be ignored.
+      if (isRunning) {
+        long endNanos =
+            Math.min(polledAtNanos + DATA_TIMEOUT_NANOS, sendNanos + MAX_DURATION_NANOS);
+        dueNanos = Math.max(dueNanos, endNanos);
+      }
     } else if (awaitingResponse) {
       awaitingResponse = false;
       dueNanos = intervalNanos == 0 ? Long.MAX_VALUE : sendNanos + intervalNanos;
     }
+  }
+
+  /** Records a positive or negative termination. */
+  public void recordTermination() {
+    isRunning = false;
   }
 
   /** Records a negative confirmation or termination. */

@@ -93,6 +93,26 @@ class InterrogationScheduleTest {
     assertThat(sendSeconds).containsExactly(0, 2, retrySecond);
   }
 
+  /** The outstation ignores the second request, and sends data with cause 20 every second. */
+  @ParameterizedTest
+  @CsvSource({"true, 20", "false, 610"})
+  void unsolicitedDataPostponesRetryForBoundedTime(boolean sendsTermination, int retrySecond) {
+    schedule = new InterrogationSchedule(Duration.ofSeconds(10), 0);
+    List<Integer> sendSeconds = new ArrayList<>();
+    for (int second = 0; second <= retrySecond; second++) {
+      if (schedule.pollInterrogation(TimeUnit.SECONDS.toNanos(second))) {
+        sendSeconds.add(second);
+      }
+      if (second == 0) {
+        schedule.recordConfirmation();
+      } else if (second == 1 && sendsTermination) {
+        schedule.recordTermination();
+      }
+      schedule.recordResponse();
+    }
+    assertThat(sendSeconds).containsExactly(0, 10, retrySecond);
+  }
+
   private List<Integer> listSendSeconds(int endSecond, LongConsumer outstation) {
     List<Integer> sendSeconds = new ArrayList<>();
     for (int second = 0; second < endSecond; second++) {
