@@ -21,7 +21,7 @@ replay. The gateway commits on and off, acknowledges them, and the connection en
 pulse, or it arrived and the point pulses again with that tag. The frames are equal; `GatewayRestartTest` requires no alarm for the first, and the second needs two.
 
 The match is also dropped if a polled value has replaced the stored time tag before the reconnection, which needs one tag to outlast an interrogation. In both forms, the
-interrogation raises a last change.
+interrogation raises a last change. The dropped match of a polled point also drops [the following pulses that have a later time tag](bug-scanned-point-drops-other-chatter.md).
 
 **Test.** `GatewayChatterTest`, `GatewayOutageTest.committedFingerprintExcludesOneOfTwoEqualReports` and `reportWithTimeTagOfPrecedingNewReportIsNotDroppedAsReplay`.
-`GatewayChatterTest.raisesPulseThatEqualsOneWhoseAcknowledgementIsUnverified` is expected to fail.
+`GatewayChatterTest.raisesPulseThatEqualsOneWhoseAcknowledgementIsUnverified` and `raisesPulseThatFollowsPulseOfScannedPointWithEarlierTimeTag` are expected to fail.

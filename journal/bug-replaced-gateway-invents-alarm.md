@@ -8,7 +8,7 @@
 **Cause.** The frame still waited for the stored value. That was read after the takeover, so the old polled value was compared with the successor's newer one.
 
 **Fix.** `UnfencedAlarms` records each alarm that is inferred from a value which was read outside the lease's 3 s of exclusion. A replaced gateway omits those if the
-successor has committed any report. Otherwise the successor has changed no value, and the comparison holds. A report of the same change keeps the alarm.
+successor has committed any report. Otherwise it keeps them, [which is wrong after a first value or a drift](bug-successor-baseline-invents-alarm.md). A report of the same change keeps the alarm.
 
 **Still open.** The value before the takeover is gone by then. So an unreported change raises no alarm if only that unacknowledged frame shows it, it is undone before the
 successor's interrogation, and the successor raises some other alarm. The gateway then reads the same value and report count as in the case above. Telling them apart

@@ -25,7 +25,7 @@ final class AlarmDetector {
 
   private record RaisedAlarm(Reading reading, long raisedAtNanos) {
     boolean isRepeatedBy(Reading other, long nowNanos) {
-      return reading.equals(other) && nowNanos - raisedAtNanos <= REPORT_DELAY_NANOS;
+      return reading.matchesReading(other) && nowNanos - raisedAtNanos <= REPORT_DELAY_NANOS;
     }
   }
 
@@ -70,13 +70,13 @@ final class AlarmDetector {
 
   void addStoredPoint(StoredReading stored, long nowNanos) {
     PointHistory history = getHistory(stored.update().point());
-    Reading reading = new Reading(stored.update());
+    Reading reading = Reading.createStoredReading(stored.update());
     history.lastReading = reading;
     Double inferredValue = stored.inferredValue();
     history.inferredAlarm =
         inferredValue == null
             ? null
-            : new RaisedAlarm(new Reading(inferredValue, reading.quality()), nowNanos);
+            : new RaisedAlarm(new Reading(inferredValue, reading.quality(), true), nowNanos);
   }
 
   /** Records that change reports may have been missed. */
@@ -92,7 +92,7 @@ final class AlarmDetector {
   /** Returns whether the point has another reading than {@code update}. */
   boolean isChange(PointUpdate update) {
     Reading lastReading = getHistory(update.point()).lastReading;
-    return lastReading != null && !lastReading.equals(new Reading(update));
+    return lastReading != null && !lastReading.matchesReading(new Reading(update));
   }
 
   /**

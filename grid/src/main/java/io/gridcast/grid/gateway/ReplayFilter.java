@@ -23,6 +23,8 @@ final class ReplayFilter {
   /** Some outstations replay only when the old connection times out, after up to t3 + t1. */
   static final long LATE_REPLAY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(40);
 
+  private record LastReport(Reading reading, long sourceTimeMicros) {}
+
   // The number of committed reports that have not matched yet, for each fingerprint.
   private final Map<Long, Integer> acknowledgedCounts = new HashMap<>();
   private final Map<Long, Integer> unacknowledgedUniqueCounts = new HashMap<>();
@@ -32,12 +34,19 @@ final class ReplayFilter {
   private final Map<Long, Integer> firstTransmissionCounts = new HashMap<>();
 
   /** For each point, the last report with its current time tag. */
-  private final Map<PointId, PointUpdate> lastReports = new HashMap<>();
+  private final Map<PointId, LastReport> lastReports = new HashMap<>();
 
+  private final boolean hasCommittedReports;
   private long deadlineNanos = TIMEOUT_NANOS;
 
   /** Whether the outstation replays acknowledged reports, from a queue for each gateway. */
   private boolean replaysAcknowledgedReports;
+
+  /** The earliest time tag of the acknowledged reports that were taken for replays. */
+  private long earliestReplayMicros = Long.MAX_VALUE;
+
+  /** That of the last committed report with a unique fingerprint, or 0. */
+  private long lastUniqueFingerprint;
 
   /** The last report with a unique fingerprint that has matched no committed one. */
   private @Nullable PointUpdate lastNewUpdate;
@@ -48,6 +57,7 @@ final class ReplayFilter {
    */
   ReplayFilter(List<Long> committedFingerprints, long unverifiedCount) {
     int size = committedFingerprints.size();
+    hasCommittedReports = size > 0;
     for (int index = 0; index < size; index++) {
       long fingerprint = committedFingerprints.get(index);
       if (fingerprint == 0) {
@@ -57,7 +67,9 @@ final class ReplayFilter {
       Map<Long, Integer> unverifiedCounts = isUnique ? unacknowledgedUniqueCounts : ambiguousCounts;
       (index < size - unverifiedCount ? acknowledgedCounts : unverifiedCounts)
           .merge(fingerprint, 1, Integer::sum);
-      if (!isUnique) {
+      if (isUnique) {
+        lastUniqueFingerprint = fingerprint;
+      } else {
         firstTransmissionCounts.merge(fingerprint, 1, Integer::sum);
       }
     }
@@ -74,11 +86,27 @@ final class ReplayFilter {
         && (hasAmbiguousReports() || !unacknowledgedUniqueCounts.isEmpty());
   }
 
-  /** Records a stored value or a new report. A polled value has no source time. */
-  void recordLastReport(PointUpdate update) {
+  /** Returns whether a replay of acknowledged reports has begun and has not reached the last. */
+  boolean isReplayingAcknowledgedReports(long nowNanos) {
+    return nowNanos < deadlineNanos
+        && replaysAcknowledgedReports
+        && acknowledgedCounts.containsKey(lastUniqueFingerprint);
+  }
+
+  /** Returns whether an event queue for each gateway may still send another gateway's frames. */
+  boolean mayReplayAcknowledgedFrames(long nowNanos) {
+    return nowNanos < deadlineNanos && hasCommittedReports;
+  }
+
+  /** A polled value has no source time. */
+  void recordStoredValue(PointUpdate update) {
+    recordLastReport(update, Reading.createStoredReading(update));
+  }
+
+  private void recordLastReport(PointUpdate update, Reading reading) {
     if (lastReports.size() < Quotas.MAX_POINTS_PER_SUBSTATION
         || lastReports.containsKey(update.point())) {
-      lastReports.put(update.point(), update);
+      lastReports.put(update.point(), new LastReport(reading, update.sourceTimeMicros()));
     }
   }
 
@@ -103,7 +131,7 @@ final class ReplayFilter {
             : Verdict.POSSIBLE_REPEAT;
       }
       lastNewUpdate = report.update();
-      recordLastReport(report.update());
+      recordLastReport(report.update(), new Reading(report.update()));
     }
     return report.hasTimeTag() && takeMatch(firstTransmissionCounts, report.untaggedFingerprint())
         ? Verdict.POSSIBLE_REPEAT
@@ -122,15 +150,22 @@ final class ReplayFilter {
    * the time tag of the point's last report. The replay of an unacknowledged report is expected.
    */
   private boolean recordMatch(PointUpdate update, boolean isUnacknowledged) {
-    PointUpdate lastReport = lastReports.get(update.point());
-    if (lastReport == null || lastReport.sourceTimeMicros() != update.sourceTimeMicros()) {
+    long timeMicros = update.sourceTimeMicros();
+    // A new change cannot have an earlier time tag than a committed report.
+    replaysAcknowledgedReports |= earliestReplayMicros < timeMicros;
+    LastReport lastReport = lastReports.get(update.point());
+    boolean isChange = false;
+    if (lastReport != null && lastReport.sourceTimeMicros() == timeMicros) {
+      Reading reading = new Reading(update);
+      isChange = !lastReport.reading().matchesReading(reading);
+      recordLastReport(update, reading);
+    } else if (lastReport != null && lastReport.sourceTimeMicros() != 0) {
       replaysAcknowledgedReports |= !isUnacknowledged;
-      return false;
     }
-    recordLastReport(update);
-    return !isUnacknowledged
-        && !replaysAcknowledgedReports
-        && !new Reading(lastReport).equals(new Reading(update));
+    if (!isUnacknowledged && !isChange) {
+      earliestReplayMicros = Math.min(earliestReplayMicros, timeMicros);
+    }
+    return isChange && !isUnacknowledged && !replaysAcknowledgedReports;
   }
 
   /** A point can return to a value within the resolution of its time tag. */

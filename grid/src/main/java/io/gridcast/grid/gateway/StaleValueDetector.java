@@ -131,7 +131,7 @@ final class StaleValueDetector {
 
   private boolean isChange(PointUpdate update) {
     PointUpdate published = publishedUpdates.get(update.point());
-    return published != null && !new Reading(published).equals(new Reading(update));
+    return published != null && !new Reading(published).matchesReading(new Reading(update));
   }
 
   private static <V> void putBounded(Map<PointId, V> values, PointId point, V value) {

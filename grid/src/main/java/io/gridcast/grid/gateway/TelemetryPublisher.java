@@ -251,7 +251,7 @@ final class TelemetryPublisher {
     }
   }
 
-  /** A successor changes the stored value of an alarm point only with a numbered report. */
+  /** The report count shows a successor's changes, apart from first values and drift. */
   private List<LateAlarmPublisher.Report> listLateAlarms() throws InterruptedException {
     List<LateAlarmPublisher.Report> reports = queue.listUncommittedAlarms();
     boolean mayBeOverwritten =
@@ -297,7 +297,7 @@ final class TelemetryPublisher {
   private void addStoredReading(StoredReading stored) {
     mapper.addStoredType(stored.update().point(), stored.update().type());
     alarms.addStoredPoint(stored, clock.getNanos());
-    replayFilter.recordLastReport(stored.update());
+    replayFilter.recordStoredValue(stored.update());
     staleValues.addStoredReport(stored.update(), BootClock.getNanos());
     if (!lease.isExclusiveUntil(BootClock.getNanos())) {
       unfencedAlarms.recordUnfencedRead(stored.update().point());
@@ -332,24 +332,39 @@ final class TelemetryPublisher {
         // A replayed cyclic value may be older than the stored one, so an interrogation decides.
         staleValues.recordReplay(update, BootClock.getNanos());
       } else {
-        boolean mayRepeat =
-            alarms.mayBeReplayed(update.point()) || alarms.isInferred(update, clock.getNanos());
-        Kind alarmKind = mayRepeat ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
-        boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
-        unfencedAlarms.recordPolledValue(update.withAlarm(alarm));
-        commits.add(publishValue(update.withAlarm(alarm), alarm ? alarmKind : Kind.ALARM_BASELINE));
+        commits.add(publishPolledValue(update, asdu.isInterrogated()));
       }
     }
     return combineCommits(commits);
   }
 
+  private CompletableFuture<Long> publishPolledValue(PointUpdate update, boolean isInterrogated) {
+    // No report may have shown yet whether a cyclic value is new or from a replayed event queue.
+    boolean mayBeOld =
+        !isInterrogated
+            && replayFilter.mayReplayAcknowledgedFrames(clock.getNanos())
+            && isWithinCyclicReplayLimit();
+    boolean followsReplay = alarms.mayBeReplayed(update.point());
+    boolean mayRepeat = mayBeOld || followsReplay || alarms.isInferred(update, clock.getNanos());
+    Kind alarmKind = mayRepeat ? Kind.POSSIBLE_REPEAT : Kind.INFERRED_ALARM;
+    boolean alarm = alarms.evaluatePolledValue(update, clock.getNanos());
+    alarms.setMayBeReplayed(update.point(), mayBeOld && (alarm || followsReplay));
+    unfencedAlarms.recordPolledValue(update.withAlarm(alarm));
+    return publishValue(update.withAlarm(alarm), alarm ? alarmKind : Kind.ALARM_BASELINE);
+  }
+
+  private boolean mayReplayCyclicValues() {
+    return (replayFilter.isAwaitingReplay(clock.getNanos())
+            || replayFilter.isReplayingAcknowledgedReports(clock.getNanos()))
+        && isWithinCyclicReplayLimit();
+  }
+
   /**
    * Cyclic frames that keep the window full stop {@code clock}, so their count also ends the wait.
    */
-  private boolean mayReplayCyclicValues() {
-    return replayFilter.isAwaitingReplay(clock.getNanos())
-        && (cyclicFrameCount <= MAX_REPLAYED_CYCLIC_FRAMES
-            || BootClock.getNanos() - lastMatchNanos < ReplayFilter.TIMEOUT_NANOS);
+  private boolean isWithinCyclicReplayLimit() {
+    return cyclicFrameCount <= MAX_REPLAYED_CYCLIC_FRAMES
+        || BootClock.getNanos() - lastMatchNanos < ReplayFilter.TIMEOUT_NANOS;
   }
 
   private CompletableFuture<Long> dropReport(PointUpdate update) {

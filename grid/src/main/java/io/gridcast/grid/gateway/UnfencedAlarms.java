@@ -33,7 +33,7 @@ final class UnfencedAlarms {
   void recordReport(PointUpdate update, boolean raisesAlarm) {
     unfencedPoints.remove(update.point());
     PointUpdate alarm = alarms.get(update.point());
-    if (!raisesAlarm && alarm != null && new Reading(alarm).equals(new Reading(update))) {
+    if (!raisesAlarm && alarm != null && new Reading(alarm).matchesReading(new Reading(update))) {
       alarms.remove(update.point());
     }
   }

@@ -88,6 +88,51 @@ class GatewayChatterTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("500=0.0", "500=1.0", "500=0.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dropsPulseThatFollowsReplayOfOlderReportOfAnotherPoint(boolean isScanned) throws Exception {
+    String[] asdus = {
+      createAsdu(30, 3, 501, "01" + createTimeTag(0)),
+      createAsdu(1, 2, isScanned ? 501 : 7, "01"),
+      TRIP,
+      RESET
+    };
+    stopAfterEvents(asdus);
+    outstation.sendEvents(asdus);
+    startActiveGateway();
+
+    assertThat(listAlarms()).containsExactly("501=1.0", "500=1.0", "500=0.0");
+  }
+
+  @Test
+  void raisesPulseThatFollowsPulseOfScannedPointWithSameTimeTag() throws Exception {
+    assertPulseIsRaisedAfterPulseOfScannedPoint(1000);
+  }
+
+  /** With two stopped clocks, the frames are those of a replayed event queue. */
+  @Test
+  @ExpectedFailure("chatter-taken-for-replay")
+  void raisesPulseThatFollowsPulseOfScannedPointWithEarlierTimeTag() throws Exception {
+    assertPulseIsRaisedAfterPulseOfScannedPoint(0);
+  }
+
+  private void assertPulseIsRaisedAfterPulseOfScannedPoint(long scannedTagMillis) throws Exception {
+    String[] pulses = {
+      createAsdu(30, 3, 501, "01" + createTimeTag(scannedTagMillis)),
+      createAsdu(30, 3, 501, "00" + createTimeTag(scannedTagMillis)),
+      TRIP,
+      RESET
+    };
+    outstation.sendEvents(pulses);
+    stopAfterEvents(createAsdu(1, 2, 501, "00"));
+    outstation.sendEvents(pulses);
+    startActiveGateway();
+
+    assertThat(listAlarms())
+        .filteredOn(alarm -> alarm.startsWith("500="))
+        .containsExactly("500=1.0", "500=0.0", "500=1.0?", "500=0.0?");
+  }
+
   /** The frames are those of an outstation that lacks the acknowledgement and replays the pulse. */
   @Test
   @ExpectedFailure("chatter-taken-for-replay")

@@ -158,6 +158,14 @@ class GatewayOutageTest extends ScriptedGatewayFixture {
     assertThat(listAlarms()).containsExactly("501=1.0", "502=1.0?");
   }
 
+  @Test
+  @ExpectedFailure("successor-baseline-invents-alarm")
+  void replacedGatewayInfersNoAlarmFromFirstValueThatSuccessorHasStored() throws Exception {
+    replaceGatewayThatAwaitsStoredValue(createAsdu(1, 20, 501, "01"), createAsdu(1, 20, 501, "00"));
+
+    assertThat(listAlarms()).containsExactly("502=1.0?");
+  }
+
   /** The report is dropped as a repeat of the inferred alarm, which must therefore be raised. */
   @Test
   void replacedGatewayRaisesInferredAlarmThatReportConfirms() throws Exception {
