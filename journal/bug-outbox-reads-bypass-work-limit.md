@@ -11,7 +11,12 @@ or reads have used up its budget still acknowledge.
 
 **Tried and failed.** With one reserve for all three kinds, a burst of reads made a single acknowledgement in the same entry fail.
 
-**Cost.** A burst of such scans can get `not applied`, and must be sent again. The gateway and `watch` resend their acknowledgements. The client library's automatic
-acknowledgement is not resent, and its events stay in the outbox. It is refused only after its identity's other acknowledgements have scanned more than 4 full outboxes in the same entry.
+**Cost.** A burst of such scans can get `not applied`, and must be sent again. The gateway and `watch` resend their acknowledgements.
+One is refused only after its identity's other acknowledgements have scanned more than 4 full outboxes in the same entry.
+
+**A regression of that fix.** `OutboxAcknowledger` dropped a refused acknowledgement of `consumeOutbox`, so handled events stayed in the outbox. It now sends it again if
+`RejectedException.isTemporary()`, once per round trip. That includes the checksum read for a saved cursor, whose failure `RangeAcknowledger` passes on.
+An explicit `acknowledge` fails its future, and the caller decides. 3 of the 4 cases of `OutboxAcknowledgerTest` fail without the change; the fourth checks that
+a permanent rejection is not retried. It was shown with scripted replicas only, not on real processes.
 
 **Test.** `WorkLimitsTest.boundsTheOutboxScansOfOneEntry`. `acknowledgesAFullOutboxOfASenderBeyondItsLimit` and `acknowledgesAfterABurstOfReadsInTheSameEntry` cover the reserve.

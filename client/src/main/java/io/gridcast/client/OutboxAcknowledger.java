@@ -86,7 +86,9 @@ final class OutboxAcknowledger {
           @Override
           public void onFailure(GridcastException failure) {
             inFlightCount--;
-            if (failure instanceof ExpiredException || failure instanceof OutcomeUnknownException) {
+            if (failure instanceof ExpiredException
+                || failure instanceof OutcomeUnknownException
+                || (failure instanceof RejectedException rejection && rejection.isTemporary())) {
               retry.run(); // An acknowledgement is idempotent.
             } else {
               sendIfDue();

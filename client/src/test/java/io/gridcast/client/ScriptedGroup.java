@@ -67,6 +67,9 @@ final class ScriptedGroup {
   /** Computes the outcome of each operation that is added to {@link #appliedOperations}. */
   Function<Operation, Outcome> application = operation -> new Outcome(true, operation.payload());
 
+  /** The reason with which the next operation of a kind is rejected, once. */
+  final Map<Operation.Kind, String> nextRejectionReasons = new HashMap<>();
+
   boolean isCommitting = true;
   boolean isSigning = true;
   boolean isRevoked;
@@ -235,6 +238,10 @@ final class ScriptedGroup {
   }
 
   private Outcome applyOperation(Operation operation) {
+    String rejectionReason = nextRejectionReasons.remove(operation.kind());
+    if (rejectionReason != null) {
+      return new Outcome(false, rejectionReason.getBytes(StandardCharsets.UTF_8));
+    }
     if (Arrays.equals(operation.payload(), REJECTED_PAYLOAD)) {
       return new Outcome(false, "point is unknown".getBytes(StandardCharsets.UTF_8));
     }
