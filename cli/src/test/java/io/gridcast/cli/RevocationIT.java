@@ -13,6 +13,7 @@ import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,18 +195,40 @@ class RevocationIT {
         "the revocation", () -> listUsableGroups(getBundleFile(directory, 19), 19).isEmpty());
   }
 
-  /** Returns the bundle as it was. */
+  @Test
+  @ExpectedFailure("add-groups-from-backup-offline")
+  void addingAGroupOfflineFromABackupSucceedsOnlyWithAUsableBundle() throws Exception {
+    runClientCommand(directory, "add", 22, "--groups", 0);
+    Path backup = copyAdministratorFiles("backup-22");
+    runClientCommand(directory, "add", 22);
+    makeGroupsUnreachable(backup.resolve("clients/administrator-0.bundle"), 0, 1);
+
+    int exitCode = runClientCommand(backup, "add", 22, "--groups", "0,1").exitCode();
+
+    assertThat(listUsableGroups(getBundleFile(backup, 22), 22))
+        .as("usable groups after exitCode=%d", exitCode)
+        .isEqualTo(exitCode == 0 ? List.of(0, 1) : List.of());
+  }
+
   private static ClientBundle makeGroup1Unreachable(Path administrator) throws IOException {
+    return makeGroupsUnreachable(administrator, 1);
+  }
+
+  /** Returns the bundle as it was. */
+  private static ClientBundle makeGroupsUnreachable(Path administrator, int... groups)
+      throws IOException {
     ClientBundle original = ClientBundle.read(administrator);
-    // No replica of group 1 accepts a credential that another key has signed.
-    Credential valid = original.getGroup(1).credential();
-    Credential invalid = Credential.issue(Identity.generate(), 1, valid.client(), 0, valid.key());
+    List<GroupAccess> accesses =
+        new ArrayList<>(List.of(original.getGroup(0), original.getGroup(1)));
+    for (int group : groups) {
+      // No replica accepts a credential that another key has signed.
+      Credential valid = original.getGroup(group).credential();
+      Credential invalid =
+          Credential.issue(Identity.generate(), group, valid.client(), 0, valid.key());
+      accesses.set(group, new GroupAccess(invalid, original.getGroup(group).descriptor()));
+    }
     new ClientBundle(
-            original.privateKey(),
-            original.groupCount(),
-            original.hedgeDelayNanos(),
-            List.of(
-                original.getGroup(0), new GroupAccess(invalid, original.getGroup(1).descriptor())))
+            original.privateKey(), original.groupCount(), original.hedgeDelayNanos(), accesses)
         .write(administrator);
     return original;
   }
