@@ -18,4 +18,7 @@ The jar of a 0.1.0 application gets its own class loader, as it had in a replica
 **What still differs.** The JDK, if `upgrade` runs on another one than the service; the options, if `state/run` is gone and the variable is unset, which `upgrade` prints;
 the environment of replicas that ran without the sandbox or under `replica_wrapper`; and the collector and compiler of large groups. The manual names the first three.
 
-**Test.** `ReplayTest`.
+**Open: the missing options.** Without `state/run` and the variable, a service that had options looks like one that had none. A refusal was considered and not built:
+it would stop the documented upgrade of a backup without `run` for every cell that never set the variable.
+
+**Test.** `ReplayTest`. Its `refusesOrKeepsTheOptionsAfterTheRunDirectoryIsDeleted` is expected to fail. The other differences have no test.

@@ -16,6 +16,10 @@
       <groupId>io.gridcast</groupId>
       <artifactId>gridcast-deployment</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -10,10 +10,12 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -32,6 +34,17 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ReplayTest {
   private static final Map<String, String> ENVIRONMENT =
       Map.of(ReleasedJavaOptions.VARIABLE, " -Dapp.limit=shell\t-ea ");
+
+  private static final String RECORDED_COMMAND =
+      """
+        replica_command.0=java
+        replica_command.1=-cp
+        replica_command.2={image}.cache/provider.jar\\:{image}/*
+        replica_command.3=-Dapp.limit\\=service
+        replica_command.4=io.gridcast.replica.process.ReplicaMain
+        replica_command.5=--config
+        replica_command.6=/config
+        """;
 
   @TempDir Path directory;
 
@@ -94,22 +107,38 @@ class ReplayTest {
     assertThat(readOptions(bundle, Release.V0_2_0)).containsExactly("-Dapp.limit=shell", "-ea");
     assertThat(readOptions(bundle, Release.V0_1_0)).isEmpty();
 
-    Files.writeString(
-        file,
-        """
-        replica_command.0=java
-        replica_command.1=-cp
-        replica_command.2={image}.cache/provider.jar\\:{image}/*
-        replica_command.3=-Dapp.limit\\=service
-        replica_command.4=io.gridcast.replica.process.ReplicaMain
-        replica_command.5=--config
-        replica_command.6=/config
-        """);
+    Files.writeString(file, RECORDED_COMMAND);
     assertThat(readOptions(bundle, Release.V0_2_0)).containsExactly("-Dapp.limit=service");
 
     Files.writeString(file, "");
     assertThatThrownBy(() -> readOptions(bundle, Release.V0_2_0))
         .hasMessageContaining("has no replica_command");
+  }
+
+  @Test
+  @ExpectedFailure("upgrade-replay-lacks-replica-jvm")
+  void refusesOrKeepsTheOptionsAfterTheRunDirectoryIsDeleted(@TempDir Path backupDirectory)
+      throws Exception {
+    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(backupDirectory, "permits");
+    HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
+    Path file = Files.createDirectories(bundle.getRunDirectory()).resolve("wormhole.properties");
+    Files.writeString(file, RECORDED_COMMAND);
+    FileTrees.deleteTree(bundle.getRunDirectory());
+
+    List<String> options;
+    try {
+      options = ReleasedJavaOptions.readOptions(bundle, Release.V0_2_0, Map.of(), line -> {});
+    } catch (ConfigurationException refusal) {
+      assertThat(refusal).hasMessageContaining(ReleasedJavaOptions.VARIABLE);
+      return;
+    }
+
+    assertThat(replayEntries(ReleaseFixture.V0_2_0, options))
+        .filteredOn(value -> value.contains("provider="))
+        .singleElement()
+        .asString()
+        .as("app.limit in a replay with options=%s", options)
+        .contains("limit=service");
   }
 
   private static List<String> readOptions(HostBundle bundle, Release release) throws Exception {
