@@ -39,6 +39,7 @@ class PublicationParserTest {
         "{\"point\":1,\"value\":NaN} | invalid JSON",
         "{\"point\":1,\"value\":\"1,5\"} | decimal separator",
         "{\"point\":1,\"value\":1e400} | outside the range",
+        "{\"point\":1,\"value\":18014398509481990.0} | value='18014398509481990.0'",
         "{\"point\":1,\"value\":1,\"value\":2} | Duplicate",
         "{\"point\":1,\"value\":1}{\"point\":2,\"value\":1} | invalid JSON",
         "{\"point\":1.5,\"value\":1} | point='1.5'",
