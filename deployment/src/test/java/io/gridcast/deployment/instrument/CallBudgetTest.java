@@ -190,6 +190,8 @@ class CallBudgetTest {
         "maps with enum keys",
         "identity maps",
         "hashed enums",
+        "transient enums",
+        "inherited enums",
         "locales",
         "math contexts"
       })
@@ -201,6 +203,7 @@ class CallBudgetTest {
   @CsvSource({
     "serialized enums, '[true, true]'",
     "serialized shared records, 3",
+    "serialized keys of one list, true",
     "serialized cyclic records, 3",
     "serialized cyclic list, true",
     "serialized deep records, 3"

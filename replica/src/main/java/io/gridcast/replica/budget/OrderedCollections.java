@@ -63,7 +63,7 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return elements.stream().anyMatch(KeyHashes::mayHaveJvmDependentHash)
+      return KeyHashes.mayHaveJvmDependentHash(elements)
           ? createSerialProxy(SET_TAG, elements.toArray())
           : Set.of(elements.toArray());
     }
@@ -100,7 +100,7 @@ public final class OrderedCollections {
     }
 
     private Object writeReplace() {
-      return entries.keySet().stream().anyMatch(KeyHashes::mayHaveJvmDependentHash)
+      return KeyHashes.mayHaveJvmDependentHash(entries.keySet())
           ? createSerialProxy(
               MAP_TAG,
               entries.entrySet().stream()

@@ -111,9 +111,13 @@ public final class ValueSizes {
 
   /** Returns whether the jar implements the {@code hashCode} of {@code key}. */
   public static boolean hasOwnHashCode(Object key) {
+    return implementsHashCode(key.getClass());
+  }
+
+  static boolean implementsHashCode(Class<?> type) {
     try {
-      return key.getClass().getClassLoader() != null
-          && key.getClass().getMethod("hashCode").getDeclaringClass().getClassLoader() != null;
+      return type.getClassLoader() != null
+          && type.getMethod("hashCode").getDeclaringClass().getClassLoader() != null;
     } catch (NoSuchMethodException | LinkageError e) {
       return false; // Another method's signature names an absent class.
     }
