@@ -1,4 +1,4 @@
-# The bits of a NaN depend on compilation (partly open)
+# The bits of a NaN depend on compilation (open)
 
 **Found by.** An independent tester (a model).
 
@@ -6,13 +6,9 @@
 
 **Cause.** An operation on two NaNs returns one of them, and interpreted and compiled code choose differently. `putDouble` exposes the bits.
 
-**Fix.** `NanInstrumenter` makes a NaN canonical where it is computed: after each arithmetic instruction, and after the JDK's common numeric methods.
-Doing so where the bits are read would also change a NaN that an application only copies from a message, and would miss bulk copies and `VarHandle`s.
-The grid application encodes through `doubleToLongBits`, so its results are unchanged. An upgrade replays logged entries with the release's own jar.
+**Fix.** One was tried and reverted. Commit 5a27bc64 added a probe that canonicalized the result of each floating-point operation. It
+[disabled compilation](bug-nan-probes-disable-compilation.md) and [removed charges](bug-nan-probes-remove-charges.md), so one message could stop a group.
+An application avoids this bug by storing a possible NaN through `doubleToLongBits` or `floatToIntBits`.
+Not tried: probes only where a value leaves the arithmetic, charged as steps.
 
-**Cost.** A comparison after each floating-point operation, which is no step. A computed NaN that had its sign bit or a payload now has neither.
-
-**Still open.** The JDK's result keeps its bits if the method is called through reflection or a method handle, or is not on the instrumenter's list, such as those of
-`java.awt.geom`, or `DoubleAdder` called as a `Number`. A method that the probes would take past 64 KiB gets none.
-
-**Test.** `CallBudgetTest.storesEqualBitsForEveryComputedNan` and `canonicalizesOnlyComputedNans`. `canonicalizesANanThatAReflectiveCallComputes` is expected to fail.
+**Test.** `CallBudgetTest.storesEqualBitsForEveryComputedNan` is expected to fail.

@@ -76,9 +76,6 @@ public final class JarInstrumenter {
           if (addsCounters) {
             new FlowInstrumenter(method).addProbes();
           }
-          if (!isLarge) {
-            NanInstrumenter.addProbes(method, classes);
-          }
         }
       }
       CallSubstitutions.replaceClasses(type);

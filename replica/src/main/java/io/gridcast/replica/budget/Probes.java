@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedList;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,8 +17,6 @@ import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.BaseStream;
-import java.util.stream.Collector;
-import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -281,30 +278,6 @@ public final class Probes {
 
   public static Random createRandom() {
     return new UnseededRandom(BUDGET);
-  }
-
-  /** Follows a computation, whose NaN has bits that depend on the compiler and the processor. */
-  public static double canonicalizeDouble(double value) {
-    return Double.isNaN(value) ? Double.NaN : value;
-  }
-
-  public static float canonicalizeFloat(float value) {
-    return Float.isNaN(value) ? Float.NaN : value;
-  }
-
-  public static OptionalDouble canonicalizeOptional(OptionalDouble value) {
-    return value.isPresent() ? OptionalDouble.of(canonicalizeDouble(value.getAsDouble())) : value;
-  }
-
-  public static <T> Collector<T, ?, Double> canonicalizeCollector(Collector<T, ?, Double> sum) {
-    return Collectors.collectingAndThen(sum, Probes::canonicalizeDouble);
-  }
-
-  /** Follows a narrowing, which sets a NaN's quiet bit unless C2 cancels it with a widening. */
-  public static float setQuietBit(float value) {
-    return Float.isNaN(value)
-        ? Float.intBitsToFloat(Float.floatToRawIntBits(value) | Float.floatToIntBits(Float.NaN))
-        : value;
   }
 
   /** If {@code lambda} names the bridge, returns a copy that names the bridge's target method. */
