@@ -4,6 +4,7 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import java.io.IOException;
 import java.io.Reader;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,13 +36,29 @@ final class ReleasedJavaOptions {
     }
     Path file = bundle.getRunDirectory().resolve("wormhole.properties");
     if (Files.exists(file)) {
-      return readRecordedOptions(file);
+      List<String> recordedOptions = readRecordedOptions(file);
+      // U+FFFD marks bytes that the service could not decode, so its replicas lacked them too.
+      recordedOptions.forEach(option -> checkEncodable(option.replace('\uFFFD', '?')));
+      return recordedOptions;
     }
     String options = environment.getOrDefault(VARIABLE, "");
+    checkEncodable(options);
     progress.accept(
         "file=%s is absent, so the replicas are taken to have had %s=\"%s\""
             .formatted(file, VARIABLE, options));
     return Stream.of(options.split("\\s+", -1)).filter(option -> !option.isEmpty()).toList();
+  }
+
+  /** {@link ProcessBuilder} substitutes '?' silently. Its charset depends on the JDK version. */
+  private static void checkEncodable(String option) {
+    Charset nativeCharset = Charset.forName(System.getProperty("sun.jnu.encoding"));
+    for (Charset charset : List.of(nativeCharset, Charset.defaultCharset())) {
+      if (!charset.newEncoder().canEncode(option)) {
+        throw new ConfigurationException(
+            "charset=%s cannot encode option=%s of %s; run upgrade in the service's locale, such as LC_ALL=C.UTF-8"
+                .formatted(charset, option, VARIABLE));
+      }
+    }
   }
 
   /** The command has the form {@code ... -cp CLASS_PATH OPTIONS MAIN_CLASS --config ...}. */

@@ -13,6 +13,7 @@ import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.config.ConfigurationException;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
+import io.gridcast.deployment.host.Sandbox;
 import io.gridcast.replica.storage.StateStore;
 import io.gridcast.replica.storage.file.NodeFile;
 import io.gridcast.testing.ExpectedFailure;
@@ -139,6 +140,42 @@ class ReplayTest {
         .asString()
         .as("app.limit in a replay with options=%s", options)
         .contains("limit=service");
+  }
+
+  @Test
+  void refusesRecordedOptionThatTheLocaleCannotEncode() throws Exception {
+    Path host = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits").resolve("hosts/host-0");
+    Files.writeString(
+        Files.createDirectories(HostBundle.open(host).getRunDirectory())
+            .resolve("wormhole.properties"),
+        RECORDED_COMMAND.replace("service", "Plze\\u0148"));
+
+    assertThat(readOptionsInLocale(host, "C.UTF-8")).contains("optionCount=1");
+    assertThat(readOptionsInLocale(host, "C")).contains("cannot encode option=-Dapp.limit=Plze");
+  }
+
+  /** Runs in a child JVM, since a JVM's native charset is fixed at its start. */
+  public static final class OptionsMain {
+    private OptionsMain() {}
+
+    public static void main(String[] arguments) throws Exception {
+      HostBundle bundle = HostBundle.open(Path.of(arguments[0]));
+      System.out.println("optionCount=" + readOptions(bundle, Release.V0_2_0).size());
+    }
+  }
+
+  private static String readOptionsInLocale(Path host, String locale) throws Exception {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Sandbox.JAVA_PROGRAM,
+            "-cp",
+            System.getProperty("java.class.path"),
+            OptionsMain.class.getName(),
+            host.toString());
+    builder.environment().put("LC_ALL", locale);
+    try (InputStream output = builder.redirectErrorStream(true).start().getInputStream()) {
+      return new String(output.readAllBytes(), ISO_8859_1);
+    }
   }
 
   private static List<String> readOptions(HostBundle bundle, Release release) throws Exception {
