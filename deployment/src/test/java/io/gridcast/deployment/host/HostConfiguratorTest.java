@@ -43,8 +43,21 @@ class HostConfiguratorTest {
   /** The wormhole's death sends SIGKILL to the process that it started, and to no other. */
   @Test
   void killsReimageCommandAndItsChildrenWithTheLauncher() throws Exception {
+    assertHookExitsWithLauncher();
+  }
+
+  /** {@code timeout} moves itself into a new process group. */
+  @Test
+  void killsReimageCommandUnderTimeoutWithTheLauncher() throws Exception {
+    assertHookExitsWithLauncher("timeout", "60");
+  }
+
+  private void assertHookExitsWithLauncher(String... prefix) throws Exception {
     List<String> hook =
-        List.of("bash", "-c", "trap '' TERM; sleep 60 & echo $$ $!; wait", "{endpoint}");
+        Stream.concat(
+                Stream.of(prefix),
+                Stream.of("bash", "-c", "trap '' TERM; sleep 60 & echo $$ $!; wait", "{endpoint}"))
+            .toList();
     Process launcher = startCommand(createReplicaCommand(hook), "1");
     List<ProcessHandle> processes =
         Stream.of(launcher.inputReader(StandardCharsets.UTF_8).readLine().split(" "))
