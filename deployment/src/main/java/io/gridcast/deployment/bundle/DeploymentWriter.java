@@ -60,7 +60,12 @@ final class DeploymentWriter {
       List<HostSpec> hosts = inventory.getCellHosts(cell);
       List<VerificationKey> keys =
           existing == null ? generateKeys(hosts) : existing.getAnyHostBundle(cell).wormholeKeys();
-      Path cellDirectory = Files.createDirectories(Deployment.getCellDirectory(directory, cell));
+      Path cellDirectory = Deployment.getCellDirectory(directory, cell);
+      if (existing == null) {
+        Files.createDirectories(cellDirectory); // A new deployment belongs to the caller.
+      } else {
+        InheritedOwnership.createDirectories(cellDirectory);
+      }
       new HostBundle(cellDirectory, inventory, hosts.get(0), image, authorityKey, keys)
           .writeFiles();
       for (HostSpec host : hosts) {

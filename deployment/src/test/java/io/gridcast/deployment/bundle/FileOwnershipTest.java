@@ -42,6 +42,20 @@ class FileOwnershipTest {
   }
 
   @Test
+  void cellDirectoriesOfAnExistingDeploymentGetTheDirectoryOwner() throws IOException {
+    Deployment.create(directory, INVENTORY, null);
+    FileTrees.deleteTree(directory.resolve("cells"));
+    changeTreeOwner();
+
+    Deployment.create(directory, INVENTORY, null);
+
+    assertThat(Deployment.getCellDirectory(directory, 0)).isNotEmptyDirectory();
+    for (Path path : FileTrees.listTree(directory.resolve("cells"))) {
+      assertThat(Files.getOwner(path)).as("path=%s", path).isEqualTo(Files.getOwner(directory));
+    }
+  }
+
+  @Test
   void keysOfANewDeploymentBelongToTheCaller(@TempDir Path callerDirectory) throws IOException {
     changeTreeOwner();
     Deployment deployment = Deployment.create(directory, INVENTORY, null);
