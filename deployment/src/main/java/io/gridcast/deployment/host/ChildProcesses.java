@@ -54,7 +54,9 @@ final class ChildProcesses {
   static List<String> getParentDeathGroupPrefix() {
     // Bash runs no trap during a foreground command, and ignores 2 signals in a background one.
     // A command such as timeout moves itself into a new process group, whose ID is $!.
-    String script = "trap 'kill -KILL -- $! -$! 0' TERM; (trap - INT QUIT; exec \"$@\") & wait $!";
+    // Otherwise kill reports a missing group, and SIGPIPE from that write would end the shell.
+    String script =
+        "trap 'kill -KILL -- $! -$! 0 2>/dev/null' TERM; (trap - INT QUIT; exec \"$@\") & wait $!";
     return isInstalled("setpriv")
         ? List.of("setpriv", "--pdeathsig", "TERM", "setsid", "bash", "-c", script, "hook")
         : List.of();
