@@ -75,6 +75,19 @@ class ForkTest {
   }
 
   @Test
+  @ExpectedFailure("restore-refuses-retained-cursor")
+  void restoreKeepsCursorOfRetainedEventThatWasReadAfterTheBackup() {
+    commitEvents(3);
+    long backupIndex = group.logIndex;
+    forkLog(backupIndex); // The cold start after the backup.
+    subscribe(StreamStart.OLDEST);
+
+    List<Fork> restoredForks = List.of(new Fork(backupIndex, group.getCellMicros()));
+
+    assertThat(cursor.findMismatch(cursor, restoredForks)).isNull();
+  }
+
+  @Test
   void runningSubscriberIsToldOfRestoreToShorterStream() {
     subscribe(StreamStart.OLDEST);
     long backupIndex = group.logIndex;

@@ -7,11 +7,13 @@ import io.gridcast.api.ClientId;
 import io.gridcast.deployment.bundle.Deployment;
 import io.gridcast.deployment.bundle.HostBundle;
 import io.gridcast.deployment.bundle.ImageStore;
+import io.gridcast.deployment.bundle.Provisioner;
 import io.gridcast.deployment.bundle.RosterStore;
 import io.gridcast.deployment.files.FileTrees;
 import io.gridcast.deployment.files.Jars;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
@@ -216,6 +218,33 @@ class ReleasedBundlesTest {
   @Test
   void upgradeDoesNotProvisionAClientThatTheRostersRevoke() throws Exception {
     Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "grid");
+    Files.delete(cell.resolve("clients/substation-4.bundle"));
+
+    Deployment.open(cell).writeRosters();
+
+    assertThat(listEntries(cell, "host-3", 0))
+        .doesNotContain(new RosterEntry(ClientId.ofSubstation(4), 1, true));
+  }
+
+  @Test
+  void upgradeAssumesNoGroupsForRevokedConsoleWithoutBundle() throws Exception {
+    Path fleet = ReleaseFixture.V0_1_0.unpackDirectory(directory, "fleet");
+    ClientId console = ClientId.ofConsole(150);
+    Deployment.open(fleet).getClientRegistry().recordRevocation(console, 1);
+
+    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+
+    Provisioner provisioner = Provisioner.open(Deployment.open(fleet));
+    assertThat(provisioner.listLatestGroups(console)).isEmpty();
+    assertThatThrownBy(() -> provisioner.listDefaultGroups(console))
+        .hasMessageContaining("--groups");
+    assertThat(provisioner.listDefaultGroups(ClientId.ofConsole(151))).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedFailure("upgrade-provisions-revoked-substation")
+  void upgradeDoesNotProvisionRevokedSubstationWithoutBundle() throws Exception {
+    Path cell = ReleaseFixture.V0_1_0.unpackDirectory(directory, "grid");
     Files.delete(cell.resolve("clients/substation-4.bundle"));
 
     Deployment.open(cell).writeRosters();

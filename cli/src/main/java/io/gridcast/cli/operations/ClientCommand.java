@@ -93,9 +93,7 @@ public final class ClientCommand {
       }
       if (groups.isEmpty()) {
         groups.addAll(
-            recordedGroups.isEmpty()
-                ? deployment.getInventory().getClientGroups(client)
-                : recordedGroups);
+            recordedGroups.isEmpty() ? provisioner.listDefaultGroups(client) : recordedGroups);
       }
       boolean replacesKey =
           !provisionedGroups.isEmpty() && provisionedGroups.containsAll(requestedGroups);

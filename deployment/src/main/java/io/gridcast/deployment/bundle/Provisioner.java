@@ -80,6 +80,20 @@ public final class Provisioner {
     return groups;
   }
 
+  /**
+   * Returns the groups of the inventory's rule, for a {@code client} without recorded groups.
+   *
+   * @throws ConfigurationException if an earlier bundle of {@code client} may have had other groups
+   */
+  public List<Integer> listDefaultGroups(ClientId client) throws IOException {
+    if (deployment.getClientRegistry().getMinimumGeneration(client) > 0
+        && deployment.getInventory().listPossibleGroups(client).size() > 1) {
+      throw new ConfigurationException(
+          "the earlier groups of " + client + " are unknown; specify them with --groups");
+    }
+    return deployment.getInventory().getClientGroups(client);
+  }
+
   /** Returns whether a revocation of {@code client} has begun, and not all groups confirmed it. */
   public boolean isRevocationPending(ClientId client) {
     return Withdrawal.findWithdrawal(deployment, client).filter(Withdrawal::isPending).isPresent();

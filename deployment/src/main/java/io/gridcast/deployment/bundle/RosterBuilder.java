@@ -54,8 +54,12 @@ final class RosterBuilder {
       // A bundle of this generation may exist, and only a provisioned one is revoked by its
       // successor.
       long generation = registry.getMinimumGeneration(client);
-      addEntry(new RosterEntry(client, generation, true), inventory.getClientGroups(client));
-      addEntry(new RosterEntry(client, generation, false), inventory.listPossibleGroups(client));
+      List<Integer> possibleGroups = inventory.listPossibleGroups(client);
+      // A console's reissued bundle may have other groups than those of the inventory's rule.
+      if (generation == 0 || possibleGroups.size() == 1) {
+        addEntry(new RosterEntry(client, generation, true), inventory.getClientGroups(client));
+      }
+      addEntry(new RosterEntry(client, generation, false), possibleGroups);
     }
   }
 
