@@ -1,0 +1,9 @@
+# The report that clears NT raises no alarm (open)
+
+**Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `29ec5dd4`.
+
+**How it shows.** After a polled NT alarm and a reconnection, the report that clears NT raises no alarm.
+
+**Cause, by reading.** AlarmDetector.addStoredPoint: the stored inferred alarm matches either NT value.
+
+**Fix and test.** Neither exists, for lack of time.
