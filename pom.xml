@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.gridcast</groupId>
   <artifactId>gridcast-parent</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <name>Gridcast</name>
   <description>Intrusion-tolerant group messaging for power-grid control.</description>
@@ -12,15 +12,20 @@
   <modules>
     <module>test-support</module>
     <module>api</module>
+    <module>base</module>
     <module>wormhole-api</module>
     <module>wormhole</module>
     <module>wormhole-admin</module>
     <module>protocol</module>
+    <module>storage</module>
+    <module>worker</module>
     <module>replica</module>
     <module>client</module>
     <module>grid</module>
-    <module>deployment</module>
+    <module>gateway</module>
+    <module>provisioning</module>
     <module>monitoring</module>
+    <module>host</module>
     <module>upgrade</module>
     <module>hostile</module>
     <module>simulator</module>
@@ -87,7 +92,32 @@
       </dependency>
       <dependency>
         <groupId>io.gridcast</groupId>
-        <artifactId>gridcast-deployment</artifactId>
+        <artifactId>gridcast-base</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-storage</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-worker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-gateway</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-provisioning</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.gridcast</groupId>
+        <artifactId>gridcast-host</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-audit</artifactId>
   <name>Gridcast audit</name>
@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-deployment</artifactId>
+      <artifactId>gridcast-host</artifactId>
     </dependency>
     <!-- Only the package "scenario" uses it, for the hostile replica. -->
     <dependency>

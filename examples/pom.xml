@@ -10,7 +10,7 @@
   <description>A small Gridcast application and its client.</description>
 
   <properties>
-    <gridcast.version>0.3.0</gridcast.version>
+    <gridcast.version>0.4.0</gridcast.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A reproducible jar gives the replica image the same digest on every build. -->
@@ -31,7 +31,7 @@
     <!-- Starts a local cell for the integration test. -->
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-deployment</artifactId>
+      <artifactId>gridcast-host</artifactId>
       <version>${gridcast.version}</version>
       <scope>test</scope>
     </dependency>

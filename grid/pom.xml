@@ -5,11 +5,11 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-grid</artifactId>
   <name>Gridcast grid application</name>
-  <description>Telemetry, alarms and commands, and the IEC 60870-5-104 gateway.</description>
+  <description>Telemetry, alarms and commands.</description>
 
   <dependencies>
     <dependency>
@@ -19,10 +19,6 @@
     <dependency>
       <groupId>io.gridcast</groupId>
       <artifactId>gridcast-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.openmuc</groupId>
-      <artifactId>j60870</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
@@ -38,14 +34,7 @@
   </dependencies>
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The gateway's tests mostly wait for its timers, on ephemeral ports, so several can run at once. -->
-          <forkCount>${integration.forks}</forkCount>
-        </configuration>
-      </plugin>
-      <!-- The fuzz targets use this module's test fixtures. -->
+      <!-- Other modules use this module's test fixtures. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-monitoring</artifactId>
   <name>Gridcast monitoring</name>
@@ -14,7 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-deployment</artifactId>
+      <artifactId>gridcast-provisioning</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
     <dependency>
       <groupId>io.prometheus</groupId>

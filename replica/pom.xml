@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-replica</artifactId>
   <name>Gridcast replica</name>
@@ -14,7 +14,18 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-protocol</artifactId>
+      <artifactId>gridcast-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-worker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-storage</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.hdrhistogram</groupId>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-test-support</artifactId>
   <name>Gridcast test support</name>

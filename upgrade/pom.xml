@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-upgrade</artifactId>
   <name>Gridcast upgrade</name>
@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>
-      <artifactId>gridcast-deployment</artifactId>
+      <artifactId>gridcast-host</artifactId>
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>

@@ -5,9 +5,16 @@
   <parent>
     <groupId>io.gridcast</groupId>
     <artifactId>gridcast-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>gridcast-wormhole-api</artifactId>
   <name>Gridcast wormhole interface</name>
   <description>What replicas and clients exchange with the trusted component. Depends on the JDK alone.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-base</artifactId>
+    </dependency>
+  </dependencies>
 </project>

@@ -1,6 +1,6 @@
 package io.gridcast.bench;
 
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;

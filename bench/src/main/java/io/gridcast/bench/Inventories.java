@@ -2,11 +2,11 @@ package io.gridcast.bench;
 
 import io.gridcast.bench.workload.Topology;
 import io.gridcast.bench.workload.Workload;
-import io.gridcast.deployment.config.HostSpec;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.config.IsolationSpec;
-import io.gridcast.deployment.config.RecoverySpec;
 import io.gridcast.protocol.GroupLimits;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.IsolationSpec;
+import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,6 @@
 package io.gridcast.bench;
 
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

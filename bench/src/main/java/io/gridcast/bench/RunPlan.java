@@ -1,10 +1,10 @@
 package io.gridcast.bench;
 
+import io.gridcast.base.Digest;
 import io.gridcast.bench.result.Json;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.bench.workload.WorkloadReader.Overrides;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package io.gridcast.cli;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.client.ClientBundle;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.files.DirectoryLock;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -21,7 +21,7 @@ import io.gridcast.cli.operations.ReplayCommand;
 import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.cli.operations.UpgradeCommand;
-import io.gridcast.deployment.ToolCommand;
+import io.gridcast.host.ToolCommand;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -42,7 +42,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "gridcast",
     description = "Intrusion-tolerant group messaging for power-grid control.",
-    version = "gridcast 0.3.0",
+    version = "gridcast 0.4.0",
     mixinStandardHelpOptions = true,
     usageHelpWidth = 100,
     scope = ScopeType.INHERIT)

@@ -23,6 +23,10 @@ class ArchitectureTest {
           .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.gridcast");
 
+  private static final String PROTOCOL_MODULES = "api base wormhole.api protocol";
+  private static final String PROVISIONING_MODULES =
+      PROTOCOL_MODULES + " wormhole storage worker replica client grid provisioning";
+
   private static final String[] CORE_PACKAGES = {
     "io.gridcast.wormhole.core",
     "io.gridcast.wormhole.log",
@@ -34,13 +38,13 @@ class ArchitectureTest {
     "io.gridcast.replica.execution",
     "io.gridcast.replica.ordering",
     "io.gridcast.replica.peers",
-    "io.gridcast.replica.storage.tree",
+    "io.gridcast.storage.tree",
     "io.gridcast.grid.application"
   };
 
   @Test
   void wormholeAndApiDependOnTheJdkAlone() {
-    for (String module : List.of("io.gridcast.wormhole..", "io.gridcast.api..")) {
+    for (String module : List.of("io.gridcast.[wormhole|base]..", "io.gridcast.api..")) {
       classes()
           .that()
           .resideInAPackage(module)
@@ -53,22 +57,18 @@ class ArchitectureTest {
 
   @Test
   void dependenciesPointInward() {
-    checkDependencies("protocol", "api", "wormhole.api");
-    checkDependencies("replica", "api", "wormhole.api", "protocol");
-    checkDependencies("client", "api", "wormhole.api", "protocol");
-    checkDependencies("grid", "api", "wormhole.api", "protocol", "client");
-    checkDependencies("deployment", "api", "wormhole", "protocol", "client", "replica", "grid");
-    checkDependencies(
-        "cli",
-        "api",
-        "wormhole",
-        "protocol",
-        "client",
-        "replica",
-        "grid",
-        "deployment",
-        "monitoring",
-        "upgrade");
+    checkDependencies("base", "");
+    checkDependencies("worker", "api base");
+    checkDependencies("protocol", "api base wormhole.api");
+    checkDependencies("storage", PROTOCOL_MODULES);
+    checkDependencies("replica", PROTOCOL_MODULES + " storage worker");
+    checkDependencies("client", PROTOCOL_MODULES);
+    checkDependencies("grid", PROTOCOL_MODULES + " client");
+    checkDependencies("gateway", PROTOCOL_MODULES + " client grid");
+    checkDependencies("provisioning", PROVISIONING_MODULES);
+    checkDependencies("monitoring", PROVISIONING_MODULES);
+    checkDependencies("host", PROVISIONING_MODULES + " monitoring");
+    checkDependencies("cli", PROVISIONING_MODULES + " monitoring host gateway upgrade");
   }
 
   @Test
@@ -99,6 +99,10 @@ class ArchitectureTest {
             "io.gridcast.wormhole..",
             "io.gridcast.protocol..",
             "io.gridcast.replica..",
+            "io.gridcast.base..",
+            "io.gridcast.storage..",
+            "io.gridcast.worker..",
+            "io.gridcast.gateway..",
             "io.gridcast.client..",
             "io.gridcast.grid..")
         .and()
@@ -109,9 +113,9 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  private static void checkDependencies(String module, String... allowedModules) {
+  private static void checkDependencies(String module, String allowedModules) {
     String[] allowedPackages =
-        Stream.concat(Stream.of(module), Stream.of(allowedModules))
+        Stream.of((module + " " + allowedModules).split(" "))
             .map(name -> "io.gridcast." + name + "..")
             .toArray(String[]::new);
     noClasses()

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.config.WormholeKeys;
 import io.gridcast.wormhole.process.SyncMarker;
 import java.io.IOException;

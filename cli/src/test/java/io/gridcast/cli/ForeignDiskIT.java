@@ -2,15 +2,15 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.host.Host;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.admin.GroupStatus;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

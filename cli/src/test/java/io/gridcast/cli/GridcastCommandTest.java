@@ -2,10 +2,10 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.files.DirectoryLock;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -2,8 +2,8 @@ package io.gridcast.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

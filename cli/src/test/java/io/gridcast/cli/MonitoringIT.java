@@ -3,9 +3,9 @@ package io.gridcast.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.host.Ports;
+import io.gridcast.host.Ports;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;

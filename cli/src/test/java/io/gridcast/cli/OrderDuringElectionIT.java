@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

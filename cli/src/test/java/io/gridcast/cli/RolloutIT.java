@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.StateMachine;
+import io.gridcast.base.Digest;
 import io.gridcast.cli.Installation.Outcome;
 import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,13 +124,7 @@ class RolloutIT {
     Path source =
         Files.writeString(
             scratch.resolve("Log.java"), SOURCE.replace("%s", Integer.toString(version)));
-    runTool(
-        "javac",
-        "-cp",
-        ImageStore.locateClass(StateMachine.class.getName()),
-        "-d",
-        classes,
-        source);
+    runTool("javac", "-cp", Jars.locateClass(StateMachine.class.getName()), "-d", classes, source);
     Path jar = scratch.resolve("log-" + version + ".jar");
     runTool("jar", "cf", jar, "-C", classes, ".");
     return jar;

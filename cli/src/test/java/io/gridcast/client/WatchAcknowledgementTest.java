@@ -3,12 +3,12 @@ package io.gridcast.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
 import io.gridcast.cli.grid.CommandRun;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.Decoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.transport.EventLoop;
-import io.gridcast.wormhole.api.BootClock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

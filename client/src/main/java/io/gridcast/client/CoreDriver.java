@@ -1,6 +1,7 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Expiry;
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
@@ -8,7 +9,6 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.wormhole.api.BootClock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridcast.client;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.View;
 import java.util.ArrayDeque;
 import java.util.Objects;

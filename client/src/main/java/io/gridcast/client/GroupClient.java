@@ -1,6 +1,8 @@
 package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
@@ -9,8 +11,6 @@ import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Signer;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;

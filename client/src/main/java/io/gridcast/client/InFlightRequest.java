@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import io.gridcast.wormhole.api.View;

@@ -1,13 +1,13 @@
 package io.gridcast.client;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.Optional;
 
 /** Builds the operations that the replicas themselves interpret. */

@@ -1,9 +1,9 @@
 package io.gridcast.client;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.BootClock;
 import java.util.ArrayList;
 import java.util.List;
 

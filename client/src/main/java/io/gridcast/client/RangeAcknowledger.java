@@ -1,8 +1,8 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

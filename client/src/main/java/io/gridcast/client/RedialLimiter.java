@@ -1,6 +1,6 @@
 package io.gridcast.client;
 
-import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
@@ -8,9 +10,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;

@@ -1,5 +1,6 @@
 package io.gridcast.client;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
@@ -8,7 +9,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Request;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

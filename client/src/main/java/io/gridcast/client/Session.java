@@ -1,10 +1,10 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.HistoryId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.gridcast.client;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 
 /**
  * Times a run of events whose digests have arrived. A source that sends each whole copy just within

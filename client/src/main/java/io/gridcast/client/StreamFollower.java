@@ -1,13 +1,13 @@
 package io.gridcast.client;
 
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Fork;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

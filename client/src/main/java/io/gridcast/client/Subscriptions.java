@@ -1,11 +1,11 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Decoder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

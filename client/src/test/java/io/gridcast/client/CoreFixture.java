@@ -3,13 +3,13 @@ package io.gridcast.client;
 import static io.gridcast.client.ScriptedGroup.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.Verifier;

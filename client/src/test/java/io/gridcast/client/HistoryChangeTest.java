@@ -4,11 +4,11 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;

@@ -4,11 +4,11 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;

@@ -1,5 +1,7 @@
 package io.gridcast.client;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
@@ -7,8 +9,6 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.Decoder;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

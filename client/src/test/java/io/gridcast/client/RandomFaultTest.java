@@ -4,8 +4,8 @@ import static io.gridcast.client.ScriptedGroup.MILLI;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.time.Duration;
 import java.util.ArrayList;

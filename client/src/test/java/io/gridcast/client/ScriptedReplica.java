@@ -1,5 +1,7 @@
 package io.gridcast.client;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
@@ -10,8 +12,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;

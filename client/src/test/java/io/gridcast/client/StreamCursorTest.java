@@ -3,10 +3,10 @@ package io.gridcast.client;
 import static io.gridcast.client.ScriptedGroup.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

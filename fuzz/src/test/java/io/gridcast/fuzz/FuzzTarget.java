@@ -1,9 +1,9 @@
 package io.gridcast.fuzz;
 
 import com.sun.management.ThreadMXBean;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.MalformedDataException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;

@@ -3,7 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.cli.grid.JsonLinesTargets;
 import io.gridcast.grid.application.GridTargets;
 import io.gridcast.protocol.transport.FramingTargets;
-import io.gridcast.replica.transfer.StorageTargets;
+import io.gridcast.storage.transfer.StorageTargets;
 import io.gridcast.wormhole.core.CoreTargets;
 import io.gridcast.wormhole.log.LogTargets;
 import java.io.IOException;

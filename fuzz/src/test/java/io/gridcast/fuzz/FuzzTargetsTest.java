@@ -3,7 +3,7 @@ package io.gridcast.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.gridcast.fuzz;
 
-import io.gridcast.grid.iec104.Asdu;
-import io.gridcast.grid.iec104.LinkLayer;
-import io.gridcast.grid.iec104.LinkParameters;
-import io.gridcast.grid.iec104.MonitorObject;
-import io.gridcast.grid.iec104.MonitorType;
+import io.gridcast.gateway.iec104.Asdu;
+import io.gridcast.gateway.iec104.LinkLayer;
+import io.gridcast.gateway.iec104.LinkParameters;
+import io.gridcast.gateway.iec104.MonitorObject;
+import io.gridcast.gateway.iec104.MonitorType;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;

@@ -1,13 +1,13 @@
 package io.gridcast.fuzz;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;

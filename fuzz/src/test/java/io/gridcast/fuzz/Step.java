@@ -1,8 +1,8 @@
 package io.gridcast.fuzz;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,9 @@
 package io.gridcast.hostile;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /**
@@ -45,7 +46,7 @@ public record AttackOrder(
         decoder.getLong(),
         decoder.getList(MAX_ATTACKS, Attack::readFrom),
         decoder.getBoolean(),
-        decoder.getList(MAX_ATTACKS, Decoder::getSlot),
+        decoder.getList(MAX_ATTACKS, Thresholds::readSlot),
         Double.longBitsToDouble(decoder.getLong()),
         decoder.getLong());
   }

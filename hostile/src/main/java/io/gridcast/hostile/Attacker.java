@@ -1,9 +1,9 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;

@@ -1,11 +1,11 @@
 package io.gridcast.hostile;
 
 import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 
 /** Proposes no console's request, and votes for no batch that holds one. */

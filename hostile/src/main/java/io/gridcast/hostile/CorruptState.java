@@ -1,7 +1,7 @@
 package io.gridcast.hostile;
 
 import io.gridcast.protocol.PeerFrame;
-import io.gridcast.replica.transfer.NodeResponse;
+import io.gridcast.storage.transfer.NodeResponse;
 import java.util.Arrays;
 
 /** Serves wrong batches to joiners, and wrong nodes. */

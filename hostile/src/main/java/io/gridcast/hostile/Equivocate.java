@@ -1,8 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 

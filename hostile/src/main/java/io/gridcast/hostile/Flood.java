@@ -1,13 +1,13 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

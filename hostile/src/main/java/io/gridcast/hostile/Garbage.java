@@ -1,12 +1,12 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;

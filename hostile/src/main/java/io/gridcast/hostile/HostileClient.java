@@ -1,5 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
@@ -14,10 +17,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;

@@ -1,5 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaFrame;
@@ -8,10 +11,7 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;

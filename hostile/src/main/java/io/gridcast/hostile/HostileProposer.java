@@ -1,5 +1,6 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
@@ -9,7 +10,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.ordering.RequestCosts;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

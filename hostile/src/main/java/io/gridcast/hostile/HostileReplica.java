@@ -3,8 +3,8 @@ package io.gridcast.hostile;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
-import io.gridcast.replica.transfer.StatePorts;
-import io.gridcast.replica.transfer.TransferHandler;
+import io.gridcast.storage.transfer.StatePorts;
+import io.gridcast.storage.transfer.TransferHandler;
 import java.util.function.Function;
 
 /**

@@ -9,7 +9,7 @@ import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.process.ReplicaAssembly;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.replica.process.ReplicaProcess;
-import io.gridcast.replica.transfer.TransferHandler;
+import io.gridcast.storage.transfer.TransferHandler;
 
 /**
  * The product's replica, wrapped in a {@link HostileReplica} that an {@link OrderChannel} controls.

@@ -1,5 +1,6 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.PeerFrame;
@@ -8,8 +9,7 @@ import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.replica.transfer.NodeRequest;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.transfer.NodeRequest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.net.InetSocketAddress;

@@ -1,5 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridResults;
@@ -12,10 +15,7 @@ import io.gridcast.protocol.OutboxSequences;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.List;
 
 /**

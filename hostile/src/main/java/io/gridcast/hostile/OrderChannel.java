@@ -1,7 +1,7 @@
 package io.gridcast.hostile;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,8 +1,8 @@
 package io.gridcast.hostile;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.replica.process.ReplicaLaunch;
 import io.gridcast.replica.process.ReplicaProcess;
-import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.StandardWatchEventKinds;

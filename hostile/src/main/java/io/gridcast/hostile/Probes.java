@@ -3,7 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.replica.transfer.NodeResponse;
+import io.gridcast.storage.transfer.NodeResponse;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

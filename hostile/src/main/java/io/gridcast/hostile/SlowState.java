@@ -1,7 +1,7 @@
 package io.gridcast.hostile;
 
 import io.gridcast.protocol.PeerFrame;
-import io.gridcast.replica.transfer.NodeRequest;
+import io.gridcast.storage.transfer.NodeRequest;
 import java.util.concurrent.TimeUnit;
 
 /** Serves batches to joiners late, and nodes at a trickle. */

@@ -1,8 +1,9 @@
 package io.gridcast.hostile;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ public record StolenKeys(int slot, long incarnation, String privateKey) implemen
   private static StolenKeys readFrom(Decoder decoder) {
     decoder.expectVersion("stolen keys", VERSION);
     return new StolenKeys(
-        decoder.getSlot(),
+        Thresholds.readSlot(decoder),
         decoder.getLong(),
         new String(decoder.getBytes(MAX_KEY_BYTES), StandardCharsets.UTF_8));
   }

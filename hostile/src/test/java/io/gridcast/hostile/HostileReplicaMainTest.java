@@ -2,14 +2,14 @@ package io.gridcast.hostile;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.deployment.host.Isolation;
-import io.gridcast.deployment.host.LaunchOptions;
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.host.Ports;
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
+import io.gridcast.host.Host;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
+import io.gridcast.host.LocalCell;
+import io.gridcast.host.Ports;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;

@@ -2,12 +2,12 @@ package io.gridcast.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.AuditReader;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.StatusCollector;
 import io.gridcast.monitoring.audit.AuditFormat;
 import io.gridcast.monitoring.metrics.HostMonitor;
+import io.gridcast.monitoring.status.AuditReader;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;

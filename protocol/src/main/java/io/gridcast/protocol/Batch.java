@@ -1,10 +1,11 @@
 package io.gridcast.protocol;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.Signer;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
 /**
@@ -44,7 +45,7 @@ public record Batch(int proposer, long logIndex, List<SignedRequest> requests)
   public static Batch readProposal(Decoder decoder) {
     decoder.expectVersion("proposal", PROPOSAL_VERSION);
     return new Batch(
-        decoder.getSlot(),
+        Thresholds.readSlot(decoder),
         decoder.getCounter(),
         decoder.getList(Limits.MAX_REQUESTS_PER_BATCH, SignedRequest::readFrom));
   }

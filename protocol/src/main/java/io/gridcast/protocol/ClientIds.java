@@ -2,8 +2,8 @@ package io.gridcast.protocol;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 
 /** The encoding of a {@link ClientId}. */
 public final class ClientIds {

@@ -1,9 +1,9 @@
 package io.gridcast.protocol;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;

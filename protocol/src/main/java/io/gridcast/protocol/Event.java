@@ -2,9 +2,9 @@ package io.gridcast.protocol;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

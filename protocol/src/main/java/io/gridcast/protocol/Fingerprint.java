@@ -1,9 +1,9 @@
 package io.gridcast.protocol;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 
 /**
  * The length and the digest of a frame. It stands for the frame when members' copies are compared.

@@ -1,7 +1,7 @@
 package io.gridcast.protocol;
 
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.gridcast.protocol;
 
 import io.gridcast.api.StateMachine;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 
 /** The result of one operation: its value, or the UTF-8 text of its error. */
 public record Outcome(boolean succeeded, byte[] value) implements Encodable {

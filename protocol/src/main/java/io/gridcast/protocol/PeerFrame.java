@@ -1,10 +1,11 @@
 package io.gridcast.protocol;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.wormhole.api.Thresholds;
 
 /** A frame between two replicas of a group. State transfer has its own links and frames. */
 public sealed interface PeerFrame extends Encodable {
@@ -68,7 +69,7 @@ public sealed interface PeerFrame extends Encodable {
     return switch (type) {
       case HELLO_TYPE -> {
         decoder.expectVersion("protocol", Limits.PROTOCOL_VERSION);
-        yield new Hello(decoder.getSlot());
+        yield new Hello(Thresholds.readSlot(decoder));
       }
       case 17 -> new Proposal(decoder.getBytes(Limits.MAX_BATCH_BYTES));
       case 18 -> new Fetch(Digest.readFrom(decoder));

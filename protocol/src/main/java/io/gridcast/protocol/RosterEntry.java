@@ -2,9 +2,9 @@ package io.gridcast.protocol;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package io.gridcast.protocol;
 
 import io.gridcast.api.Role;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;

@@ -2,7 +2,7 @@ package io.gridcast.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -1,13 +1,13 @@
 package io.gridcast.replica;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

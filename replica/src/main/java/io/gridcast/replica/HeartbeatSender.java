@@ -1,7 +1,7 @@
 package io.gridcast.replica;
 
 import io.gridcast.protocol.ReplicaCounter;
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.gridcast.replica;
 
-import io.gridcast.replica.storage.ViewLease;
+import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.View;
 
 /** What the parts of one replica's core share: its ports, its newest view and its next deadline. */

@@ -1,6 +1,7 @@
 package io.gridcast.replica;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -16,9 +17,8 @@ import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;

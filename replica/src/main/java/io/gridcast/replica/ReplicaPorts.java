@@ -2,8 +2,8 @@ package io.gridcast.replica;
 
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.replica.storage.BatchLog;
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.replica.batchlog.BatchLog;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.gridcast.simulator;
 
-import io.gridcast.deployment.ToolCommand;
+import io.gridcast.host.ToolCommand;
 import io.gridcast.simulator.runtime.Trace;
 import java.io.PrintWriter;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.gridcast.simulator;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.simulator.attack.AttackSchedule;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.InvariantViolation;
@@ -17,8 +19,6 @@ import io.gridcast.simulator.fault.RestoreSchedule;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;

@@ -1,8 +1,8 @@
 package io.gridcast.simulator;
 
+import io.gridcast.base.Digest;
 import io.gridcast.simulator.check.InvariantViolation;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.Digest;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

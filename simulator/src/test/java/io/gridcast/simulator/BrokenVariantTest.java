@@ -162,7 +162,7 @@ class BrokenVariantTest {
   void scenarioCatchesRestoreWithoutPredecessorState() throws IOException {
     assertScenarioDoesNotConverge(
         "wipeDoesNotDestroyTheLastCopyOfACheckpoint",
-        "io.gridcast.replica.transfer.PredecessorSource",
+        "io.gridcast.storage.transfer.PredecessorSource",
         "disk.listFiles().contains(NodeFile.FILE_NAME)",
         "false");
   }

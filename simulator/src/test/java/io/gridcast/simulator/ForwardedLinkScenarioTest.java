@@ -2,10 +2,10 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.Digest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,6 +2,7 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ReplicaCounter;
@@ -16,7 +17,6 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedLink;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;

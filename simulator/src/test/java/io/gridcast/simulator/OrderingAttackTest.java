@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.HostileClient;
@@ -21,7 +22,6 @@ import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;

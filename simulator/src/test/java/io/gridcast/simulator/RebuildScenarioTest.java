@@ -2,6 +2,8 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.PeerFrame;
@@ -21,8 +23,6 @@ import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;

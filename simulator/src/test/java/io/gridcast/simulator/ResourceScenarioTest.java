@@ -2,6 +2,7 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
@@ -11,7 +12,6 @@ import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
-import io.gridcast.replica.storage.Disk;
 import io.gridcast.simulator.check.CheckingStateMachine;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.TestMessage;
@@ -23,10 +23,10 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
+import io.gridcast.storage.Disk;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

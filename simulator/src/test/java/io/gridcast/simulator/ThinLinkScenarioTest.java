@@ -3,6 +3,7 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
 import io.gridcast.client.SendOptions;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
@@ -17,7 +18,6 @@ import io.gridcast.simulator.runtime.AccessLink;
 import io.gridcast.simulator.runtime.Machine;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.testing.ExpectedFailure;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,6 +3,7 @@ package io.gridcast.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.protocol.ClientFrame;
@@ -12,7 +13,6 @@ import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.simulator.cluster.RawClient;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.Digest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.Set;

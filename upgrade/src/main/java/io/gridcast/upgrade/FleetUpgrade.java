@@ -1,10 +1,10 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.LinkedHashMap;

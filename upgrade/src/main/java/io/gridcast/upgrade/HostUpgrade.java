@@ -1,15 +1,15 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.config.HostSpec;
-import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.replica.storage.DamagedStateException;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.core.InitialGroup;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;

@@ -1,8 +1,8 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

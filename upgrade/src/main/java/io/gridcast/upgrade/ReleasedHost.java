@@ -1,9 +1,9 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.process.RosterExporter;
-import io.gridcast.replica.storage.file.NodeFile;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.file.NodeFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -1,10 +1,10 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.files.Jars;
+import io.gridcast.base.Digest;
 import io.gridcast.grid.application.GridStateMachine;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.charset.Charset;

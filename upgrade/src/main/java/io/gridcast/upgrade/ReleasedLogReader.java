@@ -1,9 +1,9 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.config.ConfigurationException;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.Closeable;
 import java.io.IOException;

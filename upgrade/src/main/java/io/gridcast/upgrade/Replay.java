@@ -1,12 +1,12 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.config.IsolationSpec;
-import io.gridcast.deployment.host.Sandbox;
+import io.gridcast.base.Digest;
+import io.gridcast.host.Sandbox;
 import io.gridcast.protocol.crypto.CryptoProvider;
+import io.gridcast.provisioning.config.IsolationSpec;
 import io.gridcast.replica.process.JvmProfile;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.StateStore;
+import io.gridcast.worker.instrument.Jars;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class Replay {
       Runnable takeCheckpoint)
       throws IOException, InterruptedException {
     Path image = code.image().getDirectory();
-    Path upgradeJar = ImageStore.locateClass(ReplayMain.class.getName());
+    Path upgradeJar = Jars.locateClass(ReplayMain.class.getName());
     try (Sandbox sandbox = Sandbox.open(isolation)) {
       // The scratch directory is an empty start-up cache, so only the verified image supplies code.
       String scratch = sandbox.getScratchDirectory().toString();

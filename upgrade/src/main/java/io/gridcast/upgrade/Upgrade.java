@@ -1,9 +1,9 @@
 package io.gridcast.upgrade;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.files.DirectoryLock;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.DirectoryLock;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

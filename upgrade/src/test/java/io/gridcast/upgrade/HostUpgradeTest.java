@@ -3,12 +3,12 @@ package io.gridcast.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.files.Jars;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.host.Host;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package io.gridcast.upgrade;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.files.Jars;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,11 +38,9 @@ public enum ReleaseFixture {
     for (Path path : FileTrees.listTree(directory)) {
       if (path.endsWith("gridcast-replica.jar")) {
         Files.copy(
-            ImageStore.locateClass("org.HdrHistogram.Histogram"),
-            path.resolveSibling("histogram.jar"));
+            Jars.locateClass("org.HdrHistogram.Histogram"), path.resolveSibling("histogram.jar"));
         Files.copy(
-            ImageStore.locateClass(
-                "com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider"),
+            Jars.locateClass("com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider"),
             path.resolveSibling("crypto-provider.jar"));
       }
     }

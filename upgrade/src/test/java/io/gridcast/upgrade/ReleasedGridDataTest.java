@@ -2,13 +2,13 @@ package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.wormhole.api.Decoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package io.gridcast.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.base.Digest;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

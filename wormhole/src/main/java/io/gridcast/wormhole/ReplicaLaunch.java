@@ -1,6 +1,6 @@
 package io.gridcast.wormhole;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 
 /**
  * The order to start one incarnation. A group has one directory and at most one process on each

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.function.Consumer;

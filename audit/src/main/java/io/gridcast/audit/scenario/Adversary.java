@@ -1,12 +1,12 @@
 package io.gridcast.audit.scenario;
 
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.ReplicaReport;
+import io.gridcast.host.LocalCell;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.AttackOrder;
 import io.gridcast.hostile.OrderChannel;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.wormhole.api.Member;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.gridcast.audit.scenario;
 
 import io.gridcast.audit.recorder.Clock;
-import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.host.Host;
+import io.gridcast.host.Host;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.gridcast.audit.scenario;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.host.ImageCaches;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.host.ImageCaches;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.ImageStore;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

@@ -2,9 +2,9 @@ package io.gridcast.audit.scenario;
 
 import io.gridcast.audit.history.Completion;
 import io.gridcast.audit.history.History;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.ReplicaReport;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
 package io.gridcast.audit.scenario;
 
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,7 @@
 package io.gridcast.bench.check;
 
+import io.gridcast.base.Encodable;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.history.Call;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.history.RecordDigest;
@@ -15,8 +17,6 @@ import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordInfo;
 import io.gridcast.grid.message.RecordWrite;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

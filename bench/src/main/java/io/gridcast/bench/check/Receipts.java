@@ -1,12 +1,12 @@
 package io.gridcast.bench.check;
 
+import io.gridcast.base.Encodable;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.history.Call;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordWrite;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.Arrays;
 
 /** Reads the fields of an answer that the checker cannot predict, tolerating malformed bytes. */

@@ -4,7 +4,7 @@ import io.gridcast.bench.LocalBench;
 import io.gridcast.bench.report.Report;
 import io.gridcast.bench.report.TextReport;
 import io.gridcast.bench.workload.WorkloadReader;
-import io.gridcast.deployment.ToolCommand;
+import io.gridcast.host.ToolCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

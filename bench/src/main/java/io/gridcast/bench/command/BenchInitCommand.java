@@ -1,7 +1,7 @@
 package io.gridcast.bench.command;
 
 import io.gridcast.bench.DistributedBench;
-import io.gridcast.deployment.config.Inventory;
+import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package io.gridcast.bench.command;
 import io.gridcast.bench.LocalBench;
 import io.gridcast.bench.report.Report;
 import io.gridcast.bench.workload.WorkloadReader;
-import io.gridcast.deployment.ToolCommand;
+import io.gridcast.host.ToolCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

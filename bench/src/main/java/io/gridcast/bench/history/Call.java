@@ -2,9 +2,9 @@ package io.gridcast.bench.history;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.StateMachine;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.bench.RunClock;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Locale;

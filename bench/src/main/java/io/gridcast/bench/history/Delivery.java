@@ -1,10 +1,10 @@
 package io.gridcast.bench.history;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 
 /**
  * An event, or a gap, as one subscriber received it.

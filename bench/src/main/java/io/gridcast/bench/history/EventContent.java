@@ -2,16 +2,16 @@ package io.gridcast.bench.history;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.result.StreamViews;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.View;
 
 /**

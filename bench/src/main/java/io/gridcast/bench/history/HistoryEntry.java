@@ -1,7 +1,7 @@
 package io.gridcast.bench.history;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
 import java.util.zip.CRC32C;
 
 /**

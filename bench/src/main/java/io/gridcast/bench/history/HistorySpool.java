@@ -1,8 +1,8 @@
 package io.gridcast.bench.history;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.Tasks;
-import io.gridcast.wormhole.api.Decoder;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;

@@ -1,10 +1,10 @@
 package io.gridcast.bench.history;
 
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.RecordInfo;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 
 /** What the history keeps of a record that was read back. */
 public record RecordDigest(RecordInfo info, int dataChecksum) implements Encodable {

@@ -4,7 +4,7 @@ import io.gridcast.bench.result.AuditViews;
 import io.gridcast.bench.result.HostJournal;
 import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
-import io.gridcast.deployment.status.AuditReader;
+import io.gridcast.monitoring.status.AuditReader;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.api.Member;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.gridcast.bench.host;
 
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import io.gridcast.bench.result.HostRecord;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.Workload;
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.gridcast.bench.host;
 
-import io.gridcast.deployment.host.Host;
+import io.gridcast.host.Host;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;

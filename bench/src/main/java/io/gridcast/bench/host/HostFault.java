@@ -4,7 +4,7 @@ import io.gridcast.bench.Tasks;
 import io.gridcast.bench.result.IncarnationId;
 import io.gridcast.bench.workload.Fault;
 import io.gridcast.bench.workload.FaultKind;
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.nio.file.Path;

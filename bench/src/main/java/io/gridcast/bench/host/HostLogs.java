@@ -1,8 +1,8 @@
 package io.gridcast.bench.host;
 
 import io.gridcast.bench.result.HostRecord;
-import io.gridcast.deployment.files.FileTrees;
-import io.gridcast.deployment.host.Host;
+import io.gridcast.host.Host;
+import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.process.CommitTrace;
 import java.io.IOException;
 import java.io.Writer;

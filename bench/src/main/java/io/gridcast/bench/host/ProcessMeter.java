@@ -1,7 +1,7 @@
 package io.gridcast.bench.host;
 
 import io.gridcast.bench.result.HostRecord;
-import io.gridcast.deployment.host.Host;
+import io.gridcast.host.Host;
 import java.io.File;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Encodable;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.history.Call;
 import io.gridcast.bench.history.Delivery;
@@ -27,7 +28,6 @@ import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.ProposerOrder;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Encodable;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;

@@ -18,7 +18,7 @@ import io.gridcast.bench.workload.FaultKind;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
-import io.gridcast.deployment.bundle.Deployment;
+import io.gridcast.provisioning.bundle.Deployment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

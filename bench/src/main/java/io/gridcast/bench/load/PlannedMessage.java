@@ -1,6 +1,7 @@
 package io.gridcast.bench.load;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Encodable;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
@@ -9,7 +10,6 @@ import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordWrite;
-import io.gridcast.wormhole.api.Encodable;
 import java.util.SplittableRandom;
 
 /**

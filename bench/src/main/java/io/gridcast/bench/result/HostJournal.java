@@ -3,7 +3,7 @@ package io.gridcast.bench.result;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MappingIterator;
 import io.gridcast.bench.RunClock;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;

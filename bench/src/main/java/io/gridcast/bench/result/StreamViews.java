@@ -1,6 +1,6 @@
 package io.gridcast.bench.result;
 
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.Map;

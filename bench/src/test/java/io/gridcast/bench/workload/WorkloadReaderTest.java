@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.bench.workload.WorkloadReader.Overrides;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.files.FileTrees;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

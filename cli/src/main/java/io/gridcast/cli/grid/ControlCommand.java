@@ -1,5 +1,6 @@
 package io.gridcast.cli.grid;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.grid.client.Committed;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
@@ -7,7 +8,6 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.wormhole.api.BootClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -2,12 +2,12 @@ package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.StreamCursor;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.protocol.Event;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.io.IOException;

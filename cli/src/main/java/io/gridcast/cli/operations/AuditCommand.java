@@ -1,9 +1,9 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.AuditReader;
 import io.gridcast.monitoring.audit.AuditFormat;
+import io.gridcast.monitoring.status.AuditReader;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AuditEvent;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;

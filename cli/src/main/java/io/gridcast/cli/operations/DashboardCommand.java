@@ -1,13 +1,13 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.config.InventoryFile;
-import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.monitoring.dashboard.Dashboard;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
 import io.gridcast.monitoring.source.RemoteHosts;
 import io.gridcast.monitoring.source.StatusCache;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.InventoryFile;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;

@@ -1,16 +1,16 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.config.RecoveryPlan;
-import io.gridcast.deployment.config.RecoverySpec;
-import io.gridcast.deployment.files.DirectoryLock;
-import io.gridcast.deployment.host.Isolation;
-import io.gridcast.deployment.host.LaunchOptions;
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.host.Ports;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
+import io.gridcast.host.LocalCell;
+import io.gridcast.host.Ports;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.deployment.host.ImageCaches;
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
+import io.gridcast.base.Digest;
+import io.gridcast.host.Host;
+import io.gridcast.host.ImageCaches;
+import io.gridcast.host.LocalCell;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.RolloutStatus;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;

@@ -1,10 +1,10 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.host.Sandbox;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.StatusCollector;
-import io.gridcast.deployment.status.StatusTable;
+import io.gridcast.host.Sandbox;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.monitoring.status.StatusTable;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.host.Host;
+import io.gridcast.host.Host;
+import io.gridcast.provisioning.bundle.HostBundle;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,9 +1,9 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import io.gridcast.wormhole.admin.RefusedException;

@@ -1,14 +1,14 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.files.DirectoryLock;
-import io.gridcast.deployment.host.ImageCaches;
-import io.gridcast.deployment.host.Sandbox;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.StatusCollector;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.host.ImageCaches;
+import io.gridcast.host.Sandbox;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

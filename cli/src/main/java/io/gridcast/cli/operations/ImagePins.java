@@ -1,8 +1,8 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.RolloutStatus;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.config.InventoryFile;
-import io.gridcast.deployment.config.RecoveryPlan;
-import io.gridcast.deployment.files.DirectoryLock;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.provisioning.files.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

@@ -1,11 +1,11 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
+import io.gridcast.host.SandboxedServer;
+import io.gridcast.host.SandboxedServer.Endpoint;
 import io.gridcast.monitoring.http.ListenAddress;
-import io.gridcast.monitoring.http.SandboxedServer;
-import io.gridcast.monitoring.http.SandboxedServer.Endpoint;
 import io.gridcast.monitoring.metrics.HostMonitor;
 import io.gridcast.monitoring.source.StatusCache;
+import io.gridcast.provisioning.bundle.HostBundle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.time.Duration;

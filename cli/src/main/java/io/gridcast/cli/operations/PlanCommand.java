@@ -1,11 +1,11 @@
 package io.gridcast.cli.operations;
 
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.config.InventoryFile;
-import io.gridcast.deployment.config.RecoveryPlan;
-import io.gridcast.deployment.config.RecoverySpec;
-import io.gridcast.deployment.status.StatusTable;
+import io.gridcast.monitoring.status.StatusTable;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.provisioning.config.RecoverySpec;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;

@@ -1,13 +1,13 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.ReplicaReport;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.ReplicaReport;
+import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Member;

@@ -1,15 +1,15 @@
 package io.gridcast.cli.operations;
 
+import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.Health;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.Health;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
 import java.util.List;

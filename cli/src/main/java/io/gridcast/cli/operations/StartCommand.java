@@ -1,11 +1,11 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.RecoveryPlan;
-import io.gridcast.deployment.host.Host;
-import io.gridcast.deployment.host.Isolation;
-import io.gridcast.deployment.host.LaunchOptions;
+import io.gridcast.host.Host;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.RecoveryPlan;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,10 +1,10 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.StatusCollector;
-import io.gridcast.deployment.status.StatusJson;
-import io.gridcast.deployment.status.StatusTable;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.monitoring.status.StatusJson;
+import io.gridcast.monitoring.status.StatusTable;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,10 +1,10 @@
 package io.gridcast.cli.operations;
 
 import io.gridcast.cli.DeploymentOption;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.ConfigurationException;
-import io.gridcast.deployment.files.DirectoryLock;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.upgrade.Upgrade;
 import java.io.IOException;
 import java.nio.file.Path;

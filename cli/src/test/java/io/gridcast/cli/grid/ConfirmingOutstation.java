@@ -1,6 +1,6 @@
 package io.gridcast.cli.grid;
 
-import io.gridcast.deployment.host.Ports;
+import io.gridcast.host.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;

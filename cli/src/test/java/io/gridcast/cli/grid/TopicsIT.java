@@ -8,16 +8,16 @@ import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.StreamStart;
 import io.gridcast.client.Subscription;
-import io.gridcast.deployment.bundle.Deployment;
-import io.gridcast.deployment.bundle.ImageStore;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.host.Isolation;
-import io.gridcast.deployment.host.LaunchOptions;
-import io.gridcast.deployment.host.LocalCell;
-import io.gridcast.deployment.host.Ports;
 import io.gridcast.grid.application.GridStateMachine;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridEvent;
+import io.gridcast.host.Isolation;
+import io.gridcast.host.LaunchOptions;
+import io.gridcast.host.LocalCell;
+import io.gridcast.host.Ports;
+import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.worker.instrument.Jars;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileSystem;
@@ -101,8 +101,7 @@ class TopicsIT {
   private Path writeJar() throws IOException {
     Path jar =
         Files.copy(
-            ImageStore.locateClass(GridStateMachine.class.getName()),
-            directory.resolve("extended.jar"));
+            Jars.locateClass(GridStateMachine.class.getName()), directory.resolve("extended.jar"));
     String className = ExtendedGridApplication.class.getName();
     String classFile = "/" + className.replace('.', '/') + ".class";
     try (FileSystem archive = FileSystems.newFileSystem(jar);

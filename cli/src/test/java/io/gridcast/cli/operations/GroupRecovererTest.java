@@ -2,7 +2,7 @@ package io.gridcast.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.deployment.status.DeploymentStatus;
+import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.GroupRecovery.Step;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.fuzz.FuzzTarget;
-import io.gridcast.wormhole.api.Encoder;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -2,14 +2,14 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
 import io.gridcast.fuzz.Step;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;

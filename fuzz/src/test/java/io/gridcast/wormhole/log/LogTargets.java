@@ -2,15 +2,15 @@ package io.gridcast.wormhole.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 

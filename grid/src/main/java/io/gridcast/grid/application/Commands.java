@@ -4,6 +4,8 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
@@ -11,8 +13,6 @@ import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 
 /** Routes commands to substations, and their results back to consoles. */
 final class Commands {

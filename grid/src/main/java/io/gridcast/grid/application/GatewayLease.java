@@ -5,14 +5,14 @@ import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.GridQuery;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 
 /** The lease of a substation's active gateway, at the agreed time of one message. */
 final class GatewayLease {

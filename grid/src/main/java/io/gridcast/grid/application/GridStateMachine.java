@@ -8,6 +8,7 @@ import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
@@ -20,7 +21,6 @@ import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.function.Function;
 
 /** The default application: telemetry, alarms, commands, history and records. */

@@ -1,9 +1,9 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 
 /**
  * A stored point. Trailing fields that are 0 are omitted.

@@ -3,13 +3,13 @@ package io.gridcast.grid.application;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointUpdate;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 
 /** The counters of one substation, read from the state and written back by {@link #save}. */
 final class SubstationAccount {

@@ -2,8 +2,8 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.PointId;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.gridcast.grid.client;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.OutboxObserver;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.protocol.Event;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

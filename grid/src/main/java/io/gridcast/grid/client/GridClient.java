@@ -1,5 +1,6 @@
 package io.gridcast.grid.client;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.client.GroupClient;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.MessagePosition;
@@ -19,7 +20,6 @@ import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.BootClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,7 +1,7 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 
 /**
  * A gateway's operation on its substation's lease.

@@ -1,7 +1,7 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;

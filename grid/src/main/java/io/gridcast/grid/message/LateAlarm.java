@@ -1,8 +1,8 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 
 /**
  * An alarm that a gateway received before it was replaced. It needs no lease, is raised as a

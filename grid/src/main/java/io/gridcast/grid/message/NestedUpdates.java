@@ -1,9 +1,9 @@
 package io.gridcast.grid.message;
 
 import io.gridcast.api.StateMachine;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 
 /** Embeds an update in another encoding, with the length prefix that its attachment needs. */
 final class NestedUpdates {

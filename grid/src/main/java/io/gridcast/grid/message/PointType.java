@@ -1,7 +1,7 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /** What a point's value represents. The ordinal is the stored code. */

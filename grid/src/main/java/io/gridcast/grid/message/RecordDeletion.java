@@ -1,6 +1,6 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Encoder;
 import java.util.Optional;
 
 /** Deletes one of the sending substation's records. The result describes it, if it existed. */

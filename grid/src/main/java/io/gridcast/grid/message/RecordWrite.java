@@ -1,6 +1,6 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Encoder;
 
 /** Stores or replaces one of the sending substation's records, such as a disturbance recording. */
 public record RecordWrite(long recordNumber, byte[] data) implements GridUpdate<RecordInfo> {

@@ -1,7 +1,7 @@
 package io.gridcast.grid.message;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 
 /** The second byte of a request. The ordinal is the wire code, so new types go at the end. */
 enum RequestType {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
@@ -19,7 +20,6 @@ import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.grid.message.SwitchState;
-import io.gridcast.wormhole.api.Encodable;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;

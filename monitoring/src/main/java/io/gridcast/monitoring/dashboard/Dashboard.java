@@ -1,7 +1,7 @@
 package io.gridcast.monitoring.dashboard;
 
-import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
+import io.gridcast.monitoring.status.DeploymentStatus;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

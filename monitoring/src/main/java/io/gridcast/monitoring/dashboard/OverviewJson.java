@@ -2,12 +2,12 @@ package io.gridcast.monitoring.dashboard;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.Health;
-import io.gridcast.deployment.status.ReplicaReport;
-import io.gridcast.deployment.status.StatusJson;
 import io.gridcast.monitoring.Labels;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.Health;
+import io.gridcast.monitoring.status.ReplicaReport;
+import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;

@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The process behind {@link SandboxedServer}, which describes the protocol of its pipes. */
+/** The process behind {@code SandboxedServer}, which describes the protocol of its pipes. */
 public final class ServerMain {
   private record Reply(boolean succeeded, byte[] body) {}
 

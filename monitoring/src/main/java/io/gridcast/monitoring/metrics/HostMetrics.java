@@ -2,11 +2,11 @@ package io.gridcast.monitoring.metrics;
 
 import static io.gridcast.monitoring.Labels.formatLabel;
 
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.GroupReport;
-import io.gridcast.deployment.status.Health;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.ReplicaReport;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.GroupReport;
+import io.gridcast.monitoring.status.Health;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;

@@ -1,10 +1,10 @@
 package io.gridcast.monitoring.metrics;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.AuditReader;
-import io.gridcast.deployment.status.DeploymentStatus;
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
 import io.gridcast.monitoring.source.RemoteHosts;
+import io.gridcast.monitoring.status.AuditReader;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.WormholeStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;

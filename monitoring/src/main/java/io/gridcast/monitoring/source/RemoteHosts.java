@@ -1,16 +1,16 @@
 package io.gridcast.monitoring.source;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.config.HostSpec;
-import io.gridcast.deployment.config.Inventory;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.HostReport;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.base.Digest;
 import io.gridcast.monitoring.http.ListenAddress;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.HostReport;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.DataInputStream;

@@ -1,8 +1,8 @@
 package io.gridcast.monitoring.source;
 
-import io.gridcast.deployment.bundle.HostBundle;
-import io.gridcast.deployment.status.DeploymentStatus;
-import io.gridcast.deployment.status.StatusCollector;
+import io.gridcast.monitoring.status.DeploymentStatus;
+import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.provisioning.bundle.HostBundle;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

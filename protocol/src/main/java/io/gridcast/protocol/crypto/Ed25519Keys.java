@@ -1,7 +1,7 @@
 package io.gridcast.protocol.crypto;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;

@@ -1,6 +1,6 @@
 package io.gridcast.protocol.crypto;
 
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.Signer;
 import java.io.ByteArrayInputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,6 +1,6 @@
 package io.gridcast.protocol.transport;
 
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 

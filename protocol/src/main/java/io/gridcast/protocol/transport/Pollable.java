@@ -1,6 +1,6 @@
 package io.gridcast.protocol.transport;
 
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
 
 /** A core, as its event loop sees it. */
 public interface Pollable {

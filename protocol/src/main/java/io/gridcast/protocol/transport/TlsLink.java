@@ -1,8 +1,8 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,10 +1,10 @@
 package io.gridcast.protocol.transport;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.gridcast.replica.batchlog;
 
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.replica.storage.file.SequentialReader;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import io.gridcast.storage.file.SequentialReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package io.gridcast.replica.batchlog;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.replica.storage.file.SequentialReader;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import io.gridcast.storage.file.SequentialReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.gridcast.replica.batchlog;
 
-import static io.gridcast.replica.storage.DiskFile.BLOCK_BYTES;
+import static io.gridcast.storage.DiskFile.BLOCK_BYTES;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
 package io.gridcast.replica.batchlog;
 
-import io.gridcast.replica.storage.BatchLog;
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

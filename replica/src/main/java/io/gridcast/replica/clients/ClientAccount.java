@@ -1,9 +1,9 @@
 package io.gridcast.replica.clients;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Request;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

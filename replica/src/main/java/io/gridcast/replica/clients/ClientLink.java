@@ -1,5 +1,6 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Fingerprint;
@@ -7,7 +8,6 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.Fork;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

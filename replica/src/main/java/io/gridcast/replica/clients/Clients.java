@@ -1,6 +1,8 @@
 package io.gridcast.replica.clients;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Limits;
@@ -16,8 +18,6 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.Collections;
 import java.util.Comparator;

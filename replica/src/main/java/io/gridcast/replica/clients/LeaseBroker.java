@@ -1,13 +1,13 @@
 package io.gridcast.replica.clients;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.NonceTree;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.storage.ViewLease;
+import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;

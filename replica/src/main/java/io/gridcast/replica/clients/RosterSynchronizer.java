@@ -1,6 +1,7 @@
 package io.gridcast.replica.clients;
 
 import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
@@ -9,7 +10,6 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.Ordering;
-import io.gridcast.wormhole.api.Decoder;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

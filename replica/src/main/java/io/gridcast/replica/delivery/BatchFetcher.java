@@ -1,13 +1,13 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.ordering.OrderingLimits;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.replica.storage.BatchLog;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.base.Digest;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;

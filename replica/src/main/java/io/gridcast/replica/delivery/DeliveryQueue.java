@@ -1,5 +1,6 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
@@ -9,8 +10,7 @@ import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;

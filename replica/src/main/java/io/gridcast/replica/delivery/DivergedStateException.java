@@ -1,6 +1,6 @@
 package io.gridcast.replica.delivery;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import org.jspecify.annotations.Nullable;
 
 /** This replica's state contradicts a committed checkpoint, which its successor restores. */

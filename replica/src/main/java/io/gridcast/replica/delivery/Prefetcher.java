@@ -3,7 +3,7 @@ package io.gridcast.replica.delivery;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.execution.ReadPredictor;
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -6,8 +6,8 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
-import io.gridcast.replica.budget.Metered;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
+import io.gridcast.worker.budget.Metered;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.StateMachine;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 
 /** The application versions of a replica's image. */
 public interface Applications {

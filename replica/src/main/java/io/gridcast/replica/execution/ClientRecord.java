@@ -1,10 +1,10 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Request;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;

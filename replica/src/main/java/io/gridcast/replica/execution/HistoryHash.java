@@ -1,7 +1,7 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 
 /**

@@ -2,11 +2,11 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.Expiry;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.storage.StateStore;
 import java.util.List;
 import java.util.function.Predicate;
 

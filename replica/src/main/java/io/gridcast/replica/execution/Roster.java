@@ -2,10 +2,10 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.RosterEntry;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.storage.StateStore;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.gridcast.replica.execution;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.storage.StateStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

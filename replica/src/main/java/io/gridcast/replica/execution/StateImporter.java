@@ -1,13 +1,13 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.StateStore;
 import java.util.List;
 
 /** Writes what an upgrade has read from an older state, in the current version's rows. */

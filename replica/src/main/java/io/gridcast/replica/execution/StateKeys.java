@@ -1,8 +1,8 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
-import io.gridcast.wormhole.api.Encoder;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of the replicated state. The first byte of a key names its section. */

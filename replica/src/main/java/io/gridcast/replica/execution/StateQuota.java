@@ -2,11 +2,11 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.storage.StateStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;

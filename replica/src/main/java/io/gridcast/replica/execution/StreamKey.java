@@ -1,10 +1,10 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 
 /** Names one stream of the group. {@code owner} is reduced to what distinguishes the stream. */
 public record StreamKey(StreamId id, ClientId owner) implements Encodable {

@@ -2,12 +2,12 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.wormhole.api.Decoder;
+import io.gridcast.storage.StateStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

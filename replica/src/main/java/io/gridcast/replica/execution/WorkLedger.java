@@ -1,11 +1,11 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.replica.budget.CallBudget;
+import io.gridcast.worker.budget.CallBudget;
 import java.util.Arrays;
 
 /**

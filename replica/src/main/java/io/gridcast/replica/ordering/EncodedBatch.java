@@ -1,9 +1,9 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
 
 /** A batch with its encoding and the digest of that encoding. */

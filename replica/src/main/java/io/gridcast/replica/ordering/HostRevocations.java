@@ -1,11 +1,11 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.ReplicaCounter;
@@ -12,7 +13,6 @@ import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;

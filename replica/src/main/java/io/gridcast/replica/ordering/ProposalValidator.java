@@ -1,11 +1,11 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Sessions;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.peers.Peers;
 import io.gridcast.wormhole.api.AccusationReason;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,11 +1,11 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.wormhole.api.Digest;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.wormhole.api.Digest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.gridcast.replica.ordering;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
 import io.gridcast.replica.ReplicaContext;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.gridcast.replica.ordering;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package io.gridcast.replica.peers;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.View;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.storage.StateStore;
+import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeNotice;

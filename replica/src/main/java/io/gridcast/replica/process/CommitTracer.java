@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.api.View;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;

@@ -1,8 +1,9 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.api.StateMachine;
+import io.gridcast.base.Digest;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Path;

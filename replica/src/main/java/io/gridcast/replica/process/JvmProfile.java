@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.storage.StoreOptions;
+import io.gridcast.storage.StoreOptions;
 import java.io.File;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.MalformedDataException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;

@@ -4,7 +4,7 @@ import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.replica.transfer.TransferDecorator;
+import io.gridcast.storage.transfer.TransferDecorator;
 
 /**
  * Builds the handlers of a {@link ReplicaProcess}. A test's main class overrides these methods to

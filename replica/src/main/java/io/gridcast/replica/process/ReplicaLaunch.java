@@ -1,6 +1,6 @@
 package io.gridcast.replica.process;
 
-import io.gridcast.replica.storage.FileSystemDisk;
+import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package io.gridcast.replica.process;
 
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.replica.ReplicaCore;
-import io.gridcast.replica.budget.CallBudget;
-import io.gridcast.replica.storage.DamagedStateException;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.worker.budget.CallBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

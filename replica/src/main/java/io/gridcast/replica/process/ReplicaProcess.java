@@ -1,5 +1,6 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.crypto.Ed25519Verifier;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
@@ -11,11 +12,10 @@ import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.FileSystemDisk;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.replica.transfer.StateRuntime;
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;

@@ -1,8 +1,8 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.RosterUpdate;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import java.util.List;
 
 /** A file of roster updates, as a host and its replicas exchange them. */

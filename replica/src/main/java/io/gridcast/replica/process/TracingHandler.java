@@ -1,12 +1,12 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.execution.Applications;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;

@@ -1,9 +1,9 @@
 package io.gridcast.replica.process;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.transport.ChannelHandler;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.replica.WormholePort;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.EOFException;

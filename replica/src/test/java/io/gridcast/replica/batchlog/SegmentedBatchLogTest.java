@@ -2,11 +2,10 @@ package io.gridcast.replica.batchlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.replica.storage.BatchLog;
-import io.gridcast.replica.storage.FileSystemDisk;
-import io.gridcast.replica.storage.MemoryDisk;
+import io.gridcast.base.Digest;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.MemoryDisk;
 import io.gridcast.wormhole.api.DataFileWatcher;
-import io.gridcast.wormhole.api.Digest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

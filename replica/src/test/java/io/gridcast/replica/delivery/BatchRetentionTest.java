@@ -2,7 +2,7 @@ package io.gridcast.replica.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.replica.storage.DamagedStateException;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.replica.storage.ViewLease;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.ViewLease;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;

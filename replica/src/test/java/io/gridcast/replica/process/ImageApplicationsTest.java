@@ -3,7 +3,7 @@ package io.gridcast.replica.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,9 +3,9 @@ package io.gridcast.replica.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;

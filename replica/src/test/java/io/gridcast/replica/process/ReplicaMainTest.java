@@ -2,13 +2,13 @@ package io.gridcast.replica.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
 import io.gridcast.replica.process.training.LoopbackAddresses;
 import io.gridcast.replica.process.training.TrainingRun;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.Thresholds;

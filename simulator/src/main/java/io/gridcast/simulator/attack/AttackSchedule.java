@@ -1,5 +1,6 @@
 package io.gridcast.simulator.attack;
 
+import io.gridcast.base.Digest;
 import io.gridcast.hostile.Attack;
 import io.gridcast.hostile.AttackKind;
 import io.gridcast.hostile.AttackOrder;
@@ -15,7 +16,6 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;

@@ -4,9 +4,9 @@ import io.gridcast.hostile.HostileReplica;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
-import io.gridcast.replica.transfer.StatePorts;
-import io.gridcast.replica.transfer.TransferHandler;
 import io.gridcast.simulator.cluster.ReplicaWrapper;
+import io.gridcast.storage.transfer.StatePorts;
+import io.gridcast.storage.transfer.TransferHandler;
 import java.util.function.Function;
 
 /** Puts {@code replica} between a simulated incarnation's production code and its ports. */

@@ -1,5 +1,7 @@
 package io.gridcast.simulator.attack;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Outcome;
@@ -8,7 +10,6 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.replica.transfer.NodeRequest;
 import io.gridcast.simulator.cluster.Environment;
 import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
@@ -19,8 +20,7 @@ import io.gridcast.simulator.runtime.LinkNetwork;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SimulatedLink;
 import io.gridcast.simulator.runtime.SimulatedProcess;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.transfer.NodeRequest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;

@@ -1,6 +1,7 @@
 package io.gridcast.simulator.attack;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
@@ -14,7 +15,6 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.gridcast.simulator.check;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;

@@ -1,9 +1,9 @@
 package io.gridcast.simulator.check;
 
 import io.gridcast.api.StateMachine;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 
 /**
  * The payload of a message to the {@link CheckingStateMachine}.

@@ -1,6 +1,6 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.deployment.config.Inventory;
+import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.CoreSettings;

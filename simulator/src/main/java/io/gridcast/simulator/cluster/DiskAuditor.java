@@ -1,20 +1,20 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
+import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
-import io.gridcast.replica.storage.BatchLog;
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.StoreOptions;
-import io.gridcast.replica.transfer.StatePorts;
-import io.gridcast.replica.transfer.StateService;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.LogChecker;
 import io.gridcast.simulator.runtime.DiskDevice;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.transfer.StatePorts;
+import io.gridcast.storage.transfer.StateService;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.util.ArrayDeque;

@@ -1,6 +1,8 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Operation;
@@ -11,8 +13,6 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.simulator.runtime.FrameSink;
 import io.gridcast.simulator.runtime.SimulatedProcess;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Signer;
 import java.util.ArrayList;
 import java.util.Collections;

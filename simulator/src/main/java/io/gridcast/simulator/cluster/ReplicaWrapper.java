@@ -1,12 +1,12 @@
 package io.gridcast.simulator.cluster;
 
 import io.gridcast.api.StateMachine;
+import io.gridcast.base.Digest;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
-import io.gridcast.replica.transfer.StatePorts;
-import io.gridcast.replica.transfer.TransferHandler;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.storage.transfer.StatePorts;
+import io.gridcast.storage.transfer.TransferHandler;
 import java.util.function.Function;
 
 /** Stands between an incarnation's production code and everything outside it. */

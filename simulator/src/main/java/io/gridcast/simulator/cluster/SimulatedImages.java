@@ -1,8 +1,8 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.util.ArrayList;
 import java.util.HashMap;

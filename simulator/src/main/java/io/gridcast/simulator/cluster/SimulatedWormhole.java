@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Digest;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.Nanos;
@@ -13,7 +14,6 @@ import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;

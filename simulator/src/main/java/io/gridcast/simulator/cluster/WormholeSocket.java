@@ -1,12 +1,12 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.runtime.CpuCost;
 import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.Objects;

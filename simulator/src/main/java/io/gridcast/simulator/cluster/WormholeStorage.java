@@ -1,7 +1,7 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.replica.storage.DiskFile;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
+import io.gridcast.storage.DiskFile;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.log.StoredPosition;
 import java.util.ArrayDeque;

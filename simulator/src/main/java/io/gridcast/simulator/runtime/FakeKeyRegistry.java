@@ -1,8 +1,8 @@
 package io.gridcast.simulator.runtime;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.Verifier;

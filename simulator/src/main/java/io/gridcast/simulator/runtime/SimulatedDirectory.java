@@ -1,9 +1,9 @@
 package io.gridcast.simulator.runtime;
 
-import io.gridcast.replica.storage.Disk;
-import io.gridcast.replica.storage.DiskFile;
-import io.gridcast.replica.storage.StoreOptions;
-import io.gridcast.replica.storage.file.NodeFile;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.file.NodeFile;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.gridcast.simulator.runtime;
 
-import io.gridcast.replica.storage.DiskFile;
+import io.gridcast.storage.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

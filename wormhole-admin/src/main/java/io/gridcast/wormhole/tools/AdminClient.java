@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.tools;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AdminCodec;
 import io.gridcast.wormhole.admin.AdminRequest;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.Digest;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

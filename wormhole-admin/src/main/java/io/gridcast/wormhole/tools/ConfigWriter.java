@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.tools;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;

@@ -4,9 +4,9 @@ import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.gridcast.base.BootClock;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.RebuildKind;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.config.WormholeConfig;

@@ -3,8 +3,8 @@ package io.gridcast.wormhole.process;
 import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.GroupStatus;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.VerificationKey;

@@ -2,11 +2,11 @@ package io.gridcast.wormhole.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.ImageDigest;

@@ -4,11 +4,11 @@ import static io.gridcast.wormhole.process.ProcessCell.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package io.gridcast.wormhole.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.CellStatus.Alarm;
 import io.gridcast.wormhole.admin.CellStatus.AlarmType;
@@ -12,7 +13,6 @@ import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RolloutStatus;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.Collections;

@@ -3,9 +3,9 @@ package io.gridcast.wormhole.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.WormholeConfig;

@@ -1,5 +1,10 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+
 /** The Merkle root of a group's state after the entry at {@code index}. */
 public record Checkpoint(long index, Digest root) implements Encodable {
   /** The empty state, before the first entry. */

@@ -1,5 +1,9 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+
 /**
  * The start of a branch of a group's log within one history: a cold start, which may follow a
  * restore from backups, a replay, or a truncation. An entry above {@code lastIndex} that a client

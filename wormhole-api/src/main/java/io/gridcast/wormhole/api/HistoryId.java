@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import java.util.HexFormat;
 
 /**

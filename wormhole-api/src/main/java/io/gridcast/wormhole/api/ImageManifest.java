@@ -1,5 +1,9 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+
 /** A committed entry of one group's log. */
 public sealed interface LogEntry extends WormholeNotice {
   /** Returns the position in the group's log. Positions start at 1 and have no gaps. */

@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+
 /** Every threshold, derived from f and k. None is lowered because a view is small. */
 public final class Thresholds {
   /** f: replicas of a group that may be hostile at once. */
@@ -18,4 +20,9 @@ public final class Thresholds {
   public static final int MATCHING_COPIES = MAX_HOSTILE + 1;
 
   private Thresholds() {}
+
+  /** Reads a slot or host index. */
+  public static int readSlot(Decoder decoder) {
+    return Decoder.checkRange("slot", decoder.getByte(), SLOT_COUNT - 1);
+  }
 }

@@ -1,5 +1,10 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+
 /** An Ed25519 public key in its 32-byte encoding. Its text form is hexadecimal. */
 public record VerificationKey(Digest bits) implements Encodable {
   public static final VerificationKey NONE = new VerificationKey(Digest.ZERO);

@@ -1,5 +1,9 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

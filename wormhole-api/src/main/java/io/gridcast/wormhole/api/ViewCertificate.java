@@ -1,5 +1,9 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -71,7 +75,7 @@ public record ViewCertificate(
         decoder.getCounter(),
         decoder.getList(Fork.MAX_COUNT, Fork::readFrom),
         Digest.readFrom(decoder),
-        decoder.getSlot(),
+        Thresholds.readSlot(decoder),
         decoder.getFixedBytes(Signer.SIGNATURE_BYTES));
   }
 

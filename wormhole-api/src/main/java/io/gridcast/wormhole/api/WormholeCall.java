@@ -1,5 +1,10 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import java.nio.charset.StandardCharsets;
 
 /**
@@ -172,7 +177,9 @@ public sealed interface WormholeCall extends Encodable {
       case 3 -> new Synced(decoder.getCounter());
       case 4 ->
           new Accusation(
-              decoder.getSlot(), decoder.getCounter(), decoder.getEnum(AccusationReason.values()));
+              Thresholds.readSlot(decoder),
+              decoder.getCounter(),
+              decoder.getEnum(AccusationReason.values()));
       case 5 -> new CertificateRequest(Digest.readFrom(decoder));
       case 6 -> new AppliedReport(decoder.getCounter(), Digest.readFrom(decoder));
       case 7 ->

@@ -1,5 +1,11 @@
 package io.gridcast.wormhole.api;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+
 /**
  * Everything that a wormhole tells its replica. On the socket, each follows its length as an int.
  */

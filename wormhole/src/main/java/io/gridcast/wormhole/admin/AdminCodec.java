@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.admin;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

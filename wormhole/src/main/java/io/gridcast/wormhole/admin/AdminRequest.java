@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.admin;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 
 /**
  * One request on the admin socket. Fields that its operation does not use are zero.

@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.admin;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.View;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.admin;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.util.List;
 import java.util.Map;
 

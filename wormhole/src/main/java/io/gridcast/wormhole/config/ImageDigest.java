@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.config;
 
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

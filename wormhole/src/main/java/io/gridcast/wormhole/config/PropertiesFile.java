@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.config;
 
-import io.gridcast.wormhole.api.MalformedDataException;
+import io.gridcast.base.MalformedDataException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.config;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.IOException;
 import java.net.InetSocketAddress;

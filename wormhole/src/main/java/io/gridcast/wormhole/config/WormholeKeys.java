@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.config;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;

@@ -1,16 +1,18 @@
 package io.gridcast.wormhole.core;
 
+import static io.gridcast.wormhole.api.Thresholds.readSlot;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -327,26 +329,26 @@ sealed interface Command extends Encodable {
     return switch (type) {
       case 0 -> new Batch(in.getInt(), in.getLong(), Digest.readFrom(in));
       case 1 -> new CommitCheckpoint(in.getInt(), in.getLong(), Checkpoint.readFrom(in));
-      case 2 -> new Launch(in.getInt(), in.getSlot(), in.getByte(), in.getLong(), in.getLong());
+      case 2 -> new Launch(in.getInt(), readSlot(in), in.getByte(), in.getLong(), in.getLong());
       case 3, 52 ->
           new Join(
               in.getInt(),
-              in.getSlot(),
+              readSlot(in),
               in.getLong(),
               VerificationKey.readFrom(in),
               in.getLong(),
               type == 52);
-      case 4 -> new Admit(in.getInt(), in.getSlot(), in.getLong(), in.getLong());
-      case 5 -> new Stop(in.getInt(), in.getSlot(), in.getLong(), in.getEnum(StopCause.values()));
+      case 4 -> new Admit(in.getInt(), readSlot(in), in.getLong(), in.getLong());
+      case 5 -> new Stop(in.getInt(), readSlot(in), in.getLong(), in.getEnum(StopCause.values()));
       case 6 ->
           new MarkSuspect(
-              in.getInt(), in.getSlot(), in.getLong(), in.getEnum(AccusationReason.values()));
-      case 7 -> new MarkOverdue(in.getInt(), in.getSlot(), in.getLong());
-      case 8 -> new OrderRebuild(in.getInt(), in.getSlot(), in.getLong());
+              in.getInt(), readSlot(in), in.getLong(), in.getEnum(AccusationReason.values()));
+      case 7 -> new MarkOverdue(in.getInt(), readSlot(in), in.getLong());
+      case 8 -> new OrderRebuild(in.getInt(), readSlot(in), in.getLong());
       case 9 ->
           new Rebuild(
               in.getInt(),
-              in.getSlot(),
+              readSlot(in),
               in.getLong(),
               in.getEnum(RebuildKind.values()),
               in.getBoolean(),
@@ -364,18 +366,18 @@ sealed interface Command extends Encodable {
                   element -> readCall(element, WormholeCall.Accusation.class)));
       case 13 -> new Barrier(in.getLong(), in.getLong());
       case 14 -> new ProposePin(in.getLong(), Image.readFrom(in), in.getBoolean());
-      case 15 -> new ImageChecked(in.getLong(), in.getSlot(), Rollout.getText(in));
+      case 15 -> new ImageChecked(in.getLong(), readSlot(in), Rollout.getText(in));
       case 16 -> new CommitPin(in.getLong());
       case 17 -> new Activate(in.getInt());
       case 18 ->
           new SetProgress(
-              in.getInt(), in.getSlot(), in.getLong(), in.getEnum(Progress.values()), in.getLong());
+              in.getInt(), readSlot(in), in.getLong(), in.getEnum(Progress.values()), in.getLong());
       case 24 -> new MarkDiverged(in.getInt(), in.getLong(), Rollout.getText(in));
       case 25 -> new Replay(in.getInt(), in.getLong(), Digest.readFrom(in));
-      case 26 -> new SetTransferRate(in.getSlot(), in.getLong());
+      case 26 -> new SetTransferRate(readSlot(in), in.getLong());
       case 32 -> new BeginEpoch(in.getCounter());
       case 33 -> new ResumeSchedule(in.getCounter());
-      case 50 -> new SetMissingIndex(in.getInt(), in.getSlot(), in.getLong(), in.getCounter());
+      case 50 -> new SetMissingIndex(in.getInt(), readSlot(in), in.getLong(), in.getCounter());
       case 51 -> new RecoverData(in.getInt(), in.getLong(), in.getCounter());
       default -> throw new MalformedDataException("unknown command type=" + type);
     };

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ChannelBudget;
 import io.gridcast.wormhole.log.ChannelBudget.Share;

@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.core;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.LogEntry;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

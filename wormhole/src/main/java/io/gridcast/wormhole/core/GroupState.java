@@ -1,15 +1,15 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Diagnostics;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;

@@ -1,9 +1,9 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.WormholeCall.Accusation;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.core.Command.StopCause;
 
 /** One data directory of a slot, and the incarnations that run on it one after another. */

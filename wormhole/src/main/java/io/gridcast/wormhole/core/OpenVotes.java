@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

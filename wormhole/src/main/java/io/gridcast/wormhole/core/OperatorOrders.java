@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.LinkedHashSet;
 import java.util.Set;

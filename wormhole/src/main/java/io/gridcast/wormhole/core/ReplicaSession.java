@@ -1,13 +1,13 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Signer;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.log.CellLog;
 import io.gridcast.wormhole.log.ChannelBudget;
 import io.gridcast.wormhole.log.ChannelBudget.Share;

@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.HashSet;

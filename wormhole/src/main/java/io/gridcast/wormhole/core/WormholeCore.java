@@ -1,5 +1,8 @@
 package io.gridcast.wormhole.core;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.Storage;
@@ -8,9 +11,6 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.admin.GroupRecovery;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.core.Command.StopCause;

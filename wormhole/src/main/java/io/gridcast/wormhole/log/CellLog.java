@@ -1,5 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
 import io.gridcast.wormhole.WormholePorts;
@@ -7,9 +9,7 @@ import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.admin.LogStatus.Event;
 import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.HistoryId;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;

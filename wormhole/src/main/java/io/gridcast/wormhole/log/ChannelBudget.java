@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.WormholePorts;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 
 /** A message between two boots. One meant for an earlier boot of its receiver is ignored. */
 record ControlFrame(

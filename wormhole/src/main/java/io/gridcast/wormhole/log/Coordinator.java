@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.SnapshotAck;
 import io.gridcast.wormhole.log.LogRecord.Boot;

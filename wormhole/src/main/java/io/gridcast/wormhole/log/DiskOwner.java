@@ -1,14 +1,15 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.wormhole.api.Thresholds;
 
 /** The host that wrote a cell log. */
 record DiskOwner(CellId cellId, int host) implements Encodable {
   static DiskOwner readFrom(Decoder decoder) {
-    return new DiskOwner(CellId.readFrom(decoder), decoder.getSlot());
+    return new DiskOwner(CellId.readFrom(decoder), Thresholds.readSlot(decoder));
   }
 
   @Override

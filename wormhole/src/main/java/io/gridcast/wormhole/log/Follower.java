@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.LogStatus.Event;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.log.ControlMessage.Ack;
 import io.gridcast.wormhole.log.ControlMessage.Append;

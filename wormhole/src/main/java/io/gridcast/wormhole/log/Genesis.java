@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encodable;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
 
 /** The state that the cell log replicates, and the source of its records. */
 public interface LogApplication {

@@ -1,9 +1,9 @@
 package io.gridcast.wormhole.log;
 
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encodable;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
 
@@ -92,7 +92,8 @@ public record LogRecord(
         decoder.getCounter(),
         decoder.getByte(),
         decoder.getEnum(Kind.values()),
-        decoder.getList(Thresholds.SLOT_COUNT, input -> new Boot(input.getSlot(), input.getLong())),
+        decoder.getList(
+            Thresholds.SLOT_COUNT, input -> new Boot(Thresholds.readSlot(input), input.getLong())),
         decoder.getBytes(MAX_PAYLOAD_BYTES));
   }
 

@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.wormhole.Storage;
-import io.gridcast.wormhole.api.Decoder;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.log;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Encoder;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.zip.CRC32C;

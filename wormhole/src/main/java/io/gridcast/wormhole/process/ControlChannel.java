@@ -1,10 +1,10 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.core.WormholeCore;
 import java.io.IOException;

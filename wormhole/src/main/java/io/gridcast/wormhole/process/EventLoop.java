@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.admin.WormholeStatus;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.SelectableChannel;

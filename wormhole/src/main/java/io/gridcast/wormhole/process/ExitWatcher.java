@@ -1,6 +1,6 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,8 +1,8 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;

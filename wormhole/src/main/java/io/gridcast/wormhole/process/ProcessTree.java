@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.TokenBucket;
+import io.gridcast.base.BootClock;
+import io.gridcast.base.TokenBucket;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;

@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.process;
 
-import io.gridcast.wormhole.api.BootClock;
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Budgets;
-import io.gridcast.wormhole.api.Decoder;
 import io.gridcast.wormhole.api.IncarnationKey;
-import io.gridcast.wormhole.api.MalformedDataException;
-import io.gridcast.wormhole.api.TokenBucket;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;

@@ -1,9 +1,9 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.config.ImageDigest;
 import io.gridcast.wormhole.config.ReplicaEndpoint;

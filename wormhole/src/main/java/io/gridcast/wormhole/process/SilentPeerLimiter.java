@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.TokenBucket;
 import io.gridcast.wormhole.api.Thresholds;
-import io.gridcast.wormhole.api.TokenBucket;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 

@@ -5,8 +5,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

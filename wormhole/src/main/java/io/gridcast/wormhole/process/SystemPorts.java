@@ -1,11 +1,11 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
-import io.gridcast.wormhole.api.BootClock;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeNotice;

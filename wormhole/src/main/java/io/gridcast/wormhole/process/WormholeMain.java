@@ -1,7 +1,7 @@
 package io.gridcast.wormhole.process;
 
+import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.admin.RefusedException;
-import io.gridcast.wormhole.api.MalformedDataException;
 import io.gridcast.wormhole.config.WormholeConfig;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,9 +2,9 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.log.CellLog;

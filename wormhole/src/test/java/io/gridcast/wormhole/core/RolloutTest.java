@@ -3,11 +3,11 @@ package io.gridcast.wormhole.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.base.Digest;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.admin.RolloutStatus;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.ViewCertificate;

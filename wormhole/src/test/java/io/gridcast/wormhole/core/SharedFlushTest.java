@@ -2,7 +2,7 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.WormholeCall.FlushRequest;
 import io.gridcast.wormhole.api.WormholeCall.Vote;
 import org.junit.jupiter.api.Test;

@@ -2,12 +2,12 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeNotice;

@@ -2,13 +2,13 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.LogStatus;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.ViewCertificate;

@@ -2,11 +2,11 @@ package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.admin.AuditEvent;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.ViewCertificate;
 import io.gridcast.wormhole.api.WormholeCall;

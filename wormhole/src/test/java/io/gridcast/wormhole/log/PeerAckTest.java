@@ -2,11 +2,11 @@ package io.gridcast.wormhole.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.WormholePorts;
 import io.gridcast.wormhole.api.CellId;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
 import io.gridcast.wormhole.core.MemoryStorage;
 import io.gridcast.wormhole.log.ControlMessage.Append;
 import io.gridcast.wormhole.log.ControlMessage.Ballot;

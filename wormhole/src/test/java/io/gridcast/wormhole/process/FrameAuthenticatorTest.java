@@ -2,7 +2,7 @@ package io.gridcast.wormhole.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

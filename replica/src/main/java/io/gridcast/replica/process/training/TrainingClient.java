@@ -1,6 +1,9 @@
 package io.gridcast.replica.process.training;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.GroupDescriptor;
@@ -16,9 +19,6 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.Thresholds;

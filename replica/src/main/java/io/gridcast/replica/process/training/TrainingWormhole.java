@@ -1,11 +1,11 @@
 package io.gridcast.replica.process.training;
 
+import io.gridcast.base.BootClock;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.protocol.crypto.Identity;
-import io.gridcast.wormhole.api.BootClock;
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
-import io.gridcast.wormhole.api.Encoder;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.IncarnationKey;
 import io.gridcast.wormhole.api.LogEntry;

@@ -1,4 +1,0 @@
-package io.gridcast.deployment;
-
-/** A subcommand that {@code gridcast} offers only while its jar is on the class path. */
-public interface ToolCommand {}

@@ -1,8 +1,0 @@
-package io.gridcast.deployment.config;
-
-/** Invalid operator input. The message is one line that names the cause. */
-public final class ConfigurationException extends IllegalArgumentException {
-  public ConfigurationException(String message) {
-    super(message);
-  }
-}

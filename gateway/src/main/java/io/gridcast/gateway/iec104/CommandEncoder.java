@@ -1,0 +1,100 @@
+package io.gridcast.gateway.iec104;
+
+import io.gridcast.grid.message.Command;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.Arrays;
+
+/**
+ * Encodes commands for one outstation.
+ *
+ * @param timeTagged whether to use the types with a time tag, whose age the outstation can check
+ */
+public record CommandEncoder(
+    int commonAddress, SetPointFormat setPointFormat, boolean timeTagged, ZoneId zone) {
+  private static final int TYPE_SINGLE_COMMAND = 45;
+  private static final int TYPE_DOUBLE_COMMAND = 46;
+  private static final int TIME_TAGGED_TYPE_OFFSET = 13;
+  private static final int SELECT_BIT = 0x80;
+  private static final int MAX_OBJECT_BYTES = Asdu.ADDRESS_BYTES + 5 + TimeTag.BYTES;
+
+  /** The representation of a set point's value. */
+  public enum SetPointFormat {
+    NORMALIZED(48),
+    SCALED(49),
+    FLOAT(50);
+
+    private final int typeId;
+
+    SetPointFormat(int typeId) {
+      this.typeId = typeId;
+    }
+  }
+
+  public CommandEncoder {
+    if (commonAddress < 1 || commonAddress > 65_534) {
+      throw new IllegalArgumentException("commonAddress=" + commonAddress + " is outside 1..65534");
+    }
+  }
+
+  /**
+   * Encodes {@code command}.
+   *
+   * @throws IllegalArgumentException if IEC 104 cannot represent its point or value
+   */
+  public Asdu encodeCommand(Command command, Instant now) {
+    int address = command.point().number();
+    if (address < 1 || address > Asdu.MAX_OBJECT_ADDRESS) {
+      throw new IllegalArgumentException(
+          "the point is not an information object address in 1.." + Asdu.MAX_OBJECT_ADDRESS);
+    }
+    boolean cancel = command.action() == Command.Action.CANCEL;
+    int qualifier = cancel || command.action() == Command.Action.SELECT ? SELECT_BIT : 0;
+    ByteBuffer object = ByteBuffer.allocate(MAX_OBJECT_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    object.putShort((short) address).put((byte) (address >> 16));
+    int typeId =
+        switch (command.type()) {
+          case SINGLE -> {
+            qualifier |= (int) command.value();
+            yield TYPE_SINGLE_COMMAND;
+          }
+          case DOUBLE -> {
+            qualifier |= (int) command.value() + 1; // 1 is off and 2 is on.
+            yield TYPE_DOUBLE_COMMAND;
+          }
+          case SET_POINT -> {
+            writeSetPoint(object, command.value());
+            yield setPointFormat.typeId;
+          }
+        };
+    object.put((byte) qualifier);
+    if (timeTagged) {
+      TimeTag.writeTime(object, now, zone);
+      typeId += TIME_TAGGED_TYPE_OFFSET;
+    }
+    int cause = cancel ? Asdu.CAUSE_DEACTIVATION : Asdu.CAUSE_ACTIVATION;
+    return new Asdu(
+        typeId, 1, cause, commonAddress, Arrays.copyOf(object.array(), object.position()));
+  }
+
+  private void writeSetPoint(ByteBuffer object, double value) {
+    boolean representable;
+    if (setPointFormat == SetPointFormat.FLOAT) {
+      object.putFloat((float) value);
+      representable = Float.isFinite((float) value);
+    } else {
+      double raw =
+          setPointFormat == SetPointFormat.SCALED
+              ? value
+              : Math.rint(value * MonitorType.NORMALIZED_SCALE);
+      object.putShort((short) raw);
+      representable = (short) raw == raw;
+    }
+    if (!representable) {
+      throw new IllegalArgumentException(
+          "value=" + value + " does not fit setPointFormat=" + setPointFormat);
+    }
+  }
+}

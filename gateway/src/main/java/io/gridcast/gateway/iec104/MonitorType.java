@@ -1,0 +1,164 @@
+package io.gridcast.gateway.iec104;
+
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The process information in the monitoring direction that maps to point updates. */
+public enum MonitorType {
+  SINGLE_POINT(PointType.SINGLE, 1, 2, 30, 1),
+  DOUBLE_POINT(PointType.DOUBLE, 3, 4, 31, 1),
+  STEP_POSITION(PointType.STEP_POSITION, 5, 6, 32, 2),
+  BIT_STRING(PointType.BIT_STRING, 7, 8, 33, 5),
+  NORMALIZED_VALUE(PointType.NORMALIZED, 9, 10, 34, 3),
+  SCALED_VALUE(PointType.SCALED, 11, 12, 35, 3),
+  FLOAT_VALUE(PointType.FLOAT, 13, 14, 36, 5),
+  INTEGRATED_TOTAL(PointType.INTEGRATED_TOTAL, 15, 16, 37, 5),
+  PROTECTION_EVENT(PointType.PROTECTION_EVENT, -1, 17, 38, 3),
+  PROTECTION_START(PointType.PROTECTION_START, -1, 18, 39, 4),
+  PROTECTION_OUTPUT(PointType.PROTECTION_OUTPUT, -1, 19, 40, 4),
+  PACKED_SINGLE_POINTS(PointType.PACKED_SINGLE, 20, -1, -1, 5),
+  NORMALIZED_VALUE_WITHOUT_QUALITY(PointType.NORMALIZED, 21, -1, -1, 2);
+
+  static final double NORMALIZED_SCALE = 32_768;
+
+  private final PointType pointType;
+  private final int plainTypeId;
+  private final int shortTimeTaggedTypeId;
+  private final int timeTaggedTypeId;
+  private final int elementBytes;
+
+  MonitorType(
+      PointType pointType,
+      int plainTypeId,
+      int shortTimeTaggedTypeId,
+      int timeTaggedTypeId,
+      int elementBytes) {
+    this.pointType = pointType;
+    this.plainTypeId = plainTypeId;
+    this.shortTimeTaggedTypeId = shortTimeTaggedTypeId;
+    this.timeTaggedTypeId = timeTaggedTypeId;
+    this.elementBytes = elementBytes;
+  }
+
+  /** Returns the type that {@code typeId} identifies, or null if it is none of these. */
+  public static @Nullable MonitorType findType(int typeId) {
+    for (MonitorType type : values()) {
+      if (typeId == type.plainTypeId
+          || typeId == type.shortTimeTaggedTypeId
+          || typeId == type.timeTaggedTypeId) {
+        return type;
+      }
+    }
+    return null;
+  }
+
+  /** Decodes all objects of {@code asdu}, or none: after a wrong length, no offset is certain. */
+  public List<MonitorObject> decodeObjects(Asdu asdu, ZoneId zone) throws MalformedAsduException {
+    boolean timeTagged = asdu.typeId() == timeTaggedTypeId;
+    int contentBytes =
+        elementBytes
+            + (timeTagged ? TimeTag.BYTES : 0)
+            + (asdu.typeId() == shortTimeTaggedTypeId ? TimeTag.SHORT_BYTES : 0);
+    int count = asdu.getObjectCount();
+    int expectedBytes =
+        count * contentBytes
+            + Asdu.ADDRESS_BYTES * (asdu.isSequence() ? Math.min(1, count) : count);
+    if (asdu.objects().length != expectedBytes) {
+      throw createException(
+          asdu, asdu.objects().length + " bytes of objects, expected " + expectedBytes);
+    }
+    if (asdu.describeRefusal() != null) {
+      throw createException(asdu, "causeOctet=" + asdu.causeOctet() + ", which is a refusal");
+    }
+    ByteBuffer input = ByteBuffer.wrap(asdu.objects()).order(ByteOrder.LITTLE_ENDIAN);
+    List<MonitorObject> objects = new ArrayList<>(count);
+    int address = 0;
+    for (int index = 0; index < count; index++) {
+      address =
+          index > 0 && asdu.isSequence()
+              ? address + 1
+              : Short.toUnsignedInt(input.getShort()) | Byte.toUnsignedInt(input.get()) << 16;
+      if (address > Asdu.MAX_OBJECT_ADDRESS) {
+        throw createException(asdu, "a sequence past address=" + Asdu.MAX_OBJECT_ADDRESS);
+      }
+      ByteBuffer content = ByteBuffer.allocate(contentBytes).order(ByteOrder.LITTLE_ENDIAN);
+      input.get(content.array());
+      PointUpdate update = readElement(PointId.ofNumber(address), content).withType(pointType);
+      if (timeTagged) {
+        update = TimeTag.readSourceTime(content.position(elementBytes), zone, update);
+      }
+      objects.add(
+          new MonitorObject(
+              update,
+              computeDigest(asdu.typeId(), address, content.array()),
+              computeDigest(plainTypeId, address, Arrays.copyOf(content.array(), elementBytes)),
+              update.sourceTimeMicros() != 0 && TimeTag.hasSummerTimeBit(content, elementBytes)));
+    }
+    return objects;
+  }
+
+  private static long computeDigest(int typeId, int address, byte[] content) {
+    Encoder identity = new Encoder(32).putByte(typeId).putInt(address).putFixedBytes(content);
+    return Digest.compute(identity.toBytes()).word0();
+  }
+
+  private static MalformedAsduException createException(Asdu asdu, String defect) {
+    return new MalformedAsduException(
+        "typeId="
+            + asdu.typeId()
+            + " with objectCount="
+            + asdu.getObjectCount()
+            + " has "
+            + defect);
+  }
+
+  private PointUpdate readElement(PointId point, ByteBuffer input) {
+    double value =
+        switch (this) {
+          // These share their octet with the quality, which is read below.
+          case SINGLE_POINT -> input.get(input.position()) & 1;
+          case DOUBLE_POINT, PROTECTION_EVENT -> input.get(input.position()) & 3;
+          case STEP_POSITION -> (byte) (input.get() << 1) >> 1; // A signed 7-bit number.
+          case BIT_STRING -> (double) Integer.toUnsignedLong(input.getInt());
+          case NORMALIZED_VALUE, NORMALIZED_VALUE_WITHOUT_QUALITY ->
+              input.getShort() / NORMALIZED_SCALE;
+          case SCALED_VALUE -> input.getShort();
+          // Through decimal text, so that 0.1f becomes 0.1 and not 0.10000000149011612.
+          case FLOAT_VALUE -> Double.parseDouble(Float.toString(input.getFloat()));
+          case INTEGRATED_TOTAL -> input.getInt();
+          case PROTECTION_START -> input.get() & 0x3f;
+          case PROTECTION_OUTPUT -> input.get() & 0x0f;
+          case PACKED_SINGLE_POINTS ->
+              input.getInt() & 0xffff; // Without the change detection bits.
+        };
+    Quality quality = readQuality(input);
+    return Double.isFinite(value)
+        ? new PointUpdate(point, value).withQuality(quality)
+        : new PointUpdate(point, 0).withQuality(quality.withFlag(Quality.Flag.INVALID));
+  }
+
+  private Quality readQuality(ByteBuffer input) {
+    return switch (this) {
+      case NORMALIZED_VALUE_WITHOUT_QUALITY -> Quality.GOOD;
+      case SINGLE_POINT, DOUBLE_POINT, PROTECTION_EVENT, PROTECTION_START, PROTECTION_OUTPUT ->
+          new Quality(input.get() & 0xf0);
+      case INTEGRATED_TOTAL -> {
+        int flags = input.get();
+        Quality quality = new Quality(flags & 0x80);
+        yield (flags & 0x20) != 0 ? quality.withFlag(Quality.Flag.OVERFLOW) : quality; // Carry.
+      }
+      default -> new Quality(input.get() & 0xf1);
+    };
+  }
+}

@@ -1,0 +1,150 @@
+package io.gridcast.gateway.iec104;
+
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import java.nio.ByteBuffer;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import org.jspecify.annotations.Nullable;
+
+/** The CP56Time2a format: a local time from 1969 to 2068, in milliseconds. */
+public final class TimeTag {
+  static final int BYTES = 7;
+
+  /** CP24Time2a, which has no hour or date and thus gives no source time. */
+  static final int SHORT_BYTES = 3;
+
+  private static final int INVALID_BIT = 0x80;
+  private static final int SUMMER_TIME_BIT = 0x80;
+
+  /** A clock that was never set starts at the Unix epoch, which is in 1969 west of Greenwich. */
+  private static final int FIRST_YEAR = 1969;
+
+  /** Half of the usual difference between summer time and standard time. */
+  private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(30);
+
+  /** How long after the zone an outstation may change to summer time. */
+  private static final Duration MAX_TRANSITION_DELAY = Duration.ofDays(3);
+
+  private static final Duration MAX_WINTER_DURATION = Duration.ofDays(366);
+
+  private TimeTag() {}
+
+  /**
+   * Returns {@code update} with its source time, or without one if that is flagged invalid,
+   * impossible or before the Unix epoch.
+   */
+  static PointUpdate readSourceTime(ByteBuffer input, ZoneId zone, PointUpdate update) {
+    int millis = Short.toUnsignedInt(input.getShort());
+    int minute = input.get();
+    int hour = input.get();
+    int day = input.get() & 0x1f;
+    int month = input.get() & 0x0f;
+    int year = input.get() & 0x7f;
+    if ((minute & INVALID_BIT) != 0 || year > 99) {
+      return update;
+    }
+    try {
+      LocalDateTime time =
+          LocalDateTime.of(
+              FIRST_YEAR + Math.floorMod(year - FIRST_YEAR, 100),
+              month,
+              day,
+              hour & 0x1f,
+              minute & 0x3f,
+              millis / 1000,
+              millis % 1000 * 1_000_000);
+      return (hour & SUMMER_TIME_BIT) != 0
+          ? setSourceTime(update, resolveSummerTime(time, zone))
+          : resolveStandardTime(time, zone, update);
+    } catch (DateTimeException e) {
+      return update;
+    }
+  }
+
+  static boolean hasSummerTimeBit(ByteBuffer input, int tagOffset) {
+    return (input.get(tagOffset + SHORT_BYTES) & SUMMER_TIME_BIT) != 0;
+  }
+
+  /** The bit decides, since an outstation may change its offset later than {@code zone} does. */
+  private static Instant resolveSummerTime(LocalDateTime time, ZoneId zone) {
+    ZonedDateTime zoned = time.atZone(zone).withEarlierOffsetAtOverlap();
+    Instant instant = zoned.toInstant();
+    ZoneRules rules = zone.getRules();
+    ZoneOffsetTransition transition = rules.previousTransition(instant);
+    boolean followsSummer =
+        transition != null
+            && !rules.isDaylightSavings(instant)
+            && rules.isDaylightSavings(transition.getInstant().minusSeconds(1))
+            && transition.getInstant().plus(MAX_WINTER_DURATION).isAfter(instant);
+    return time.toInstant(followsSummer ? transition.getOffsetBefore() : zoned.getOffset());
+  }
+
+  /**
+   * Some outstations never set the bit, so in summer a clear one is ambiguous unless standard time
+   * would be in the future. Standard time is the likelier one only shortly after a transition.
+   */
+  private static PointUpdate resolveStandardTime(
+      LocalDateTime time, ZoneId zone, PointUpdate update) {
+    Instant zoned = time.atZone(zone).withEarlierOffsetAtOverlap().toInstant();
+    Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
+    boolean isUnambiguous =
+        standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD));
+    // impliesSummerTimeBit needs the flag on each clear bit of a repeated hour.
+    if (isUnambiguous && !isInRepeatedHour(zoned, zone)) {
+      return setSourceTime(update, zoned);
+    }
+    boolean followsTransition = !isUnambiguous && findRecentTransition(standard, zone) != null;
+    return setSourceTime(update, followsTransition ? standard : zoned)
+        .withQuality(update.quality().withFlag(Quality.Flag.AMBIGUOUS_TIME));
+  }
+
+  /** Returns whether only a time tag with the summer-time bit can have given {@code update}. */
+  public static boolean impliesSummerTimeBit(PointUpdate update, ZoneId zone) {
+    return !update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
+        && isInRepeatedHour(Instant.EPOCH.plus(update.sourceTimeMicros(), ChronoUnit.MICROS), zone);
+  }
+
+  /** Returns the source time of {@code update}, or the earlier reading of an ambiguous one. */
+  public static long computeEarliestMicros(PointUpdate update, ZoneId zone) {
+    long timeMicros = update.sourceTimeMicros();
+    ZoneOffsetTransition transition =
+        update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
+            ? findRecentTransition(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS), zone)
+            : null;
+    return transition == null
+        ? timeMicros
+        : timeMicros - transition.getDuration().abs().toMillis() * 1000;
+  }
+
+  private static boolean isInRepeatedHour(Instant instant, ZoneId zone) {
+    return zone.getRules().getValidOffsets(LocalDateTime.ofInstant(instant, zone)).size() > 1;
+  }
+
+  private static @Nullable ZoneOffsetTransition findRecentTransition(Instant instant, ZoneId zone) {
+    ZoneOffsetTransition transition = zone.getRules().previousTransition(instant.plusNanos(1));
+    return transition != null && transition.getInstant().plus(MAX_TRANSITION_DELAY).isAfter(instant)
+        ? transition
+        : null;
+  }
+
+  private static PointUpdate setSourceTime(PointUpdate update, Instant instant) {
+    return update.withSourceTime(Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, instant)));
+  }
+
+  static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {
+    ZonedDateTime time = instant.atZone(zone);
+    int summerTime = zone.getRules().isDaylightSavings(instant) ? SUMMER_TIME_BIT : 0;
+    output.putShort((short) (instant.toEpochMilli() % 60_000));
+    output.put((byte) time.getMinute()).put((byte) (time.getHour() | summerTime));
+    output.put((byte) (time.getDayOfMonth() | time.getDayOfWeek().getValue() << 5));
+    output.put((byte) time.getMonthValue()).put((byte) (time.getYear() % 100));
+  }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.gridcast</groupId>
+    <artifactId>gridcast-parent</artifactId>
+    <version>0.4.0</version>
+  </parent>
+  <artifactId>gridcast-host</artifactId>
+  <name>Gridcast host</name>
+  <description>Starts, isolates and limits the processes of a host.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-monitoring</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-test-support</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,63 @@
+package io.gridcast.host;
+
+import io.gridcast.monitoring.status.DiskAlarms;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.tools.AdminClient;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Orders the rebuild of each replica whose directory was deleted or replaced under it. A restart
+ * could lose the last copy; a rebuild waits until 4 other members have the data.
+ */
+final class DirectoryRepair {
+  private static final long POLL_INTERVAL_MILLIS = 10_000;
+
+  private DirectoryRepair() {}
+
+  /** Polls the wormhole until {@code isClosed}. */
+  static void repairDirectories(
+      AdminClient adminClient, BooleanSupplier isClosed, Consumer<String> log) {
+    Set<Long> lostPids = Set.of();
+    while (!isClosed.getAsBoolean()) {
+      try {
+        lostPids = orderRebuilds(adminClient, lostPids, log);
+      } catch (IOException | RefusedException ignored) {
+        // The wormhole is down or has no coordinator, and the next poll tries again.
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(POLL_INTERVAL_MILLIS));
+    }
+  }
+
+  /** Acts at the second detection, so that the alarm is visible for an interval. */
+  private static Set<Long> orderRebuilds(
+      AdminClient adminClient, Set<Long> previousPids, Consumer<String> log) throws IOException {
+    WormholeStatus status = adminClient.getStatus();
+    Set<Long> lostPids = new HashSet<>();
+    for (WormholeStatus.ReplicaProcess replica : status.replicas()) {
+      if (!DiskAlarms.hasLostDirectory(replica)) {
+        continue;
+      }
+      lostPids.add(replica.pid());
+      if (previousPids.contains(replica.pid()) && !isOrdered(status, replica.group())) {
+        log.accept(
+            "directory="
+                + replica.dataDirectory()
+                + " was deleted or replaced; ordering a rebuild");
+        adminClient.replaceDirectory(replica.group(), replica.endpoint());
+      }
+    }
+    return lostPids;
+  }
+
+  private static boolean isOrdered(WormholeStatus status, int groupId) {
+    return status.cell().groups().stream()
+        .anyMatch(group -> group.group() == groupId && group.slots().get(status.host()).ordered());
+  }
+}

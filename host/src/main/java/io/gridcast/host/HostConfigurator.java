@@ -1,0 +1,154 @@
+package io.gridcast.host;
+
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.RecoverySpec;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.provisioning.files.SocketDirectories;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.process.JvmProfile;
+import io.gridcast.replica.process.ReplicaConfig;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.wormhole.config.WormholeConfig;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Generates the configuration of a host's wormhole and replicas from its bundle. */
+final class HostConfigurator {
+  /** Arguments: the hook's word count, the hook, and then the command that follows it. */
+  private static final String REIMAGE_SCRIPT =
+      "[[ ${GRIDCAST_WIPED:-} != 1 ]] || \"${@:2:$1}\" || exit; exec \"${@:$1+2}\"";
+
+  private HostConfigurator() {}
+
+  static Path getConfigFile(HostBundle bundle) {
+    return bundle.getRunDirectory().resolve("wormhole.properties");
+  }
+
+  static Path getReplicaConfigDirectory(HostBundle bundle) {
+    return bundle.getRunDirectory().resolve("config");
+  }
+
+  static WormholeConfig writeConfiguration(
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      @Nullable Containment containment)
+      throws IOException {
+    Inventory inventory = bundle.inventory();
+    Path replicaConfigs = writeReplicaConfigs(bundle);
+    WormholeConfig config =
+        new WormholeConfig(
+            inventory.getCoreSettings(bundle.host()),
+            bundle.getCellId(),
+            inventory.getCellHosts(bundle.host().cell()).stream()
+                .map(host -> new InetSocketAddress(host.controlAddress(), host.basePort()))
+                .toList(),
+            bundle.getKeyFile(),
+            bundle.getWormholeDataDirectory(),
+            bundle.getReplicasDirectory(),
+            SocketDirectories.getShortPath(bundle.getRunDirectory()),
+            Files.createDirectories(bundle.getLogDirectory()),
+            bundle.getImageStore().directory(),
+            bundle.image(),
+            createReplicaCommand(bundle, options, isolation, containment, replicaConfigs));
+    ConfigWriter.writeConfig(config, getConfigFile(bundle));
+    return config;
+  }
+
+  private static Path writeReplicaConfigs(HostBundle bundle) throws IOException {
+    Path directory = Files.createDirectories(getReplicaConfigDirectory(bundle));
+    for (int group : bundle.getGroups()) {
+      new ReplicaConfig(
+              bundle.getGroupDescriptor(group),
+              bundle.inventory().getHedgeDelayNanos(),
+              ReplicaSettings.DEFAULT_CHECKPOINT_INTERVAL_MICROS,
+              bundle.inventory().recovery().getGroupLimits())
+          .write(directory.resolve(ReplicaConfig.getFileName(group)));
+    }
+    FileTrees.makeReadable(directory);
+    return directory;
+  }
+
+  private static List<String> createReplicaCommand(
+      HostBundle bundle,
+      LaunchOptions options,
+      Isolation isolation,
+      @Nullable Containment containment,
+      Path replicaConfigs)
+      throws IOException {
+    RecoverySpec recovery = bundle.inventory().recovery();
+    checkHook(bundle, "reimage_command", recovery.reimageCommand());
+    checkHook(bundle, "replica_wrapper", recovery.replicaWrapper());
+    List<String> command = new ArrayList<>(isolation.getChildPrefix());
+    if (!recovery.reimageCommand().isEmpty()) {
+      // A hook that outlived its wormhole would destroy the guest of the slot's next member.
+      List<String> hook = new ArrayList<>(ChildProcesses.getParentDeathGroupPrefix());
+      hook.addAll(recovery.reimageCommand());
+      String wordCount = Integer.toString(hook.size());
+      command.addAll(List.of("bash", "-c", REIMAGE_SCRIPT, "reimage", wordCount));
+      command.addAll(hook);
+    }
+    if (recovery.replicaWrapper().isEmpty()) {
+      List<String> readOnlyPaths = new ArrayList<>();
+      readOnlyPaths.add(JavaCommands.JAVA_HOME.toString());
+      readOnlyPaths.add("{image}");
+      readOnlyPaths.add("{image}" + ImageCaches.CACHE_SUFFIX);
+      readOnlyPaths.add(replicaConfigs.toString());
+      options.extraClassPath().forEach(path -> readOnlyPaths.add(path.toString()));
+      command.addAll(isolation.installSandbox(bundle, readOnlyPaths, containment));
+    } else {
+      command.addAll(recovery.replicaWrapper());
+    }
+    command.addAll(
+        JavaCommands.createReplicaCommand(options, getSizingFlags(bundle), replicaConfigs));
+    command.addAll(listSharedFlushOptions(bundle, options));
+    return command;
+  }
+
+  /** Only hosts run the hooks, so `upgrade`, `status` and `client` accept a released inventory. */
+  private static void checkHook(HostBundle bundle, String key, List<String> hook) {
+    if (!hook.isEmpty() && hook.stream().noneMatch(argument -> argument.contains("{endpoint}"))) {
+      throw new ConfigurationException(
+          key
+              + " lacks {endpoint}, so a successor would use the guest of the running member. In "
+              + bundle.directory().resolve("inventory.toml")
+              + ", name one guest for each endpoint, as in \"group-{group}-{endpoint}\"");
+    }
+  }
+
+  private static List<String> listSharedFlushOptions(HostBundle bundle, LaunchOptions options)
+      throws IOException {
+    Path directory = FileTrees.createPrivateDirectory(bundle.getReplicasDirectory());
+    Optional<String> failure =
+        bundle.inventory().recovery().replicaWrapper().isEmpty()
+            ? SharedFlushProbe.findFailure(directory)
+            : Optional.of("replica_wrapper may put a cache between a replica and the device");
+    if (failure.isPresent()) {
+      options.log().accept("each replica syncs for itself, which costs more CPU: " + failure.get());
+      return List.of();
+    }
+    return List.of("--flushed-device", Long.toString(FileSystemDisk.getDeviceNumber(directory)));
+  }
+
+  private static List<String> getSizingFlags(HostBundle bundle) {
+    Inventory inventory = bundle.inventory();
+    // The hosts of a development cell share one machine and its control address.
+    long hostCount =
+        inventory.hosts().stream()
+            .filter(host -> host.controlAddress().equals(bundle.host().controlAddress()))
+            .count();
+    long replicaCount = Math.max(1, hostCount * bundle.getGroups().size());
+    return JvmProfile.getSizingFlags(
+        inventory.substationCount() / inventory.groupCount(),
+        (int) (Runtime.getRuntime().availableProcessors() / replicaCount));
+  }
+}

@@ -1,0 +1,232 @@
+package io.gridcast.host;
+
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.IsolationSpec;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.wormhole.process.Wormhole;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the operating system enforces between a wormhole and its replicas: the replica sandbox, the
+ * wormhole's real-time priority, and a network namespace for the control channel.
+ */
+public final class Isolation implements AutoCloseable {
+  private static final List<String> UNSHARE_COMMAND =
+      List.of("unshare", "--pid", "--mount", "--ipc", "--uts", "--fork", "--kill-child");
+  private static final String REAL_TIME_PRIORITY = "10";
+  static final List<String> NO_GROUP_FILES = Collections.nCopies(4, Containment.NO_GROUP_FILE);
+  private static final Path NAMED_NAMESPACES = Path.of("/run/netns");
+  private static final Path OWN_NAMESPACE =
+      Path.of("/proc", Long.toString(ProcessHandle.current().pid()), "ns", "net");
+
+  private final List<String> missingGuards = new ArrayList<>();
+
+  private boolean sandboxed;
+  private boolean realTime;
+  private @Nullable Path controlNamespace;
+  private @Nullable Process namespaceHolder;
+
+  private Isolation() {}
+
+  /** Returns no isolation: all processes run as the caller. */
+  public static Isolation createDisabled() {
+    Isolation isolation = new Isolation();
+    isolation.missingGuards.add("all isolation (disabled)");
+    return isolation;
+  }
+
+  /** Returns the available guards, with the control channel in the caller's network namespace. */
+  public static Isolation createWithSharedNetwork() throws IOException {
+    Isolation isolation = new Isolation();
+    isolation.probeProcessGuards();
+    isolation.missingGuards.add("the control channel's network namespace (disabled)");
+    return isolation;
+  }
+
+  /** Returns the available guards, with a new namespace whose loopback is the control channel. */
+  public static Isolation createLocal() throws IOException {
+    Isolation isolation = new Isolation();
+    isolation.probeProcessGuards();
+    isolation.createControlNamespace();
+    return isolation;
+  }
+
+  /**
+   * Returns every guard, or throws {@link ConfigurationException} naming those that are missing.
+   */
+  public static Isolation createRequired(IsolationSpec spec) throws IOException {
+    Isolation isolation = new Isolation();
+    isolation.probeProcessGuards();
+    isolation.enterControlNamespace(NAMED_NAMESPACES.resolve(spec.controlNamespace()));
+    if (!isolation.missingGuards.isEmpty()) {
+      throw new ConfigurationException(
+          "refusing to start without " + String.join(", ", isolation.missingGuards));
+    }
+    return isolation;
+  }
+
+  /** Returns each guard that is not in force, with the cause. */
+  public List<String> getMissingGuards() {
+    return List.copyOf(missingGuards);
+  }
+
+  public boolean isSandboxed() {
+    return sandboxed;
+  }
+
+  public boolean hasControlNamespace() {
+    return controlNamespace != null;
+  }
+
+  @Override
+  public void close() {
+    if (namespaceHolder != null) {
+      ChildProcesses.killTrees(List.of(namespaceHolder.toHandle()));
+    }
+  }
+
+  List<String> getWormholePrefix() {
+    return controlNamespace == null ? List.of() : List.of("nsenter", "--net=" + controlNamespace);
+  }
+
+  /** Gives a running wormhole real-time priority, and returns the cause if that fails. */
+  Optional<String> raisePriority(long pid) throws IOException {
+    if (!realTime) {
+      return Optional.empty();
+    }
+    List<String> command =
+        List.of("chrt", "--all-tasks", "--rr", "--pid", REAL_TIME_PRIORITY, Long.toString(pid));
+    // The second pass covers a thread that started or ended during the first.
+    ChildProcesses.findFailure(command);
+    Optional<String> failure = ChildProcesses.findFailure(command);
+    return failure.isPresent() ? failure : lowerDiskWorkerPriority(pid);
+  }
+
+  /**
+   * It encodes a snapshot for about 100 ms. At real-time priority that would stop the kernel's
+   * network and disk threads that are bound to its core.
+   */
+  private static Optional<String> lowerDiskWorkerPriority(long pid) throws IOException {
+    for (Path thread : FileTrees.listDirectory(Path.of("/proc/" + pid + "/task"))) {
+      try {
+        if (Files.readString(thread.resolve("comm")).strip().equals(Wormhole.DISK_THREAD_NAME)) {
+          return ChildProcesses.findFailure(
+              List.of("chrt", "--other", "--pid", "0", thread.getFileName().toString()));
+        }
+      } catch (IOException ignored) {
+        // That thread has ended, which the disk worker does not.
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the prefix that sheds what a child inherits from the wormhole. */
+  List<String> getChildPrefix() {
+    List<String> prefix = new ArrayList<>();
+    if (realTime) {
+      prefix.addAll(List.of("chrt", "--other", "0"));
+    }
+    prefix.addAll(ChildProcesses.getParentDeathPrefix());
+    if (controlNamespace != null) {
+      prefix.addAll(List.of("nsenter", "--net=" + OWN_NAMESPACE));
+    }
+    return prefix;
+  }
+
+  /** Installs the sandbox in the host's run directory, and returns the prefix that enters it. */
+  List<String> installSandbox(
+      HostBundle bundle, List<String> readOnlyPaths, @Nullable Containment containment)
+      throws IOException {
+    if (!sandboxed) {
+      return List.of();
+    }
+    Inventory inventory = bundle.inventory();
+    List<String> prefix = createSandboxCommand(bundle.getRunDirectory(), bundle.getSandboxRoot());
+    // The first user ID plus the index in HostBundle.listEndpoints.
+    prefix.add(
+        "%s+{group}/%s+{endpoint}*%s"
+            .formatted(
+                getFirstUserId(bundle), inventory.getCellCount(), bundle.getGroups().size()));
+    prefix.add(Long.toString((long) inventory.isolation().replicaMemoryMib() << 20));
+    prefix.addAll(List.of("{directory}", "{socket}"));
+    prefix.add(Integer.toString(ResourceLimits.compute(inventory).descriptorCount()));
+    prefix.addAll(containment == null ? NO_GROUP_FILES : containment.listGroupFiles());
+    prefix.addAll(readOnlyPaths);
+    prefix.add("--");
+    return prefix;
+  }
+
+  /** Returns null if the replicas do not run in the sandbox. */
+  @Nullable Containment createContainment(HostBundle bundle, Consumer<String> log)
+      throws IOException {
+    boolean usesSandbox = sandboxed && bundle.inventory().recovery().replicaWrapper().isEmpty();
+    return usesSandbox ? new Containment(bundle, log) : null;
+  }
+
+  /** Ports are unique on a machine, so hosts that share one get distinct users too. */
+  static int getFirstUserId(HostBundle bundle) {
+    return bundle.inventory().isolation().firstUserId() + bundle.host().basePort();
+  }
+
+  static List<String> createSandboxCommand(Path directory, Path root) throws IOException {
+    for (String name : List.of("sandbox.sh", "restrict.pl")) {
+      try (InputStream input = Isolation.class.getResourceAsStream(name)) {
+        Files.write(directory.resolve(name), Objects.requireNonNull(input).readAllBytes());
+      }
+    }
+    Path script = directory.resolve("sandbox.sh");
+    List<String> command = new ArrayList<>(UNSHARE_COMMAND);
+    Files.createDirectories(root);
+    command.addAll(List.of("bash", script.toString(), root.toString()));
+    return command;
+  }
+
+  private void probeProcessGuards() throws IOException {
+    sandboxed = recordProbe("the replica sandbox", Sandbox.findFailure());
+    List<String> command = List.of("chrt", "--rr", REAL_TIME_PRIORITY, "true");
+    realTime = recordProbe("real-time priority", ChildProcesses.findFailure(command));
+  }
+
+  private void createControlNamespace() throws IOException {
+    String script = "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up && echo up && exec cat";
+    Process holder =
+        ChildProcesses.startProcess(
+            new ProcessBuilder("unshare", "--net", "sh", "-c", script).redirectErrorStream(true));
+    namespaceHolder = holder;
+    String line = holder.inputReader(StandardCharsets.UTF_8).readLine();
+    if ("up".equals(line)) {
+      enterControlNamespace(Path.of("/proc", Long.toString(holder.pid()), "ns", "net"));
+    } else {
+      missingGuards.add("the control channel's network namespace (" + line + ")");
+    }
+  }
+
+  private void enterControlNamespace(Path namespace) throws IOException {
+    Optional<String> failure =
+        ChildProcesses.findFailure(List.of("nsenter", "--net=" + namespace, "true"));
+    if (failure.isEmpty() && Files.isSameFile(namespace, OWN_NAMESPACE)) {
+      failure = Optional.of(namespace + " is also the replicas' namespace");
+    }
+    if (recordProbe("the control channel's network namespace", failure)) {
+      controlNamespace = namespace;
+    }
+  }
+
+  private boolean recordProbe(String guard, Optional<String> failure) {
+    failure.ifPresent(cause -> missingGuards.add(guard + " (" + cause + ")"));
+    return failure.isEmpty();
+  }
+}

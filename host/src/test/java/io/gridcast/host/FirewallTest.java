@@ -1,0 +1,134 @@
+package io.gridcast.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Loads the packaged rules, with their example values, in network namespaces of its own. */
+class FirewallTest {
+  private static final String PRELUDE =
+      """
+      import ctypes, os, socket, subprocess, time
+      os.environ["PATH"] += ":/usr/sbin:/sbin"
+      FIRST_REPLICA, SECOND_REPLICA, HTTP_SERVER = 1900007400, 1900007401, 1900000005
+      def run_command(command):
+          subprocess.run(command.split(), check=True)
+      def load_rules(name, interface, *addresses):
+          run_command(f"ip link set {interface} up")
+          for address in addresses:
+              suffix = "/64 nodad" if ":" in address else "/24"
+              run_command(f"ip address add dev {interface} {address}{suffix}")
+          run_command(f"nft --file ../packaging/nftables/{name}.nft")
+      def open_socket(user_id, address, port=0, socket_type=socket.SOCK_STREAM):
+          os.seteuid(user_id)
+          result = socket.socket(socket.AF_INET6 if ":" in address else socket.AF_INET, socket_type)
+          os.seteuid(0)
+          result.bind((address, port))
+          result.settimeout(2)
+          return result
+      def open_listener(user_id, address, port):
+          listener = open_socket(user_id, address, port)
+          listener.listen(1024)
+          return listener
+      def can_connect(user_id, source, listener):
+          with open_socket(user_id, source) as client:
+              return client.connect_ex(listener.getsockname()) == 0
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"192.0.2.1, 203.0.113.9, 192.0.2.99", "2001:db8::1, 2001:db8:1::9, 2001:db8::99"})
+  void admitsOnlyListedAddressesAndConfinesReplicas(String host, String client, String stranger)
+      throws IOException {
+    String program =
+        """
+        host, client, stranger = "%s", "%s", "%s"
+        load_rules("ordinary", "lo", host, client, stranger)
+        replica = open_listener(FIRST_REPLICA, host, 7401)
+        print("peer", can_connect(SECOND_REPLICA, host, replica))
+        print("client", can_connect(0, client, replica))
+        print("stranger", can_connect(0, stranger, replica))
+        print("outbound", can_connect(FIRST_REPLICA, host, open_listener(0, host, 9000)))
+        """;
+
+    assertThat(runProgram(program.formatted(host, client, stranger)))
+        .containsExactly("peer True", "client True", "stranger False", "outbound False");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"192.0.2.1", "2001:db8::1"})
+  void floodOfConnectionsIsLimitedAndSparesTheOtherReplicaOfTheHost(String host)
+      throws IOException {
+    String program =
+        """
+        host = "%s"
+        load_rules("ordinary", "lo", host)
+        listener = open_listener(1900007402, host, 7401)
+        start_seconds = time.monotonic()
+        count = sum(can_connect(FIRST_REPLICA, host, listener) for _ in range(500))
+        print("limited", 40 <= count <= 42 + 20 * (time.monotonic() - start_seconds))
+        print("neighbor", all(can_connect(SECOND_REPLICA, host, listener) for _ in range(20)))
+        """;
+
+    assertThat(runProgram(program.formatted(host)))
+        .containsExactly("limited True", "neighbor True");
+  }
+
+  @Test
+  void replicaServesNothingOnTheMonitorPort() throws IOException {
+    String program =
+        """
+        load_rules("ordinary", "lo")
+        for user_id, address in (HTTP_SERVER, "127.0.0.1"), (FIRST_REPLICA, "127.0.0.2"):
+            print(can_connect(0, address, open_listener(user_id, address, 7400)))
+        """;
+
+    assertThat(runProgram(program)).containsExactly("True", "False");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"198.51.100.", "2001:db8:2::"})
+  void controlNetworkCarriesOnlyTheFramesOfTheCell(String prefix) throws IOException {
+    String program =
+        """
+        first, second, stranger = ("%s" + suffix for suffix in ("1", "2", "99"))
+        first_namespace = os.open("/proc/self/ns/net", os.O_RDONLY)
+        libc, CLONE_NEWNET = ctypes.CDLL(None), 0x40000000
+        assert libc.unshare(CLONE_NEWNET) == 0
+        peer = f"peer name first netns /proc/{os.getpid()}/fd/{first_namespace}"
+        run_command(f"ip link add name second type veth {peer}")
+        load_rules("control", "second", second, stranger)
+        senders = [open_socket(0, address, 7400, socket.SOCK_DGRAM) for address in (stranger, second)]
+        assert libc.setns(first_namespace, CLONE_NEWNET) == 0
+        load_rules("control", "first", first)
+        receiver = open_socket(0, first, 7400, socket.SOCK_DGRAM)
+        for attempt in range(15):
+            for sender in senders:
+                sender.sendto(b"frame", (first, 7400))
+            try:
+                print(receiver.recvfrom(100)[1][0])
+                break
+            except TimeoutError:
+                pass # The link comes up asynchronously.
+        """;
+
+    assertThat(runProgram(program.formatted(prefix))).containsExactly(prefix + "2");
+  }
+
+  private static List<String> runProgram(String program) throws IOException {
+    assumeTrue(
+        ChildProcesses.findFailure(List.of("unshare", "--net", "true")).isEmpty(),
+        "this machine lacks network namespaces");
+    Process process =
+        new ProcessBuilder(
+                "timeout", "100", "unshare", "--net", "/usr/bin/python3", "-c", PRELUDE + program)
+            .redirectErrorStream(true)
+            .start();
+    return process.inputReader(StandardCharsets.UTF_8).lines().toList();
+  }
+}

@@ -1,0 +1,88 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.wormhole.admin.AuditEvent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one host's audit log from its oldest retained line, and follows it across rotations. */
+public final class AuditReader implements AutoCloseable {
+  private static final String FILE_NAME = "audit.log";
+
+  private final Path file;
+  private @Nullable InputStream input;
+  private @Nullable Object inputFileKey;
+  private String partialLine = "";
+  private long malformedLineCount;
+
+  public AuditReader(Path logDirectory) {
+    file = logDirectory.resolve(FILE_NAME);
+  }
+
+  /** Returns the events of the lines that were completed since the last call. */
+  public List<AuditEvent> readNewEvents() throws IOException {
+    List<AuditEvent> events = new ArrayList<>();
+    Object fileKey = findFileKey(file);
+    readOpenFile(events);
+    if (fileKey == null || !fileKey.equals(inputFileKey)) {
+      switchFile(Path.of(file + ".1"), events);
+      switchFile(file, events);
+    }
+    return events;
+  }
+
+  /** Returns how many lines were skipped, such as one that a power failure damaged. */
+  public long getMalformedLineCount() {
+    return malformedLineCount;
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (input != null) {
+      input.close();
+    }
+  }
+
+  private void switchFile(Path path, List<AuditEvent> events) throws IOException {
+    Object fileKey = findFileKey(path);
+    if (fileKey != null && !fileKey.equals(inputFileKey)) {
+      InputStream nextInput = Files.newInputStream(path);
+      close();
+      input = nextInput;
+      inputFileKey = fileKey;
+      partialLine = "";
+      readOpenFile(events);
+    }
+  }
+
+  private void readOpenFile(List<AuditEvent> events) throws IOException {
+    if (input == null) {
+      return;
+    }
+    String text = partialLine + new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
+    int endIndex = text.lastIndexOf('\n') + 1;
+    partialLine = text.substring(endIndex);
+    for (String line : text.substring(0, endIndex).lines().toList()) {
+      try {
+        events.add(AuditEvent.parseLine(line));
+      } catch (IllegalArgumentException e) {
+        malformedLineCount++;
+      }
+    }
+  }
+
+  private static @Nullable Object findFileKey(Path path) throws IOException {
+    try {
+      return Files.readAttributes(path, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+}

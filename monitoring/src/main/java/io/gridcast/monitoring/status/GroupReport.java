@@ -1,0 +1,81 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.base.Digest;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.Progress;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.List;
+
+/**
+ * One group, from the most advanced wormhole of its cell that answered.
+ *
+ * @param current whether that wormhole hears a coordinator; if not, the view may be stale
+ * @param replicas the slots in order
+ */
+public record GroupReport(
+    int cell,
+    GroupStatus committed,
+    boolean current,
+    List<ReplicaReport> replicas,
+    List<CellStatus.Alarm> alarms) {
+  public int getGroup() {
+    return committed.group();
+  }
+
+  public int getMemberCount() {
+    return (int) replicas.stream().filter(ReplicaReport::isMember).count();
+  }
+
+  /** Returns the active application version, or {@link Digest#ZERO} before the first view. */
+  public Digest getApplication() {
+    List<Digest> versions = committed.applications();
+    return versions.isEmpty() ? Digest.ZERO : versions.get(versions.size() - 1);
+  }
+
+  public int getActiveMemberCount() {
+    return (int) replicas.stream().filter(ReplicaReport::isActive).count();
+  }
+
+  /** Returns how many more members may stop before the group does. */
+  public int getSpareMemberCount() {
+    return current ? Math.max(0, getActiveMemberCount() - Thresholds.QUORUM) : 0;
+  }
+
+  /**
+   * Returns how many more members may turn hostile. A slot that is out of the view uses the
+   * allowance for one rebuild until it is overdue, and then counts as one of the f faults. So does
+   * a member that is suspected, silent or blocked.
+   */
+  public int getTolerableFaultCount() {
+    long faultyCount =
+        replicas.stream()
+            .map(ReplicaReport::committed)
+            .filter(
+                slot ->
+                    slot.overdue()
+                        || (slot.state() == Member.State.MEMBER
+                            && (!slot.suspicion().isEmpty() || slot.progress() != Progress.ACTIVE)))
+            .count();
+    return (int) Math.max(0, Math.min(getSpareMemberCount(), Thresholds.MAX_HOSTILE - faultyCount));
+  }
+
+  public Health getHealth() {
+    if (!current
+        || getMemberCount() < Thresholds.QUORUM
+        || committed.stalled()
+        || committed.throttled()) {
+      return Health.UNAVAILABLE;
+    }
+    int absentCount = Thresholds.SLOT_COUNT - getMemberCount();
+    if (!alarms.isEmpty()
+        || getTolerableFaultCount() < Thresholds.MAX_HOSTILE
+        || absentCount > Thresholds.MAX_REBUILDING
+        || replicas.stream().anyMatch(replica -> !replica.isMember() && !replica.isRebuilding())) {
+      return Health.DEGRADED;
+    }
+    boolean hasSuccessor = replicas.stream().anyMatch(replica -> replica.successor() != null);
+    return absentCount == 0 && !hasSuccessor ? Health.HEALTHY : Health.REBUILDING;
+  }
+}

@@ -1,0 +1,64 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.wormhole.admin.CellStatus.Alarm;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One host whose wormhole was asked for its status.
+ *
+ * @param pid the wormhole's process, also while it is paused, or null if none is running
+ * @param status the answer, or null if there was none
+ * @param error why there was no answer, or empty
+ * @param alarms those of {@code status}, or without it those that need no wormhole
+ */
+public record HostReport(
+    HostBundle bundle,
+    @Nullable Long pid,
+    @Nullable WormholeStatus status,
+    String error,
+    List<Alarm> alarms) {
+  public HostReport(
+      HostBundle bundle, @Nullable Long pid, @Nullable WormholeStatus status, String error) {
+    this(bundle, pid, status, error, status == null ? List.of() : status.cell().alarms());
+  }
+
+  public int getCell() {
+    return bundle.host().cell();
+  }
+
+  public boolean isCoordinator() {
+    return status != null && status.isCoordinator();
+  }
+
+  /** Returns whether the wormhole stays out of the cell until an operator changes its disk. */
+  public boolean isHalted() {
+    return status != null && status.cell().log().halted();
+  }
+
+  /** Returns one word for the wormhole's condition. */
+  public String describeState() {
+    if (status == null) {
+      return pid == null ? "down" : "unresponsive";
+    }
+    if (isHalted()) {
+      return "halted";
+    }
+    if (!hasCoordinator()) {
+      return "no-coordinator";
+    }
+    if (!status.cell().log().voter()) {
+      return "catching-up";
+    }
+    return isCoordinator() ? "coordinator" : "follower";
+  }
+
+  /**
+   * Returns whether the wormhole follows a coordinator that commits, so that its views are current.
+   */
+  public boolean hasCoordinator() {
+    return status != null && status.cell().log().isCurrent();
+  }
+}

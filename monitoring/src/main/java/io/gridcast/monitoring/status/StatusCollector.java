@@ -1,0 +1,175 @@
+package io.gridcast.monitoring.status;
+
+import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.wormhole.admin.CellStatus;
+import io.gridcast.wormhole.admin.GroupStatus;
+import io.gridcast.wormhole.admin.RefusedException;
+import io.gridcast.wormhole.admin.WormholeStatus;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Asks wormholes for their status in parallel, and merges the answers. */
+public final class StatusCollector {
+  private static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(15);
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /** A deposed coordinator has a lower term than the wormholes that replaced it. */
+  private static final Comparator<CellStatus> PROGRESS_ORDER =
+      Comparator.<CellStatus, Boolean>comparing(cell -> cell.log().isCurrent())
+          .thenComparingLong(cell -> cell.log().term())
+          .thenComparingLong(cell -> cell.log().commitIndex());
+
+  private StatusCollector() {}
+
+  /** Takes at most about a second, whichever wormholes are down or paused. */
+  public static DeploymentStatus collectStatus(List<HostBundle> bundles) {
+    List<CompletableFuture<HostReport>> answers =
+        bundles.stream()
+            .map(
+                bundle ->
+                    CompletableFuture.supplyAsync(
+                        () -> queryHost(bundle),
+                        task -> new Thread(task, "gridcast-status").start()))
+            .toList();
+    return mergeReports(answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  /**
+   * Repeats {@link #collectStatus} until a host of {@code cell} hears a coordinator, so that an
+   * election or a late answer fails no order. After 15 s it returns the last status.
+   */
+  public static DeploymentStatus waitForCoordinator(List<HostBundle> bundles, int cell)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + COORDINATOR_TIMEOUT.toNanos();
+    while (true) {
+      DeploymentStatus status = collectStatus(bundles);
+      if (status.hosts().stream().anyMatch(host -> host.getCell() == cell && host.hasCoordinator())
+          || System.nanoTime() - deadlineNanos > 0) {
+        return status;
+      }
+      Thread.sleep(POLL_INTERVAL_MILLIS);
+    }
+  }
+
+  public static DeploymentStatus mergeReports(List<HostReport> hosts) {
+    NavigableMap<Integer, CellStatus> cells = new TreeMap<>();
+    for (HostReport host : hosts) {
+      WormholeStatus status = host.status();
+      if (status != null) {
+        cells.merge(host.getCell(), status.cell(), BinaryOperator.maxBy(PROGRESS_ORDER));
+      }
+    }
+    List<DeploymentStatus.CellAlarm> alarms = DeploymentStatus.collectAlarms(hosts);
+    List<GroupReport> groups = new ArrayList<>();
+    cells.forEach(
+        (cell, status) -> {
+          Map<Integer, HostReport> hostsBySlot = new HashMap<>();
+          hosts.stream()
+              .filter(host -> host.getCell() == cell)
+              .forEach(host -> hostsBySlot.put(host.bundle().getSlot(), host));
+          for (GroupStatus group : status.groups()) {
+            groups.add(
+                new GroupReport(
+                    cell,
+                    group,
+                    status.log().isCurrent(),
+                    group.slots().stream()
+                        .map(
+                            slot ->
+                                describeReplica(group.group(), slot, hostsBySlot.get(slot.slot())))
+                        .toList(),
+                    alarms.stream()
+                        .map(DeploymentStatus.CellAlarm::alarm)
+                        .filter(alarm -> alarm.group() == group.group())
+                        .toList()));
+          }
+        });
+    groups.sort(Comparator.comparingInt(GroupReport::getGroup));
+    return new DeploymentStatus(hosts, cells, List.copyOf(groups));
+  }
+
+  private static ReplicaReport describeReplica(
+      int group, GroupStatus.Slot slot, @Nullable HostReport host) {
+    Optional<WormholeStatus> status = Optional.ofNullable(host).map(HostReport::status);
+    Optional<GroupStatus> local =
+        status.stream()
+            .flatMap(found -> found.cell().groups().stream())
+            .filter(found -> found.group() == group)
+            .findFirst();
+    ReplicaEndpoint endpoint = new ReplicaEndpoint(group, slot.endpoint());
+    return new ReplicaReport(
+        slot,
+        findPid(status, endpoint),
+        findDirectory(host, endpoint),
+        local.map(GroupStatus::local).orElse(null),
+        slot.successor()
+            .map(
+                successor ->
+                    new ReplicaReport.Successor(
+                        successor,
+                        findPid(status, endpoint.getOther()),
+                        findDirectory(host, endpoint.getOther()),
+                        local.flatMap(GroupStatus::localSuccessor).orElse(null)))
+            .orElse(null));
+  }
+
+  private static @Nullable Long findPid(Optional<WormholeStatus> status, ReplicaEndpoint endpoint) {
+    return status.stream()
+        .flatMap(found -> found.replicas().stream())
+        .filter(
+            process ->
+                process.group() == endpoint.group()
+                    && process.endpoint() == endpoint.index()
+                    && process.pid() != 0)
+        .map(WormholeStatus.ReplicaProcess::pid)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable Path findDirectory(@Nullable HostReport host, ReplicaEndpoint endpoint) {
+    return host == null ? null : host.bundle().getReplicaDirectory(endpoint);
+  }
+
+  private static HostReport queryHost(HostBundle bundle) {
+    try {
+      WormholeStatus status = bundle.createAdminClient(ANSWER_TIMEOUT).getStatus();
+      return new HostReport(bundle, status.pid(), DiskAlarms.addAlarms(bundle, status), "");
+    } catch (IOException | RefusedException e) {
+      return new HostReport(
+          bundle,
+          findWormholePid(bundle),
+          null,
+          String.valueOf(e.getMessage()),
+          DiskAlarms.listSpaceAlarms(bundle, 0));
+    }
+  }
+
+  /** The pid file outlives its process, so the pid counts only if its command names this host. */
+  private static @Nullable Long findWormholePid(HostBundle bundle) {
+    try {
+      long pid = Long.parseLong(Files.readString(bundle.getPidFile()).strip());
+      return ProcessHandle.of(pid)
+          .flatMap(process -> process.info().commandLine())
+          .filter(command -> command.contains(bundle.getRunDirectory().toString()))
+          .map(command -> pid)
+          .orElse(null);
+    } catch (IOException | NumberFormatException e) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.RosterUpdate;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.TomlSection;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The client bundles of a deployment, and the credential generation that each client is at. */
+public final class ClientRegistry {
+  private static final String BUNDLE_SUFFIX = ".bundle";
+  private static final String REVOCATION_SUFFIX = ".revoked";
+  private static final Pattern REVOCATION_FILE =
+      Pattern.compile("(substation|console)-(\\d{1,10})" + Pattern.quote(REVOCATION_SUFFIX));
+  private static final int VERSION = 1;
+
+  private final Path deploymentDirectory;
+  private final Path directory;
+  private final Inventory inventory;
+  private @Nullable Identity authority;
+
+  ClientRegistry(Path deploymentDirectory, Inventory inventory) {
+    this.deploymentDirectory = deploymentDirectory;
+    this.directory = deploymentDirectory.resolve("clients");
+    this.inventory = inventory;
+  }
+
+  static Path getBundleFile(Path directory, ClientId client) {
+    return directory.resolve(client + BUNDLE_SUFFIX);
+  }
+
+  public Path getBundleFile(ClientId client) {
+    return getBundleFile(directory, client);
+  }
+
+  public Optional<ClientBundle> findBundle(ClientId client) throws IOException {
+    Path file = getBundleFile(client);
+    return Files.exists(file) ? Optional.of(ClientBundle.read(file)) : Optional.empty();
+  }
+
+  /** Returns the lowest generation of the client's credentials that is not revoked. */
+  public long getMinimumGeneration(ClientId client) {
+    Path file = getRevocationFile(client);
+    if (!Files.exists(file)) {
+      return 0;
+    }
+    return TomlSection.read(
+        file,
+        section -> {
+          section.getInt("version", VERSION, VERSION);
+          return section.getLong("minimum_generation", 1, Long.MAX_VALUE);
+        });
+  }
+
+  /** Records a revocation, so that the client's next bundle gets {@code minimumGeneration}. */
+  public void recordRevocation(ClientId client, long minimumGeneration) throws IOException {
+    InheritedOwnership.writeFile(
+        getRevocationFile(client),
+        "version = " + VERSION + "\nminimum_generation = " + minimumGeneration + "\n");
+  }
+
+  public boolean isRevoked(ClientBundle bundle) {
+    long minimumGeneration = getMinimumGeneration(bundle.getClient());
+    return bundle.groups().stream()
+        .anyMatch(access -> access.credential().generation() < minimumGeneration);
+  }
+
+  List<ClientBundle> listBundles() throws IOException {
+    List<ClientBundle> bundles = new ArrayList<>();
+    for (Path file : FileTrees.listDirectory(directory)) {
+      if (file.toString().endsWith(BUNDLE_SUFFIX)) {
+        bundles.add(ClientBundle.read(file));
+      }
+    }
+    return bundles;
+  }
+
+  /**
+   * Returns the clients that were revoked at least once, whether or not they have a bundle here.
+   */
+  List<ClientId> listRevokedClients() throws IOException {
+    List<ClientId> clients = new ArrayList<>();
+    for (Path file : FileTrees.listDirectory(directory)) {
+      Matcher matcher = REVOCATION_FILE.matcher(String.valueOf(file.getFileName()));
+      if (matcher.matches()) {
+        Role role = Role.valueOf(matcher.group(1).toUpperCase(Locale.ROOT));
+        clients.add(new ClientId(role, Integer.parseInt(matcher.group(2))));
+      }
+    }
+    return clients;
+  }
+
+  synchronized ClientBundle issueBundle(ClientId client, Map<GroupDescriptor, Long> generations)
+      throws IOException {
+    Identity identity =
+        findBundle(client)
+            .filter(bundle -> !isRevoked(bundle))
+            .map(bundle -> Identity.parsePrivateKey(bundle.privateKey()))
+            .orElseGet(Identity::generate);
+    List<GroupAccess> groups = new ArrayList<>();
+    for (Map.Entry<GroupDescriptor, Long> entry : generations.entrySet()) {
+      GroupDescriptor descriptor = entry.getKey();
+      Credential credential =
+          Credential.issue(
+              getAuthority(descriptor),
+              descriptor.group(),
+              client,
+              entry.getValue(),
+              identity.getKey());
+      groups.add(new GroupAccess(credential, descriptor));
+    }
+    ClientBundle bundle =
+        new ClientBundle(
+            identity.formatPrivateKey(),
+            inventory.groupCount(),
+            inventory.getHedgeDelayNanos(),
+            groups);
+    writeBundle(bundle, getBundleFile(client));
+    return bundle;
+  }
+
+  /** Root gives a client's key only to the user who has the authority's key. */
+  private void writeBundle(ClientBundle bundle, Path file) throws IOException {
+    Path authorityFile = deploymentDirectory.resolve(Deployment.AUTHORITY_FILE);
+    if (!InheritedOwnership.needsOwnerChange(directory)
+        || !Files.getOwner(directory).equals(Files.getOwner(authorityFile))) {
+      bundle.write(file);
+      return;
+    }
+    Path temporaryFile = Files.createTempFile("gridcast", BUNDLE_SUFFIX);
+    try {
+      bundle.write(temporaryFile);
+      InheritedOwnership.writeFile(file, Files.readAllBytes(temporaryFile));
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Returns the roster entry that {@code bundle} needs in {@code group}. */
+  RosterEntry getRosterEntry(ClientBundle bundle, int group) {
+    long generation = bundle.getGroup(group).credential().generation();
+    long minimumGeneration = getMinimumGeneration(bundle.getClient());
+    return new RosterEntry(
+        bundle.getClient(),
+        Math.max(generation, minimumGeneration),
+        generation >= minimumGeneration);
+  }
+
+  List<RosterUpdate> signEntries(List<RosterEntry> entries, GroupDescriptor descriptor)
+      throws IOException {
+    Identity signer = getAuthority(descriptor);
+    Credential credential =
+        Credential.issue(
+            signer, descriptor.group(), RosterEntry.AUTHORITY.client(), 0, signer.getKey());
+    return RosterUpdate.signEntries(entries, credential, signer);
+  }
+
+  private synchronized Identity getAuthority(GroupDescriptor descriptor) throws IOException {
+    if (authority == null) {
+      authority = Deployment.readAuthority(deploymentDirectory, descriptor.authorityKey());
+    }
+    return authority;
+  }
+
+  private Path getRevocationFile(ClientId client) {
+    return directory.resolve(client + REVOCATION_SUFFIX);
+  }
+}

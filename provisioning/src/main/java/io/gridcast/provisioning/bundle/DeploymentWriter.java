@@ -1,0 +1,195 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.base.Digest;
+import io.gridcast.protocol.crypto.Identity;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.tools.ConfigWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the keys, the image and the host bundles of a new or existing deployment. */
+final class DeploymentWriter {
+  /** Marks a first attempt, whose keys nobody uses. It becomes the inventory file at the end. */
+  private static final String PENDING_INVENTORY_FILE = Deployment.INVENTORY_FILE + ".pending";
+
+  private final Path directory;
+  private final Inventory inventory;
+  private final boolean development;
+  private final @Nullable Deployment existing;
+
+  DeploymentWriter(Path directory, Inventory inventory, boolean development) throws IOException {
+    this.directory = directory;
+    this.inventory = inventory;
+    this.development = development;
+    this.existing = Deployment.isDeployment(directory) ? Deployment.open(directory) : null;
+  }
+
+  void writeDeployment(@Nullable Path applicationJar, Consumer<String> log) throws IOException {
+    RecoveryPlan.compute(inventory).checkFeasible();
+    if (existing != null) {
+      checkCompatible(existing, applicationJar);
+    } else {
+      checkHoldsNoKeys();
+    }
+    ImageStore images = new ImageStore(directory.resolve("images"));
+    Digest image = selectImage(images, applicationJar);
+    VerificationKey authorityKey =
+        existing == null
+            ? generateAuthority()
+            : Deployment.readAuthority(directory, existing.getGroupDescriptor(0).authorityKey())
+                .getKey();
+    FileTrees.createPrivateDirectory(directory.resolve("clients"));
+    if (existing != null) {
+      new InventoryClients(existing, log).applyChanges(inventory);
+    }
+    FileTrees.createPrivateDirectory(directory.resolve("hosts"));
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      List<HostSpec> hosts = inventory.getCellHosts(cell);
+      List<VerificationKey> keys =
+          existing == null ? generateKeys(hosts) : existing.getAnyHostBundle(cell).wormholeKeys();
+      Path cellDirectory = Deployment.getCellDirectory(directory, cell);
+      if (existing == null) {
+        Files.createDirectories(cellDirectory); // A new deployment belongs to the caller.
+      } else {
+        InheritedOwnership.createDirectories(cellDirectory);
+      }
+      new HostBundle(cellDirectory, inventory, hosts.get(0), image, authorityKey, keys)
+          .writeFiles();
+      for (HostSpec host : hosts) {
+        Path bundle = Deployment.getHostDirectory(directory, host.name());
+        addImage(bundle, images, image);
+        new HostBundle(bundle, inventory, host, image, authorityKey, keys).writeFiles();
+        if (!Files.exists(bundle.resolve(HostBundle.KEY_FILE))) {
+          log.accept(
+              "bundle=%s has no %s, so it cannot replace its host; copy that file back from the host"
+                  .formatted(bundle, HostBundle.KEY_FILE));
+        }
+      }
+    }
+    FileTrees.syncPath(directory.resolve("hosts"));
+    Path inventoryFile = directory.resolve(Deployment.INVENTORY_FILE);
+    if (existing == null) {
+      Files.move(
+          directory.resolve(PENDING_INVENTORY_FILE), inventoryFile, StandardCopyOption.ATOMIC_MOVE);
+      FileTrees.syncPath(directory);
+    } else {
+      InheritedOwnership.writeFile(inventoryFile, InventoryFile.format(inventory));
+    }
+  }
+
+  private void checkHoldsNoKeys() throws IOException {
+    if (Files.exists(directory.resolve(PENDING_INVENTORY_FILE))) {
+      return;
+    }
+    for (String name :
+        List.of(Deployment.AUTHORITY_FILE, HostBundle.KEY_FILE, "hosts", "clients")) {
+      Path path = directory.resolve(name);
+      if (Files.isRegularFile(path) || !FileTrees.listDirectory(path).isEmpty()) {
+        throw new ConfigurationException(
+            ("directory=%s has %s but no %s, and a new deployment would replace its keys; restore that file, of which hosts/*/inventory.toml are copies,"
+                    + " or use an empty directory")
+                .formatted(directory, name, Deployment.INVENTORY_FILE));
+      }
+    }
+  }
+
+  private VerificationKey generateAuthority() throws IOException {
+    FileTrees.writePrivateFile(
+        directory.resolve(PENDING_INVENTORY_FILE), InventoryFile.format(inventory));
+    Identity authority = Identity.generate();
+    FileTrees.writePrivateFile(
+        directory.resolve(Deployment.AUTHORITY_FILE), authority.formatPrivateKey() + "\n");
+    Path marker = directory.resolve(Deployment.DEVELOPMENT_MARKER);
+    if (development) {
+      FileTrees.writePrivateFile(marker, "");
+    } else {
+      Files.deleteIfExists(marker);
+    }
+    return authority.getKey();
+  }
+
+  /** A production image changes only by a rollout. A development image follows the build. */
+  private Digest selectImage(ImageStore images, @Nullable Path applicationJar) throws IOException {
+    if (existing == null) {
+      Digest image = images.buildImage(applicationJar);
+      Files.deleteIfExists(directory.resolve(Deployment.APPLICATION_FILE)); // An earlier attempt's.
+      Deployment.keepApplicationJar(directory, applicationJar);
+      return image;
+    }
+    return development
+        ? existing.buildImage(applicationJar, List.of())
+        : existing.getConfiguredImage();
+  }
+
+  private void addImage(Path bundle, ImageStore images, Digest image) throws IOException {
+    Path bundleImages = bundle.resolve("images");
+    if (!development) {
+      new ImageStore(bundleImages).copyImage(image, images);
+    } else if (!Files.isSymbolicLink(bundleImages)) {
+      Files.createSymbolicLink(bundleImages, Path.of("..", "..", "images"));
+    }
+  }
+
+  private List<VerificationKey> generateKeys(List<HostSpec> hosts) throws IOException {
+    List<Path> keyFiles = new ArrayList<>();
+    for (int slot = 0; slot < hosts.size(); slot++) {
+      Path bundle = Deployment.getHostDirectory(directory, hosts.get(slot).name());
+      keyFiles.add(FileTrees.createPrivateDirectory(bundle).resolve(HostBundle.KEY_FILE));
+    }
+    List<VerificationKey> keys = ConfigWriter.generateKeyFiles(keyFiles);
+    for (Path keyFile : keyFiles) {
+      FileTrees.syncPath(keyFile);
+    }
+    return keys;
+  }
+
+  private void checkCompatible(Deployment deployment, @Nullable Path applicationJar)
+      throws IOException {
+    Inventory previous = deployment.getInventory();
+    String prefix = "directory=" + directory + " holds a deployment ";
+    if (deployment.isDevelopment() != development) {
+      throw new ConfigurationException(
+          prefix + "that `gridcast " + (development ? "init" : "dev") + "` created");
+    }
+    if (previous.groupCount() != inventory.groupCount()) {
+      throw new ConfigurationException(
+          prefix
+              + "with groups=%s, which cannot change to groups=%s"
+                  .formatted(previous.groupCount(), inventory.groupCount()));
+    }
+    if (!listHostNames(previous).equals(listHostNames(inventory))) {
+      throw new ConfigurationException(
+          prefix
+              + "with the cells %s, which cannot change to %s"
+                  .formatted(listHostNames(previous), listHostNames(inventory)));
+    }
+    Path keptJar = directory.resolve(Deployment.APPLICATION_FILE);
+    if (!development
+        && applicationJar != null
+        && !(Files.exists(keptJar) && Files.mismatch(keptJar, applicationJar) < 0)) {
+      throw new ConfigurationException(
+          prefix + "whose application only `gridcast image build` can change");
+    }
+  }
+
+  private static List<List<String>> listHostNames(Inventory inventory) {
+    List<List<String>> names = new ArrayList<>();
+    for (int cell = 0; cell < inventory.getCellCount(); cell++) {
+      names.add(inventory.getCellHosts(cell).stream().map(HostSpec::name).toList());
+    }
+    return names;
+  }
+}

@@ -1,0 +1,255 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.base.Digest;
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.crypto.Ed25519Verifier;
+import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.provisioning.config.HostSpec;
+import io.gridcast.provisioning.config.Inventory;
+import io.gridcast.provisioning.config.InventoryFile;
+import io.gridcast.provisioning.config.TomlSection;
+import io.gridcast.provisioning.files.InheritedOwnership;
+import io.gridcast.provisioning.files.SocketDirectories;
+import io.gridcast.wormhole.api.CellId;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.config.ReplicaEndpoint;
+import io.gridcast.wormhole.config.WormholeKeys;
+import io.gridcast.wormhole.tools.AdminClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The directory that one host is given: the inventory, its own wormhole's keys and the replica
+ * images. The host keeps all that it writes in the subdirectory {@code state}.
+ *
+ * @param image the image that replicas run until another is pinned in the cell log
+ * @param wormholeKeys the public keys of the cell's wormholes, in slot order
+ */
+public record HostBundle(
+    Path directory,
+    Inventory inventory,
+    HostSpec host,
+    Digest image,
+    VerificationKey authorityKey,
+    List<VerificationKey> wormholeKeys) {
+  static final String KEY_FILE = "wormhole.key";
+
+  private static final String HOST_FILE = "host.toml";
+  private static final String INVENTORY_FILE = "inventory.toml";
+  private static final int VERSION = 1;
+
+  public HostBundle {
+    wormholeKeys = List.copyOf(wormholeKeys);
+  }
+
+  public static boolean isBundle(Path directory) {
+    return Files.exists(directory.resolve(HOST_FILE));
+  }
+
+  public static HostBundle open(Path directory) throws IOException {
+    if (!isBundle(directory)) {
+      throw new ConfigurationException(
+          "directory=" + directory + " is not a host bundle: it has no " + HOST_FILE);
+    }
+    return open(directory, InventoryFile.read(directory.resolve(INVENTORY_FILE)));
+  }
+
+  static HostBundle open(Path directory, Inventory inventory) throws IOException {
+    HostBundle bundle = readHostFile(directory, inventory);
+    return bundle.withImage(
+        new ImageStore(directory.resolve("images")).resolveUpgrade(bundle.image));
+  }
+
+  private static HostBundle readHostFile(Path directory, Inventory inventory) throws IOException {
+    Path realDirectory = directory.toRealPath();
+    return TomlSection.read(
+        directory.resolve(HOST_FILE),
+        file -> {
+          file.getInt("version", VERSION, VERSION);
+          List<VerificationKey> keys = new ArrayList<>();
+          for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+            keys.add(new VerificationKey(parseDigest(file, "wormhole_key_" + slot)));
+          }
+          return new HostBundle(
+              realDirectory,
+              inventory,
+              file.getParsed("name", inventory::getHost),
+              parseDigest(file, "image"),
+              new VerificationKey(parseDigest(file, "authority_key")),
+              keys);
+        });
+  }
+
+  public CellId getCellId() {
+    return CellId.deriveFrom(wormholeKeys);
+  }
+
+  public int getSlot() {
+    return inventory.getSlot(host);
+  }
+
+  public List<Integer> getGroups() {
+    return inventory.getCellGroups(host.cell());
+  }
+
+  public GroupDescriptor getGroupDescriptor(int group) {
+    requireGroup(group);
+    return new GroupDescriptor(
+        group, inventory.getReplicaAddresses(group), wormholeKeys, authorityKey);
+  }
+
+  /** Throws {@link ConfigurationException} unless this host carries {@code group}. */
+  public void requireGroup(int group) {
+    if (inventory.getCell(group) != host.cell()) {
+      throw new ConfigurationException(
+          "group=%s is in cell=%s, but host=%s is in cell=%s"
+              .formatted(group, inventory.getCell(group), host.name(), host.cell()));
+    }
+  }
+
+  public ImageStore getImageStore() throws IOException {
+    return new ImageStore(directory.resolve("images").toRealPath());
+  }
+
+  /** Returns the image that the bundle names for the release that wrote it. */
+  public Digest readConfiguredImage() throws IOException {
+    return readHostFile(directory, inventory).image;
+  }
+
+  /** Returns the images that the bundle named at an upgrade, whichever it names now. */
+  public List<Digest> listUpgradedImages() throws IOException {
+    ImageStore store = getImageStore();
+    List<Digest> images = new ArrayList<>();
+    for (Digest storedImage : store.listImages()) {
+      if (!store.resolveUpgrade(storedImage).equals(storedImage)) {
+        images.add(storedImage);
+      }
+    }
+    return images;
+  }
+
+  /** Refuses a bundle whose replicas would apply the log with another release's rules. */
+  public void checkRelease() throws IOException {
+    if (getImageStore().isOfOtherRelease(image)) {
+      throw new ConfigurationException(
+          ("directory=%s has image=%s of another release; convert the host with `gridcast upgrade`, or if it has no"
+                  + " data, run that in the administrator's directory and copy the bundle again")
+              .formatted(directory, image));
+    }
+  }
+
+  public Path getKeyFile() {
+    return directory.resolve(KEY_FILE);
+  }
+
+  /** With another key the host would run, but clients would reject its view certificates. */
+  public void checkKeyFile() throws IOException {
+    WormholeKeys keys = WormholeKeys.read(getKeyFile());
+    int keySlot = wormholeKeys.indexOf(keys.getKey());
+    if (keySlot != getSlot()) {
+      String owner =
+          keySlot < 0
+              ? "another cell"
+              : "host=" + inventory.getCellHosts(host.cell()).get(keySlot).name();
+      throw new ConfigurationException(
+          "file=%s with public_key=%s belongs to %s, not to host=%s of cellId=%s"
+              .formatted(getKeyFile(), keys.getKey(), owner, host.name(), getCellId()));
+    }
+    byte[] message = {};
+    if (!new Ed25519Verifier().verify(keys.getKey(), message, keys.sign(message))) {
+      throw new ConfigurationException(
+          "file=" + getKeyFile() + ": signing_secret does not match public_key");
+    }
+  }
+
+  /**
+   * Returns the mount point on which each replica's sandbox builds its file system. It is outside
+   * the state directory, since deleting a mount point detaches what is mounted on it.
+   */
+  public Path getSandboxRoot() {
+    return directory.resolve("sandbox");
+  }
+
+  /** Returns the parent of all that the host writes. It may be a mount point or a link. */
+  public Path getStateDirectory() {
+    return directory.resolve("state");
+  }
+
+  public Path getWormholeDataDirectory() {
+    return getStateDirectory().resolve("wormhole");
+  }
+
+  public Path getReplicasDirectory() {
+    return getStateDirectory().resolve("replicas");
+  }
+
+  public Path getReplicaDirectory(int group, int endpoint) {
+    return getReplicaDirectory(new ReplicaEndpoint(group, endpoint));
+  }
+
+  public Path getReplicaDirectory(ReplicaEndpoint endpoint) {
+    return getReplicasDirectory().resolve(endpoint.getDirectoryName());
+  }
+
+  /** Returns endpoint 0 of each group, and then endpoint 1 of each. */
+  public List<ReplicaEndpoint> listEndpoints() {
+    return IntStream.range(0, Member.ENDPOINT_COUNT)
+        .boxed()
+        .flatMap(index -> getGroups().stream().map(group -> new ReplicaEndpoint(group, index)))
+        .toList();
+  }
+
+  public Path getLogDirectory() {
+    return getStateDirectory().resolve("logs");
+  }
+
+  /** Returns the parent of the sockets and the generated configuration. */
+  public Path getRunDirectory() {
+    return getStateDirectory().resolve("run");
+  }
+
+  public Path getPidFile() {
+    return getRunDirectory().resolve("wormhole.pid");
+  }
+
+  public AdminClient createAdminClient(Duration timeout) throws IOException {
+    Path runDirectory = SocketDirectories.getShortPath(getRunDirectory());
+    return new AdminClient(runDirectory.resolve("admin").resolve("socket"), timeout);
+  }
+
+  void writeFiles() throws IOException {
+    StringBuilder text =
+        new StringBuilder(
+            """
+            version = %s
+            name = "%s"
+            image = "%s"
+            authority_key = "%s"
+            """
+                .formatted(VERSION, host.name(), image, authorityKey));
+    for (int slot = 0; slot < wormholeKeys.size(); slot++) {
+      text.append("wormhole_key_" + slot + " = \"" + wormholeKeys.get(slot) + "\"\n");
+    }
+    InheritedOwnership.writeFile(
+        directory.resolve(INVENTORY_FILE), InventoryFile.format(inventory));
+    InheritedOwnership.writeFile(directory.resolve(HOST_FILE), text.toString());
+  }
+
+  private HostBundle withImage(Digest newImage) {
+    return new HostBundle(directory, inventory, host, newImage, authorityKey, wormholeKeys);
+  }
+
+  private static Digest parseDigest(TomlSection file, String key) {
+    if (!file.getString(key).matches("\\p{XDigit}{64}")) {
+      throw file.createError(key, "expected 64 hexadecimal digits");
+    }
+    return Digest.parseHex(file.getString(key));
+  }
+}

@@ -1,0 +1,136 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.GroupAccess;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.provisioning.config.Inventory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Applies an inventory's clients to a deployment. The rosters say which clients exist, since a
+ * bundle may have been moved to its client, or deleted after its revocation.
+ */
+final class InventoryClients {
+  private final Deployment deployment;
+  private final ClientRegistry registry;
+  private final Consumer<String> log;
+  private final List<Map<ClientId, RosterEntry>> rosters = new ArrayList<>();
+
+  InventoryClients(Deployment deployment, Consumer<String> log) throws IOException {
+    this.deployment = deployment;
+    this.registry = deployment.getClientRegistry();
+    this.log = log;
+    for (int group = 0; group < deployment.getInventory().groupCount(); group++) {
+      rosters.add(deployment.getRosterStore(group).readEntries());
+    }
+  }
+
+  /**
+   * Withdraws the clients and groups that {@code next} lacks, and adds the groups that consoles
+   * gain. Call it before the inventory is replaced, so that an interrupted attempt is repeated.
+   */
+  void applyChanges(Inventory next) throws IOException {
+    Inventory previous = deployment.getInventory();
+    Set<ClientId> nextClients = Set.copyOf(next.getClients());
+    for (ClientId client : previous.getClients()) {
+      if (!nextClients.contains(client)) {
+        removeClient(client);
+      } else if (!next.getClientGroups(client).equals(previous.getClientGroups(client))) {
+        changeGroups(client, previous.getClientGroups(client), next.getClientGroups(client));
+      }
+    }
+  }
+
+  /** Gives existing bundles the current addresses, and creates those of new clients. */
+  void refreshBundles() throws IOException {
+    Set<ClientId> clientsWithoutBundle =
+        new LinkedHashSet<>(deployment.getInventory().getClients());
+    for (ClientBundle bundle : registry.listBundles()) {
+      List<Integer> groups =
+          bundle.groups().stream()
+              .filter(access -> !isRevoked(bundle.getClient(), access))
+              .map(GroupAccess::getGroup)
+              .toList();
+      if (!registry.isRevoked(bundle) && !groups.isEmpty()) {
+        clientsWithoutBundle.remove(bundle.getClient());
+        deployment.writeClientBundle(bundle.getClient(), groups);
+      } else if (clientsWithoutBundle.remove(bundle.getClient())) {
+        log.accept(bundle.getClient() + " stays revoked until `gridcast client add`");
+      }
+    }
+    for (ClientId client : clientsWithoutBundle) {
+      if (registry.getMinimumGeneration(client) == 0 && listEntries(client).isEmpty()) {
+        deployment.writeClientBundle(client, deployment.getInventory().getClientGroups(client));
+      } else {
+        log.accept(
+            client + " has no bundle here to update; `gridcast client add` issues a new key");
+      }
+    }
+  }
+
+  private void removeClient(ClientId client) throws IOException {
+    List<RosterEntry> entries = listEntries(client);
+    if (entries.stream().anyMatch(RosterEntry::isProvisioned)) {
+      List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
+      new Withdrawal(groups, false).writeFile(deployment, client);
+      registry.recordRevocation(client, Provisioner.getNextGeneration(entries));
+      log.accept(
+          client
+              + " is revoked once a host of each of its groups has the new roster directory, or"
+              + " at once by `gridcast client revoke`");
+    }
+  }
+
+  private void changeGroups(ClientId client, List<Integer> previousGroups, List<Integer> nextGroups)
+      throws IOException {
+    Set<Integer> groups = new TreeSet<>(nextGroups);
+    Map<Integer, RosterEntry> revocations = new TreeMap<>();
+    for (int group = 0; group < rosters.size(); group++) {
+      RosterEntry entry = rosters.get(group).get(client);
+      boolean isLost = previousGroups.contains(group) && !nextGroups.contains(group);
+      if (isLost && entry != null && entry.isProvisioned()) {
+        revocations.put(
+            group, new RosterEntry(client, Provisioner.getNextGeneration(List.of(entry)), false));
+      }
+    }
+    Provisioner provisioner = new Provisioner(deployment);
+    provisioner.listLatestGroups(client).stream()
+        .filter(group -> !previousGroups.contains(group))
+        .forEach(groups::add);
+    boolean isPending = provisioner.isRevocationPending(client);
+    if (!isPending && deployment.hasCurrentBundle(client)) {
+      deployment.issueClientBundle(client, List.copyOf(groups));
+    } else {
+      new Withdrawal(List.copyOf(groups), isPending).writeFile(deployment, client);
+    }
+    for (Map.Entry<Integer, RosterEntry> revocation : revocations.entrySet()) {
+      deployment.addRosterEntries(revocation.getKey(), List.of(revocation.getValue()));
+    }
+    if (!revocations.isEmpty()) {
+      log.accept(
+          "%s loses groups=%s once a host of each has the new roster directory"
+              .formatted(client, revocations.keySet()));
+    }
+  }
+
+  private boolean isRevoked(ClientId client, GroupAccess access) {
+    RosterEntry entry = rosters.get(access.getGroup()).get(client);
+    return entry != null && entry.generation() > access.credential().generation();
+  }
+
+  private List<RosterEntry> listEntries(ClientId client) {
+    return rosters.stream()
+        .flatMap(roster -> Optional.ofNullable(roster.get(client)).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,279 @@
+package io.gridcast.provisioning.bundle;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.client.ClientBundle;
+import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.GroupClient;
+import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.provisioning.config.ConfigurationException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+
+/** Adds and revokes clients, both in the administrator's directory and in the running groups. */
+public final class Provisioner {
+  private static final ClientId ADMINISTRATOR = new ClientId(Role.ADMINISTRATOR, 0);
+
+  /** Short, since adding a client also works on a machine that is offline. */
+  private static final Duration ANNOUNCEMENT_CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Above the timeout of the calls themselves, whose failure says more. */
+  private static final Duration REVOCATION_CONNECT_TIMEOUT =
+      SendOptions.DEFAULT.timeout().multipliedBy(2);
+
+  private final Deployment deployment;
+
+  /**
+   * Whether no group of the last call was connected, so that an announcement need not wait again.
+   */
+  private boolean isOffline;
+
+  private interface GroupCall<T> {
+    CompletableFuture<T> startCall(int group, GroupClient groupClient) throws IOException;
+  }
+
+  private interface AnswerHandler<T> {
+    void handleAnswer(int group, T answer) throws IOException;
+  }
+
+  Provisioner(Deployment deployment) {
+    this.deployment = deployment;
+  }
+
+  public static Provisioner open(Deployment deployment) throws IOException {
+    deployment.writeRosters(); // The directory may be that of an earlier release.
+    return new Provisioner(deployment);
+  }
+
+  /** Returns the groups in which {@code client} has a valid credential. */
+  public Set<Integer> listProvisionedGroups(ClientId client) throws IOException {
+    Map<Integer, RosterEntry> entries = findEntries(client);
+    entries.values().removeIf(entry -> !entry.isProvisioned());
+    return entries.keySet();
+  }
+
+  /** Returns the groups that {@code client} has, and those that its next bundle is owed. */
+  public Set<Integer> listLatestGroups(ClientId client) throws IOException {
+    Set<Integer> groups = new TreeSet<>(listProvisionedGroups(client));
+    Optional<Withdrawal> withdrawal = Withdrawal.findWithdrawal(deployment, client);
+    if (withdrawal.isPresent()) {
+      groups.addAll(withdrawal.get().groups());
+    } else if (groups.isEmpty()) { // An earlier release, or `init`, has revoked it.
+      deployment
+          .getClientRegistry()
+          .findBundle(client)
+          .ifPresent(bundle -> bundle.groups().forEach(access -> groups.add(access.getGroup())));
+    }
+    return groups;
+  }
+
+  /**
+   * Returns the groups of the inventory's rule, for a {@code client} without recorded groups.
+   *
+   * @throws ConfigurationException if an earlier bundle of {@code client} may have had other groups
+   */
+  public List<Integer> listDefaultGroups(ClientId client) throws IOException {
+    if (deployment.getClientRegistry().getMinimumGeneration(client) > 0
+        && deployment.getInventory().listPossibleGroups(client).size() > 1) {
+      throw new ConfigurationException(
+          "the earlier groups of " + client + " are unknown; specify them with --groups");
+    }
+    return deployment.getInventory().getClientGroups(client);
+  }
+
+  /** Returns whether a revocation of {@code client} has begun, and not all groups confirmed it. */
+  public boolean isRevocationPending(ClientId client) {
+    return Withdrawal.findWithdrawal(deployment, client).filter(Withdrawal::isPending).isPresent();
+  }
+
+  /**
+   * Copies the groups' entries for {@code client} into this directory, which may be a backup.
+   *
+   * @throws IOException if a group did not answer in time; the others' entries are kept
+   */
+  public void fetchEntries(ClientId client) throws IOException {
+    fetchEntries(client, ANNOUNCEMENT_CONNECT_TIMEOUT);
+  }
+
+  /**
+   * Revokes every credential that {@code client} was issued, and returns its groups.
+   *
+   * @throws IOException if a group did not confirm; repeating the call is safe
+   */
+  public Set<Integer> revokeClient(ClientId client) throws IOException {
+    try {
+      try {
+        fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
+      } catch (IOException e) {
+        // One group's outage must not keep a stolen bundle valid in the others.
+        if (!findEntries(client).isEmpty()) {
+          sendRevocation(client);
+        }
+        throw e;
+      }
+      sendRevocation(client);
+      fetchEntries(client, REVOCATION_CONNECT_TIMEOUT);
+      if (!listProvisionedGroups(client).isEmpty()) {
+        throw new IOException("another administrator has added it again");
+      }
+    } catch (IOException e) {
+      throw new IOException(
+          "the bundle of "
+              + client
+              + " may still be valid, so repeat the command: "
+              + e.getMessage(),
+          e);
+    }
+    Set<Integer> groups = listLatestGroups(client);
+    new Withdrawal(List.copyOf(groups), false).writeFile(deployment, client);
+    return groups;
+  }
+
+  /**
+   * Returns a generation above all of {@code entries}, and at least the time in milliseconds. That
+   * covers a bundle that another copy of the directory has issued without the network.
+   */
+  static long getNextGeneration(Collection<RosterEntry> entries) {
+    return Math.max(
+        System.currentTimeMillis(),
+        entries.stream().mapToLong(RosterEntry::generation).max().orElse(0) + 1);
+  }
+
+  /**
+   * Revokes, in this directory, whatever another copy may have issued to {@code client}, and
+   * returns the groups that have to be told.
+   */
+  public List<Integer> supersedeUnknownBundles(ClientId client) throws IOException {
+    List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
+    long generation = getNextGeneration(findEntries(client).values());
+    recordRevocation(new RosterEntry(client, generation, false), groups);
+    return groups;
+  }
+
+  /**
+   * Sends each of {@code groups} its roster.
+   *
+   * @throws IOException if one did not confirm
+   */
+  public void announceRosters(Set<Integer> groups) throws IOException {
+    if (isOffline) {
+      throw new IOException("groups=" + groups + " did not confirm: no member was connected");
+    }
+    sendRosters(groups, List.of(), ANNOUNCEMENT_CONNECT_TIMEOUT);
+  }
+
+  /** Returns the client's entry for each group. Unlike its bundle, these are never given away. */
+  private Map<Integer, RosterEntry> findEntries(ClientId client) throws IOException {
+    Map<Integer, RosterEntry> entries = new TreeMap<>();
+    for (int group = 0; group < deployment.getInventory().groupCount(); group++) {
+      RosterEntry entry = deployment.getRosterStore(group).readEntries().get(client);
+      if (entry != null) {
+        entries.put(group, entry);
+      }
+    }
+    return entries;
+  }
+
+  private void sendRevocation(ClientId client) throws IOException {
+    Map<Integer, RosterEntry> entries = findEntries(client);
+    if (entries.isEmpty()) {
+      throw new ConfigurationException(
+          client
+              + " has no bundle to revoke; if another copy of the directory has issued one offline, `gridcast client add` supersedes it");
+    }
+    new Withdrawal(List.copyOf(listLatestGroups(client)), true).writeFile(deployment, client);
+    RosterEntry revocation = new RosterEntry(client, getNextGeneration(entries.values()), false);
+    // A group without an entry would still accept a credential that was issued offline.
+    List<Integer> groups = deployment.getInventory().listPossibleGroups(client);
+    sendRosters(groups, List.of(revocation), REVOCATION_CONNECT_TIMEOUT);
+    recordRevocation(revocation, groups);
+  }
+
+  private void recordRevocation(RosterEntry revocation, List<Integer> groups) throws IOException {
+    deployment.getClientRegistry().recordRevocation(revocation.client(), revocation.generation());
+    for (int group : groups) {
+      deployment.addRosterEntries(group, List.of(revocation));
+    }
+  }
+
+  private void fetchEntries(ClientId client, Duration connectTimeout) throws IOException {
+    callGroups(
+        deployment.getInventory().listPossibleGroups(client),
+        connectTimeout,
+        (group, groupClient) -> groupClient.readRosterEntry(client, SendOptions.DEFAULT),
+        (group, answer) -> {
+          if (answer.isPresent()) {
+            deployment.addRosterEntries(group, List.of(answer.get()));
+          }
+        });
+  }
+
+  /** Sends whole rosters, so that a group also learns what it missed earlier. */
+  private void sendRosters(
+      Collection<Integer> groups, List<RosterEntry> newEntries, Duration connectTimeout)
+      throws IOException {
+    callGroups(
+        groups,
+        connectTimeout,
+        (group, groupClient) -> {
+          List<RosterEntry> entries = new ArrayList<>(newEntries);
+          entries.addAll(deployment.getRosterStore(group).readEntries().values());
+          return groupClient.updateRoster(entries, SendOptions.DEFAULT);
+        },
+        (group, result) -> {});
+  }
+
+  /** Calls {@code groups} concurrently, and throws at the end if any of them failed. */
+  private <T> void callGroups(
+      Collection<Integer> groups,
+      Duration connectTimeout,
+      GroupCall<T> call,
+      AnswerHandler<T> handler)
+      throws IOException {
+    ClientBundle administrator = deployment.getClientBundle(ADMINISTRATOR);
+    Map<Integer, CompletableFuture<T>> results = new TreeMap<>();
+    List<Integer> failedGroups = new ArrayList<>();
+    String cause = "";
+    int disconnectedCount = 0;
+    try (ClientRuntime runtime = ClientRuntime.start()) {
+      Map<Integer, GroupClient> groupClients = new TreeMap<>();
+      for (int group : groups) {
+        GroupClient groupClient = runtime.connect(administrator, group);
+        groupClients.put(group, groupClient);
+        results.put(group, call.startCall(group, groupClient));
+      }
+      GroupCalls.failDisconnectedCalls(
+          results,
+          group ->
+              Objects.requireNonNull(groupClients.get(group)).getStatus().connectedMemberCount()
+                  > 0,
+          connectTimeout);
+      for (Map.Entry<Integer, CompletableFuture<T>> result : results.entrySet()) {
+        try {
+          handler.handleAnswer(result.getKey(), result.getValue().join());
+        } catch (CompletionException e) {
+          failedGroups.add(result.getKey());
+          disconnectedCount += e.getCause() instanceof TimeoutException ? 1 : 0;
+          cause = String.valueOf(Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        }
+      }
+    }
+    isOffline = disconnectedCount == groups.size();
+    if (!failedGroups.isEmpty()) {
+      throw new IOException("groups=" + failedGroups + " did not confirm: " + cause);
+    }
+  }
+}

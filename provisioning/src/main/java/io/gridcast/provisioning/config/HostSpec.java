@@ -1,0 +1,43 @@
+package io.gridcast.provisioning.config;
+
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.wormhole.api.Member;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One host of an inventory.
+ *
+ * @param name the name of its bundle
+ * @param address its address on the ordinary network
+ * @param controlAddress its address on the control channel
+ * @param basePort its control port; endpoint 0 of each group uses two of the ports that follow
+ */
+public record HostSpec(String name, int cell, String address, String controlAddress, int basePort) {
+  /** Returns how many consecutive ports, from its base port on, a host uses. */
+  public static int getPortCount(int groupCount) {
+    return 1 + 2 * groupCount;
+  }
+
+  /** Returns the TCP port on which the other hosts measure their links. */
+  public int getProbePort() {
+    return GroupDescriptor.getEndpointPort(basePort, 1);
+  }
+
+  /** Returns the two TCP ports of an endpoint of the host's group number {@code groupIndex}. */
+  public List<Integer> listEndpointPorts(int groupIndex, int endpoint) {
+    int port = GroupDescriptor.getEndpointPort(basePort + getPortCount(groupIndex), endpoint);
+    return List.of(port, port + 1);
+  }
+
+  /** Returns the TCP ports of all endpoints of a host with {@code groupCount} groups. */
+  public List<Integer> listReplicaPorts(int groupCount) {
+    List<Integer> ports = new ArrayList<>();
+    for (int endpoint = 0; endpoint < Member.ENDPOINT_COUNT; endpoint++) {
+      for (int groupIndex = 0; groupIndex < groupCount; groupIndex++) {
+        ports.addAll(listEndpointPorts(groupIndex, endpoint));
+      }
+    }
+    return ports;
+  }
+}

@@ -1,0 +1,206 @@
+package io.gridcast.provisioning.config;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Role;
+import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.Thresholds;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A deployment's hosts, groups, clients and timers. It holds no secret. Group g runs in cell {@code
+ * g % cellCount}, and its slot i on the i-th listed host of that cell. Substation s belongs to
+ * group {@code s % groupCount}.
+ *
+ * @param roundTripMillis the longest round trip between two hosts of a cell, from which the
+ *     protocol timers are derived
+ */
+public record Inventory(
+    int groupCount,
+    int substationCount,
+    int consoleCount,
+    int groupsPerConsole,
+    double roundTripMillis,
+    RecoverySpec recovery,
+    IsolationSpec isolation,
+    List<HostSpec> hosts) {
+  public static final int MAX_GROUPS = 10_000;
+  public static final int MAX_GROUPS_PER_CELL = 500;
+  public static final int MAX_CLIENTS = 1_000_000;
+  public static final int MIN_PORT = 1024;
+  public static final int MAX_PORT = 65_535;
+  public static final int DEFAULT_BASE_PORT = 7400;
+  public static final int DEFAULT_GROUPS_PER_CONSOLE = 4;
+  public static final double DEFAULT_ROUND_TRIP_MILLIS = 1;
+
+  private static final String LOOPBACK_ADDRESS = "127.0.0.1";
+
+  public Inventory {
+    hosts = List.copyOf(hosts);
+  }
+
+  /** Returns one cell on loopback, with no clients, little state and consoles in every group. */
+  public static Inventory createLocal(int groupCount, int basePort) {
+    int portCount = getLocalPortCount(groupCount);
+    if (basePort < MIN_PORT || basePort > MAX_PORT + 1 - portCount) {
+      throw new ConfigurationException(
+          "base port=%d: expected %d to %d, since groups=%d needs %d ports"
+              .formatted(basePort, MIN_PORT, MAX_PORT + 1 - portCount, groupCount, portCount));
+    }
+    List<HostSpec> hosts = new ArrayList<>();
+    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
+      int port = basePort + slot * HostSpec.getPortCount(groupCount);
+      hosts.add(new HostSpec("host-" + slot, 0, LOOPBACK_ADDRESS, LOOPBACK_ADDRESS, port));
+    }
+    return new Inventory(
+        groupCount,
+        0,
+        0,
+        groupCount,
+        DEFAULT_ROUND_TRIP_MILLIS,
+        RecoverySpec.DEFAULT.withStateMib(0),
+        IsolationSpec.DEFAULT,
+        hosts);
+  }
+
+  /** Returns how many consecutive ports {@link #createLocal} uses. */
+  public static int getLocalPortCount(int groupCount) {
+    if (groupCount < 1 || groupCount > MAX_GROUPS_PER_CELL) {
+      throw new ConfigurationException(
+          "groups=" + groupCount + ": expected 1 to " + MAX_GROUPS_PER_CELL + " in one cell");
+    }
+    return Thresholds.SLOT_COUNT * HostSpec.getPortCount(groupCount);
+  }
+
+  public Inventory withClients(int substations, int consoles, int consoleGroupCount) {
+    return new Inventory(
+        groupCount,
+        substations,
+        consoles,
+        consoleGroupCount,
+        roundTripMillis,
+        recovery,
+        isolation,
+        hosts);
+  }
+
+  public Inventory withRecovery(RecoverySpec newRecovery) {
+    return new Inventory(
+        groupCount,
+        substationCount,
+        consoleCount,
+        groupsPerConsole,
+        roundTripMillis,
+        newRecovery,
+        isolation,
+        hosts);
+  }
+
+  public int getCellCount() {
+    return hosts.size() / Thresholds.SLOT_COUNT;
+  }
+
+  /** Returns the hosts of {@code cell} in slot order. */
+  public List<HostSpec> getCellHosts(int cell) {
+    return hosts.stream().filter(host -> host.cell() == cell).toList();
+  }
+
+  public List<Integer> getCellGroups(int cell) {
+    return IntStream.iterate(cell, group -> group < groupCount, group -> group + getCellCount())
+        .boxed()
+        .toList();
+  }
+
+  public int getCell(int group) {
+    if (group < 0 || group >= groupCount) {
+      throw new ConfigurationException("group=" + group + ": expected 0 to " + (groupCount - 1));
+    }
+    return group % getCellCount();
+  }
+
+  /** Returns the slot that {@code host} fills in each group of its cell. */
+  public int getSlot(HostSpec host) {
+    return getCellHosts(host.cell()).indexOf(host);
+  }
+
+  public HostSpec getHost(String name) {
+    return hosts.stream()
+        .filter(host -> host.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new ConfigurationException("host=" + name + " is not in the inventory"));
+  }
+
+  /** Returns the unresolved addresses of the group's replicas in slot order. */
+  public List<InetSocketAddress> getReplicaAddresses(int group) {
+    int portOffset = HostSpec.getPortCount(group / getCellCount());
+    return getCellHosts(getCell(group)).stream()
+        .map(
+            host ->
+                InetSocketAddress.createUnresolved(host.address(), host.basePort() + portOffset))
+        .toList();
+  }
+
+  public long getHedgeDelayNanos() {
+    return computeHedgeDelayNanos(roundTripMillis);
+  }
+
+  /** A rank's turn must not come before the previous rank's batch can have arrived. */
+  public static long computeHedgeDelayNanos(double roundTripMillis) {
+    double extraMillis = Math.max(0, roundTripMillis - DEFAULT_ROUND_TRIP_MILLIS);
+    return ReplicaSettings.DEFAULT_HEDGE_DELAY_NANOS + Math.round(extraMillis * 1e6);
+  }
+
+  /** Returns the settings of the host's wormhole, with timers that suit the round trip. */
+  public CoreSettings getCoreSettings(HostSpec host) {
+    CoreSettings lan =
+        CoreSettings.createDefault(
+            getSlot(host), getCellGroups(host.cell()), recovery.getRebuildInterval());
+    long electionMillis =
+        Math.max(lan.electionTimeout().toMillis(), Math.round(3 * roundTripMillis));
+    return new CoreSettings(
+        lan.host(),
+        lan.groups(),
+        lan.rebuildInterval(),
+        Duration.ofMillis(electionMillis),
+        Duration.ofMillis(Math.max(lan.hostTimeout().toMillis(), 10 * electionMillis)),
+        lan.coldStartTimeout(),
+        lan.maxClockSkew(),
+        recovery.transfersPerHost(),
+        lan.controlBytesPerSecond(),
+        lan.segmentBytes());
+  }
+
+  public List<ClientId> getClients() {
+    return Stream.concat(
+            IntStream.range(0, substationCount).mapToObj(ClientId::ofSubstation),
+            IntStream.range(0, consoleCount).mapToObj(ClientId::ofConsole))
+        .toList();
+  }
+
+  /** Returns the groups that {@code client} can have: a console may have been given any. */
+  public List<Integer> listPossibleGroups(ClientId client) {
+    return client.role() == Role.CONSOLE
+        ? IntStream.range(0, groupCount).boxed().toList()
+        : getClientGroups(client);
+  }
+
+  /** Returns the groups for which {@code client} gets credentials. */
+  public List<Integer> getClientGroups(ClientId client) {
+    int consoleGroupCount = Math.min(groupsPerConsole, groupCount);
+    return switch (client.role()) {
+      case SUBSTATION -> List.of(client.index() % groupCount);
+      case CONSOLE ->
+          IntStream.range(0, consoleGroupCount)
+              .mapToObj(
+                  offset ->
+                      (int) (((long) client.index() * consoleGroupCount + offset) % groupCount))
+              .toList();
+      case ADMINISTRATOR -> IntStream.range(0, groupCount).boxed().toList();
+    };
+  }
+}

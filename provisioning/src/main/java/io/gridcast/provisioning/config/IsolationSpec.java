@@ -1,0 +1,13 @@
+package io.gridcast.provisioning.config;
+
+/**
+ * The operating system's confinement of replicas.
+ *
+ * @param controlNamespace the name, under /run/netns, of the control channel's network namespace
+ * @param firstUserId the start of the unused user IDs from which each replica gets its own
+ * @param replicaMemoryMib the limit on a replica process's private writable memory
+ */
+public record IsolationSpec(String controlNamespace, int firstUserId, int replicaMemoryMib) {
+  public static final IsolationSpec DEFAULT =
+      new IsolationSpec("gridcast-control", 1_900_000_000, 4096);
+}

@@ -1,0 +1,159 @@
+package io.gridcast.provisioning.config;
+
+import io.gridcast.wormhole.CoreSettings;
+import io.gridcast.wormhole.api.Thresholds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Whether the rebuilds of one cell meet their deadline, from the state size and the transfer rate.
+ *
+ * @param exposureBoundSeconds the longest that a compromise lasts, or 0 without a schedule
+ * @param rebuildSeconds the duration of a rebuild that has its host's link to itself
+ * @param concurrentTransfers the rebuilds that a host admits at once
+ * @param worstRebuildSeconds the duration of a rebuild while its host runs as many as it may
+ * @param plannedMbitPerSecond what the schedule makes each host receive, and also send, on average
+ * @param reactiveMbitPerSecond the same for exclusions, if the cell's whole budget of them falls on
+ *     one host
+ * @param hostRebuildSeconds the time to rebuild all replicas of one host, beside the schedule
+ * @param violations the requirements that the configuration does not meet
+ */
+public record RecoveryPlan(
+    int groupsPerHost,
+    double deadlineSeconds,
+    double exposureBoundSeconds,
+    double rebuildSeconds,
+    int concurrentTransfers,
+    double worstRebuildSeconds,
+    double plannedMbitPerSecond,
+    double reactiveMbitPerSecond,
+    double hostRebuildSeconds,
+    List<String> violations) {
+  /** The allowance for the wipe, the process start and the views of one rebuild. */
+  public static final double START_SECONDS = 1.5;
+
+  /** The share of a link's or disk's rate that a transfer is assumed to reach. */
+  public static final double TRANSFER_EFFICIENCY = 0.8;
+
+  /** The share of a host's link and transfer limit for planned rebuilds; suspects get the rest. */
+  private static final double PLANNED_SHARE = 0.5;
+
+  private static final double MBIT_PER_MIB = 8 * 1024 * 1024 / 1e6;
+
+  public RecoveryPlan {
+    violations = List.copyOf(violations);
+  }
+
+  /** Returns the plan of cell 0, which has the most groups. */
+  public static RecoveryPlan compute(Inventory inventory) {
+    return compute(inventory.recovery(), inventory.getCellGroups(0).size());
+  }
+
+  public static RecoveryPlan compute(RecoverySpec spec, int groupsPerHost) {
+    return compute(spec, groupsPerHost, computeUsableRate(spec.getLinkBytesPerSecond()));
+  }
+
+  /** {@code transferBytesPerSecond} is the usable rate of the slower of a host's link and disk. */
+  public static RecoveryPlan compute(
+      RecoverySpec spec, int groupsPerHost, long transferBytesPerSecond) {
+    double intervalSeconds = spec.rebuildIntervalSeconds();
+    checkInterval(intervalSeconds);
+    CoreSettings settings = CoreSettings.createDefault(0, List.of(0), spec.getRebuildInterval());
+    double deadlineSeconds = settings.getRebuildDeadline().toMillis() / 1e3;
+    double usableMbitPerSecond = transferBytesPerSecond * 8 / 1e6;
+    double transferSeconds = spec.stateMib() * MBIT_PER_MIB / usableMbitPerSecond;
+    // A wormhole admits what its host transfers in a third of the deadline, or one state.
+    int admittedCount = Math.max(1, (int) (deadlineSeconds / 3 / transferSeconds));
+    int concurrentCount = Math.min(admittedCount, Math.min(spec.transfersPerHost(), groupsPerHost));
+    double worstSeconds = START_SECONDS + concurrentCount * transferSeconds;
+    double rebuildsPerSecond =
+        intervalSeconds == 0 ? 0 : groupsPerHost / (Thresholds.SLOT_COUNT * intervalSeconds);
+    double plannedMbitPerSecond = rebuildsPerSecond * spec.stateMib() * MBIT_PER_MIB;
+    double plannedTransfers = rebuildsPerSecond * (START_SECONDS + transferSeconds);
+
+    List<String> violations = new ArrayList<>();
+    if (worstSeconds > deadlineSeconds) {
+      violations.add(
+          String.format(
+              Locale.ROOT,
+              "a rebuild can take %.1f s (state_mib=%d, link_mbit_s=%.0f, %.0f Mbit/s usable), which"
+                  + " exceeds the deadline of %.1f s = min(60 s, rebuild_interval_s / 3)",
+              worstSeconds,
+              spec.stateMib(),
+              spec.linkMbitPerSecond(),
+              usableMbitPerSecond,
+              deadlineSeconds));
+    }
+    if (plannedMbitPerSecond > PLANNED_SHARE * usableMbitPerSecond) {
+      violations.add(
+          String.format(
+              Locale.ROOT,
+              "the schedule of %d groups needs %.0f Mbit/s on each host, which exceeds the %.0f"
+                  + " that its link and disk leave for planned rebuilds",
+              groupsPerHost,
+              plannedMbitPerSecond,
+              PLANNED_SHARE * usableMbitPerSecond));
+    }
+    if (plannedTransfers > PLANNED_SHARE * spec.transfersPerHost()) {
+      violations.add(
+          String.format(
+              Locale.ROOT,
+              "the schedule of %d groups needs %.1f concurrent rebuilds on each host, which exceeds"
+                  + " half of transfers_per_host=%d",
+              groupsPerHost,
+              plannedTransfers,
+              spec.transfersPerHost()));
+    }
+    double secondsPerRebuild = worstSeconds / concurrentCount;
+    double spareRebuildsPerSecond = Math.max(0, 1 / secondsPerRebuild - rebuildsPerSecond);
+    // A cell may exclude as many replicas per interval as it has groups.
+    double exclusionsPerSecond =
+        groupsPerHost
+            / (intervalSeconds == 0
+                ? RecoverySpec.DEFAULT.rebuildIntervalSeconds()
+                : intervalSeconds);
+    return new RecoveryPlan(
+        groupsPerHost,
+        deadlineSeconds,
+        settings.getExposureBound().toMillis() / 1e3,
+        START_SECONDS + transferSeconds,
+        concurrentCount,
+        worstSeconds,
+        plannedMbitPerSecond,
+        Math.min(exclusionsPerSecond, spareRebuildsPerSecond) * spec.stateMib() * MBIT_PER_MIB,
+        groupsPerHost / spareRebuildsPerSecond,
+        violations);
+  }
+
+  /** Returns what a transfer is assumed to reach on a link or disk with {@code bytesPerSecond}. */
+  public static long computeUsableRate(long bytesPerSecond) {
+    return Math.max(1, Math.round(TRANSFER_EFFICIENCY * bytesPerSecond));
+  }
+
+  /** Returns the bytes that a disk must endure in a day of transfers at {@code mbitPerSecond}. */
+  public static double computeDailyBytes(double mbitPerSecond) {
+    return mbitPerSecond * 1e6 / 8 * TimeUnit.DAYS.toSeconds(1);
+  }
+
+  public boolean isFeasible() {
+    return violations.isEmpty();
+  }
+
+  public void checkFeasible() {
+    if (!isFeasible()) {
+      throw new ConfigurationException(
+          "rebuilds cannot meet their deadline: " + String.join("; ", violations));
+    }
+  }
+
+  private static void checkInterval(double intervalSeconds) {
+    if (intervalSeconds != 0
+        && !(intervalSeconds >= 1 && intervalSeconds <= RecoverySpec.MAX_INTERVAL_SECONDS)) {
+      throw new ConfigurationException(
+          "rebuild_interval_s=%s: expected 0, or 1 to %s"
+              .formatted(intervalSeconds, RecoverySpec.MAX_INTERVAL_SECONDS));
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.gridcast.replica.batchlog;
+
+import io.gridcast.base.Digest;
+import io.gridcast.wormhole.api.WormholeCall;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Batches on disk, by digest. It starts with every batch that it can verify in its directory. */
+public interface BatchLog {
+  /** Returns whether the batch is stored. If so, it is durable after the next {@link #sync}. */
+  boolean contains(Digest digest);
+
+  /** Returns the batch if it is stored and matches its digest. A damaged one is dropped. */
+  byte @Nullable [] read(Digest digest);
+
+  /**
+   * Searches the next part of the directory that a rebuild replaced, and passes each missing batch
+   * that verifies to {@code consumer}. Returns false at the end of a pass over that directory.
+   */
+  boolean scanPredecessor(Predicate<Digest> isMissing, BiConsumer<Digest, byte[]> consumer);
+
+  /** Stores the batch, which nobody may change afterwards, unless it is stored already. */
+  void append(Digest digest, byte[] batch);
+
+  /**
+   * Writes all stored batches. Where the host's shared flush covers those writes, it returns the
+   * request that must precede any later vote. Otherwise it syncs. Returns null if no request is
+   * needed.
+   */
+  WormholeCall.@Nullable FlushRequest writeBeforeVotes();
+
+  /** Takes the wormhole's answer to a flush request. */
+  void onFlushed(long writeNumber);
+
+  /** Blocks until all stored batches are durable. It costs nothing if they are. */
+  void sync();
+
+  /**
+   * Allows the space of the batches that are not needed to be reused. It waits for the disk only if
+   * it has to move needed ones.
+   */
+  void truncate(Predicate<Digest> isNeeded);
+}

@@ -1,0 +1,134 @@
+package io.gridcast.storage;
+
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.READ;
+
+import io.gridcast.wormhole.api.DataFile;
+import io.gridcast.wormhole.api.DataFileWatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Disk} on a real directory. A hostile incarnation may have written that directory, so
+ * symbolic links are never followed and special files are never opened.
+ */
+public final class FileSystemDisk implements Disk {
+  /** No file system has this device number. */
+  public static final long NO_DEVICE = 0;
+
+  private final Path directory;
+
+  /** Null for a read-only disk. */
+  private final @Nullable DataFileWatcher watcher;
+
+  private final boolean hasSharedFlush;
+
+  private FileSystemDisk(
+      Path directory, @Nullable DataFileWatcher watcher, boolean hasSharedFlush) {
+    this.hasSharedFlush = hasSharedFlush;
+    this.directory = directory;
+    this.watcher = watcher;
+  }
+
+  /** Opens {@code directory}, and creates it if it does not exist. */
+  public static Disk openWritable(Path directory) {
+    return openWritable(directory, new DataFileWatcher(System.err::println));
+  }
+
+  /** Like {@link #openWritable(Path)}, and adds each open file to {@code watcher}. */
+  public static Disk openWritable(Path directory, DataFileWatcher watcher) {
+    return openWritable(directory, watcher, NO_DEVICE);
+  }
+
+  /** The same on a host whose wormhole flushes the device with number {@code flushedDevice}. */
+  public static Disk openWritable(Path directory, DataFileWatcher watcher, long flushedDevice) {
+    Path absolutePath = directory.toAbsolutePath();
+    try {
+      Files.createDirectories(absolutePath);
+      return new FileSystemDisk(
+          absolutePath, watcher, getDeviceNumber(absolutePath) == flushedDevice);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create directory=" + directory, e);
+    }
+  }
+
+  /** Opens {@code directory} for reading. If it does not exist, it has no files. */
+  public static Disk openReadOnly(Path directory) {
+    return new FileSystemDisk(directory, null, false);
+  }
+
+  public static long getDeviceNumber(Path path) throws IOException {
+    return (Long) Files.getAttribute(path, "unix:dev");
+  }
+
+  @Override
+  public boolean hasSharedFlush() {
+    return hasSharedFlush;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths
+          .filter(path -> Files.isRegularFile(path, NOFOLLOW_LINKS))
+          .map(path -> path.getFileName().toString())
+          .sorted()
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list directory=" + directory, e);
+    }
+  }
+
+  @Override
+  public DiskFile openFile(String name) {
+    Path path = directory.resolve(name);
+    try {
+      boolean regular = Files.isRegularFile(path, NOFOLLOW_LINKS);
+      if (watcher == null) {
+        if (!regular) {
+          throw new IOException("not a regular file");
+        }
+        FileChannel channel = FileChannel.open(path, READ, NOFOLLOW_LINKS);
+        return new FileSystemFile(path, () -> channel, null);
+      }
+      if (!regular) {
+        Files.deleteIfExists(path);
+      }
+      DataFile file = watcher.openFile(path);
+      return new FileSystemFile(path, file::getChannel, file);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open file=" + path, e);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    Path path = directory.resolve(name);
+    if (watcher == null) {
+      throw new IllegalStateException("cannot delete file=" + path + " of a read-only disk");
+    }
+    try {
+      Files.deleteIfExists(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete file=" + path, e);
+    }
+  }
+
+  @Override
+  public void syncDirectory() {
+    try {
+      DataFile.syncDirectory(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync directory=" + directory, e);
+    }
+  }
+}

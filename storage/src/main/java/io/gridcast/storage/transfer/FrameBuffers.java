@@ -1,0 +1,40 @@
+package io.gridcast.storage.transfer;
+
+import io.gridcast.storage.StoreOptions;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+
+/**
+ * Reuses the arrays of large responses. Allocating them would cause a young collection every few
+ * megabytes, and each one stops the ordering thread. Thread-safe.
+ */
+final class FrameBuffers {
+  /** A frame below this fraction of a full response gets an array of its own. */
+  private static final int MIN_FILL_DIVISOR = 16;
+
+  private final Deque<byte[]> idleBuffers = new ConcurrentLinkedDeque<>();
+  private final int bufferBytes;
+
+  FrameBuffers(StoreOptions options) {
+    bufferBytes = NodeResponse.MAX_OVERHEAD_BYTES + options.requestBytes();
+  }
+
+  /** Returns an array of at least {@code frameBytes}, with arbitrary content. */
+  byte[] takeBuffer(int frameBytes) {
+    if (frameBytes > bufferBytes || frameBytes < bufferBytes / MIN_FILL_DIVISOR) {
+      return new byte[frameBytes];
+    }
+    byte[] buffer = idleBuffers.poll();
+    return buffer == null ? new byte[bufferBytes] : buffer;
+  }
+
+  void releaseBuffer(byte[] buffer) {
+    if (buffer.length == bufferBytes) {
+      idleBuffers.push(buffer);
+    }
+  }
+
+  void discardIdleBuffers() {
+    idleBuffers.clear();
+  }
+}

@@ -1,0 +1,291 @@
+package io.gridcast.storage.transfer;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.base.TokenBucket;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.storage.ViewLease;
+import io.gridcast.storage.file.Extent;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves nodes by digest to the keys of the current view, under its lease. Each endpoint has one
+ * link, a bounded number of requests and reads, and its own rate limit, so no peer can delay
+ * another or ordering.
+ *
+ * <p>A link replaces its endpoint's earlier one only at its first request. A handshake alone proves
+ * nothing, since a hostile source can forward a joiner's connection to another source.
+ *
+ * <p>A new link waits for a lease that began after it opened. This thread can run while the
+ * ordering thread is seconds behind the log, so its view may still name a removed key.
+ */
+final class NodeServer implements LinkListener {
+  private static final int MAX_CONCURRENT_READS = 2;
+
+  /** The least that one digest costs, so that requests for absent nodes are limited too. */
+  private static final int MIN_COST_BYTES = 4096;
+
+  /** A correct member has its state, so it gets only a fraction of a joiner's rate. */
+  private static final int MEMBER_COST_FACTOR = 64;
+
+  /** Each lease costs the wormhole a signature, so reconnecting must not cause many. */
+  private static final int LEASES_PER_SECOND = 1;
+
+  private static final int LEASE_BURST = 4;
+
+  private static final int MAX_IDLE_LINKS = 8;
+
+  private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  private final TransferContext context;
+  private final @Nullable Peer[] peers = new Peer[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
+  private View view = View.INITIAL;
+  private ViewLease lease = ViewLease.NONE;
+
+  /** One endpoint. Its limits outlive its links, so that reconnecting does not reset them. */
+  private static final class Peer {
+    final int addressIndex;
+    final TokenBucket byteBudget;
+    final TokenBucket leaseBudget;
+    final Deque<NodeRequest> requests = new ArrayDeque<>();
+    final Deque<Link> idleLinks = new ArrayDeque<>();
+    final FrameBuffers buffers;
+    @Nullable Link link;
+    long openedNanos;
+    int readCount;
+    long lastSentNanos;
+
+    Peer(int addressIndex, TokenBucket byteBudget, FrameBuffers buffers, long nowNanos) {
+      leaseBudget = new TokenBucket(LEASES_PER_SECOND, LEASE_BURST, nowNanos);
+      this.buffers = buffers;
+      this.addressIndex = addressIndex;
+      this.byteBudget = byteBudget;
+    }
+
+    void closeLink() {
+      if (link != null) {
+        link.close();
+      }
+      link = null;
+      requests.clear();
+      buffers.discardIdleBuffers();
+    }
+  }
+
+  NodeServer(TransferContext context) {
+    this.context = context;
+  }
+
+  void updateView(View newView) {
+    view = newView;
+    for (Peer peer : peers) {
+      if (peer == null) {
+        continue;
+      }
+      if (peer.link != null && !hasKey(peer.addressIndex, peer.link.getRemoteKey())) {
+        peer.closeLink();
+      }
+      for (Link link : List.copyOf(peer.idleLinks)) {
+        if (!hasKey(peer.addressIndex, link.getRemoteKey())) {
+          peer.idleLinks.remove(link);
+          link.close();
+        }
+      }
+    }
+  }
+
+  void updateLease(ViewLease newLease) {
+    lease = newLease;
+  }
+
+  @Override
+  public void onOpen(Link link, long nowNanos) {
+    for (int addressIndex = 0; addressIndex < peers.length; addressIndex++) {
+      if (hasKey(addressIndex, link.getRemoteKey())) {
+        Peer peer = getOrCreatePeer(addressIndex, nowNanos);
+        if (peer.idleLinks.size() == MAX_IDLE_LINKS) {
+          peer.idleLinks.remove().close();
+        }
+        peer.idleLinks.add(link);
+        link.setMaxFrameBytes(NodeRequest.MAX_FRAME_BYTES);
+        return;
+      }
+    }
+    link.close();
+  }
+
+  @Override
+  public void onFrame(Link link, byte[] frame, long nowNanos) {
+    Peer peer = findPeer(link);
+    if (peer == null) {
+      return;
+    }
+    if (peer.idleLinks.remove(link)) {
+      peer.closeLink();
+      peer.link = link;
+      peer.openedNanos = nowNanos;
+    }
+    try {
+      peer.requests.add(Decoder.decode(frame, NodeRequest::readFrom));
+      if (peer.requests.size() > NodeRequest.WINDOW) {
+        peer.closeLink();
+      }
+    } catch (MalformedDataException e) {
+      peer.closeLink();
+    }
+  }
+
+  @Override
+  public void onClose(Link link, long nowNanos) {
+    Peer peer = findPeer(link);
+    if (peer != null && !peer.idleLinks.remove(link)) {
+      peer.closeLink();
+    }
+  }
+
+  /** Starts the reads that the limits allow, and returns when to poll again. */
+  long poll(long nowNanos) {
+    if (!lease.coversView(view, nowNanos)) {
+      return Long.MAX_VALUE; // The requests wait for the renewal.
+    }
+
+    long deadlineNanos = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      if (peer != null && peer.link != null) {
+        deadlineNanos =
+            Math.min(
+                deadlineNanos,
+                lease.isConfirmedSince(peer.openedNanos)
+                    ? startReads(peer, peer.link, nowNanos)
+                    : requestLease(peer, nowNanos));
+      }
+    }
+    return deadlineNanos;
+  }
+
+  /** Returns when to call again. */
+  private long requestLease(Peer peer, long nowNanos) {
+    if (context.counters().requiredLeaseStartNanos < peer.openedNanos) {
+      if (!peer.leaseBudget.tryTake(1, nowNanos)) {
+        return nowNanos + peer.leaseBudget.getWaitNanos(1, nowNanos);
+      }
+      context.counters().requiredLeaseStartNanos = nowNanos;
+      context.ports().wakeOrdering().run();
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private long startReads(Peer peer, Link link, long nowNanos) {
+    while (!peer.requests.isEmpty() && peer.readCount < MAX_CONCURRENT_READS) {
+      if (link.getQueuedBytes() > NodeResponse.MAX_FRAME_BYTES) {
+        // Not every link polls when it drains. A peer that stops reading is checked ever more
+        // rarely.
+        return nowNanos + Math.max(MIN_DRAIN_CHECK_NANOS, (nowNanos - peer.lastSentNanos) / 4);
+      }
+      long waitNanos = peer.byteBudget.getWaitNanos(0, nowNanos);
+      if (waitNanos > 0) {
+        return nowNanos + waitNanos;
+      }
+      NodeRequest request = peer.requests.remove();
+      peer.readCount++;
+      context
+          .tasks()
+          .execute(
+              () -> {
+                NodeResponse response = readResponse(request, peer.buffers);
+                context
+                    .mailbox()
+                    .postAction(
+                        readNanos -> sendResponse(peer, link, request, response, readNanos));
+              });
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private void sendResponse(
+      Peer peer, Link link, NodeRequest request, NodeResponse response, long nowNanos) {
+    long costBytes =
+        MIN_COST_BYTES
+            + Math.max(response.frameBytes(), (long) request.digests().size() * MIN_COST_BYTES);
+    int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
+    peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
+    peer.readCount--;
+    if (!link.equals(peer.link)) {
+      return;
+    }
+    if (lease.coversView(view, nowNanos)) {
+      peer.lastSentNanos = nowNanos;
+      link.sendBuffer(
+          response.buffer(),
+          response.frameBytes(),
+          () -> peer.buffers.releaseBuffer(response.buffer()));
+    } else {
+      peer.closeLink(); // The lease expired during the read. A joiner reconnects and asks again.
+    }
+  }
+
+  /** Runs on a worker. */
+  private NodeResponse readResponse(NodeRequest request, FrameBuffers buffers) {
+    int[] nodeLengths = new int[request.digests().size()];
+    int freeBytes = NodeRequest.MAX_RESPONSE_BYTES;
+    for (int index = 0; index < nodeLengths.length; index++) {
+      Extent extent = context.nodeFile().findExtent(request.digests().get(index));
+      nodeLengths[index] =
+          extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
+      freeBytes -= nodeLengths[index];
+    }
+    NodeResponse response = NodeResponse.allocateFrame(request, nodeLengths, buffers);
+    // After a concurrent release every node counts as absent, and the joiner asks again.
+    return context.nodeFile().copyNodes(response.nodes())
+        ? response
+        : NodeResponse.allocateFrame(request, new int[0], buffers);
+  }
+
+  /** Looks at every slot, since a hostile incarnation can announce a joiner's key as its own. */
+  private boolean isJoiner(VerificationKey key) {
+    return view.listJoiners().stream().anyMatch(joiner -> joiner.hasKey(key));
+  }
+
+  private boolean hasKey(int addressIndex, VerificationKey key) {
+    int slot = addressIndex % Thresholds.SLOT_COUNT;
+    return view.listIncarnations(slot).stream()
+        .anyMatch(
+            member ->
+                Member.getAddressIndex(slot, member.endpoint()) == addressIndex
+                    && member.hasKey(key));
+  }
+
+  private Peer getOrCreatePeer(int addressIndex, long nowNanos) {
+    Peer peer = peers[addressIndex];
+    if (peer == null) {
+      double burstBytes = MAX_CONCURRENT_READS * NodeResponse.MAX_FRAME_BYTES;
+      peer =
+          new Peer(
+              addressIndex,
+              new TokenBucket(
+                  (double) context.options().serveBytesPerSecond(), burstBytes, nowNanos),
+              new FrameBuffers(context.options()),
+              nowNanos);
+      peers[addressIndex] = peer;
+    }
+    return peer;
+  }
+
+  private @Nullable Peer findPeer(Link link) {
+    for (Peer peer : peers) {
+      if (peer != null && (link.equals(peer.link) || peer.idleLinks.contains(link))) {
+        return peer;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,281 @@
+package io.gridcast.storage.transfer;
+
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.link.Link;
+import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.storage.file.NodeSlice;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.VerificationKey;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches nodes from one slot, and has workers verify and write them. */
+final class PeerSource implements LinkListener {
+  private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record PendingRequest(List<MissingNode> nodes, List<Digest> digests, long sentNanos) {}
+
+  private final TransferContext context;
+  private final RestoreQueue queue;
+
+  private final int slot;
+  private final Map<Integer, PendingRequest> unansweredRequests = new LinkedHashMap<>();
+  private final FrameBuffers buffers;
+  private VerificationKey key = VerificationKey.NONE;
+  private int addressIndex;
+  private boolean faulty;
+  private @Nullable Link link;
+  private boolean open;
+  private RequestWindow window = new RequestWindow();
+  private int taskCount;
+  private int nextRequestId;
+  private long lastRequestNanos;
+  private long lastResponseNanos;
+  private long backoffNanos = MIN_BACKOFF_NANOS;
+
+  /** Without a link, when to connect. With unanswered requests, when to give the link up. */
+  private long deadlineNanos;
+
+  PeerSource(
+      TransferContext context, RestoreQueue queue, FrameBuffers buffers, int slot, long nowNanos) {
+    this.buffers = buffers;
+
+    this.context = context;
+    this.queue = queue;
+    this.slot = slot;
+    lastResponseNanos = nowNanos;
+    deadlineNanos = nowNanos;
+  }
+
+  /** Returns this source's bit in a mask of slots if it is connected, and otherwise 0. */
+  int getConnectedMask() {
+    return open ? 1 << slot : 0;
+  }
+
+  /** Returns whether the slot has an occupant other than this replica. */
+  boolean isInView() {
+    return !key.equals(VerificationKey.NONE);
+  }
+
+  long getLastResponseNanos() {
+    return lastResponseNanos;
+  }
+
+  /** Returns the number of answered requests that are being verified and written. */
+  int getTaskCount() {
+    return taskCount;
+  }
+
+  int getUnansweredCount() {
+    return unansweredRequests.size();
+  }
+
+  long getLastRequestNanos() {
+    return lastRequestNanos;
+  }
+
+  /** Returns the recent latency, or the age of the oldest unanswered request if that is more. */
+  long estimateLatencyNanos(long nowNanos) {
+    if (!open) {
+      return Long.MAX_VALUE;
+    }
+    long waitedNanos =
+        unansweredRequests.isEmpty()
+            ? 0
+            : nowNanos - unansweredRequests.values().iterator().next().sentNanos;
+    return Math.max(window.getSmoothedLatencyNanos(), waitedNanos);
+  }
+
+  void updateView(View view, long nowNanos) {
+    Member member = view.slots().get(slot);
+    addressIndex = Member.getAddressIndex(slot, member.endpoint());
+    VerificationKey newKey =
+        member.state() == Member.State.DOWN || addressIndex == context.addressIndex()
+            ? VerificationKey.NONE
+            : member.key();
+    if (!newKey.equals(key)) {
+      disconnect(nowNanos);
+      key = newKey;
+      faulty = false;
+      context.counters().clearFaultySlot(slot);
+      backoffNanos = MIN_BACKOFF_NANOS;
+      deadlineNanos = nowNanos;
+    }
+  }
+
+  /** Connects, or gives up a link that does not answer, if that is due. */
+  void pollLink(long nowNanos) {
+    boolean due = nowNanos - deadlineNanos >= 0;
+    if (link == null) {
+      if (due && !faulty && isInView() && queue.hasMissingNodes()) {
+        link = context.ports().network().connect(addressIndex, this);
+      }
+    } else if (due && !unansweredRequests.isEmpty()) {
+      disconnect(nowNanos);
+    }
+  }
+
+  void disconnect(long nowNanos) {
+    if (link != null) {
+      link.close();
+    }
+    link = null;
+    open = false;
+    unansweredRequests.values().forEach(this::cancelRequest);
+    unansweredRequests.clear();
+    deadlineNanos = nowNanos + backoffNanos;
+    backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+  }
+
+  @Override
+  public void onOpen(Link openedLink, long nowNanos) {
+    if (!openedLink.getRemoteKey().equals(key)) {
+      disconnect(nowNanos);
+      return;
+    }
+    openedLink.setMaxFrameBytes(NodeResponse.MAX_FRAME_BYTES);
+    open = true;
+    window = new RequestWindow();
+  }
+
+  @Override
+  public byte[] allocateBuffer(int frameBytes) {
+    return buffers.takeBuffer(frameBytes);
+  }
+
+  @Override
+  public void onFrame(Link openLink, byte[] frame, long nowNanos) {
+    onBuffer(openLink, frame, frame.length, nowNanos);
+  }
+
+  @Override
+  public void onBuffer(Link openLink, byte[] buffer, int frameBytes, long nowNanos) {
+    try {
+      int requestId = NodeResponse.readRequestId(buffer, frameBytes);
+      PendingRequest request = unansweredRequests.get(requestId);
+      if (request == null) {
+        throw new MalformedDataException("requestId=" + requestId + " is not open");
+      }
+      NodeResponse response = NodeResponse.decodeFrame(buffer, frameBytes, request.digests);
+      startStoring(request, response);
+      unansweredRequests.remove(requestId);
+      if (response.nodes().size() == request.nodes.size()) {
+        window.recordResponse(request.sentNanos, nowNanos);
+      } else {
+        window.recordRefusal();
+      }
+      lastResponseNanos = nowNanos;
+      deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+    } catch (MalformedDataException e) {
+      rejectSource(nowNanos);
+    }
+  }
+
+  @Override
+  public void onClose(Link closedLink, long nowNanos) {
+    disconnect(nowNanos);
+  }
+
+  boolean canSendRequest(long nowNanos) {
+    return open && unansweredRequests.size() < window.getSize(nowNanos);
+  }
+
+  /**
+   * Sends one request if any node is left to ask for, and returns whether it did. It hedges only
+   * when nothing else is left, so that a slow link carries no duplicates.
+   */
+  boolean trySendRequest(long nowNanos) {
+    List<MissingNode> nodes = queue.selectNodes(node -> node.isUnrequested(slot));
+    if (nodes.isEmpty()) {
+      long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS + 2 * window.getSmoothedLatencyNanos();
+      nodes = queue.selectNodes(node -> node.isOverdue(slot, nowNanos - hedgeDelayNanos));
+    }
+    if (nodes.isEmpty()) {
+      return false;
+    }
+    List<Digest> digests = new ArrayList<>();
+    for (MissingNode node : nodes) {
+      node.markRequested(slot, nowNanos);
+      digests.add(node.ref.digest());
+    }
+    if (unansweredRequests.isEmpty()) {
+      deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
+    }
+    unansweredRequests.put(nextRequestId, new PendingRequest(nodes, digests, nowNanos));
+    lastRequestNanos = nowNanos;
+    Objects.requireNonNull(link).send(new NodeRequest(nextRequestId++, digests).encode());
+    return true;
+  }
+
+  private void startStoring(PendingRequest request, NodeResponse response) {
+    taskCount++;
+    request.nodes.forEach(node -> node.markAnswered(slot));
+    VerificationKey senderKey = key;
+    context
+        .tasks()
+        .execute(
+            () -> {
+              if (response.nodes().stream().allMatch(NodeSlice::matchesDigest)) {
+                context.nodeFile().writeVerifiedNodes(response.nodes());
+                context
+                    .mailbox()
+                    .postAction(nowNanos -> completeRequest(request, response, nowNanos));
+              } else {
+                context
+                    .mailbox()
+                    .postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
+              }
+              buffers.releaseBuffer(response.buffer());
+            });
+  }
+
+  private void rejectRequest(PendingRequest request, VerificationKey senderKey, long nowNanos) {
+    taskCount--;
+    cancelRequest(request);
+    if (senderKey.equals(key) && !faulty) {
+      rejectSource(nowNanos);
+    }
+  }
+
+  private void completeRequest(PendingRequest request, NodeResponse response, long nowNanos) {
+    taskCount--;
+    Deque<NodeSlice> supplied = new ArrayDeque<>(response.nodes());
+    for (MissingNode node : request.nodes) {
+      if (supplied.isEmpty() || !supplied.element().digest().equals(node.ref.digest())) {
+        node.markLacking(slot, nowNanos);
+        continue;
+      }
+      int nodeBytes = supplied.remove().length();
+      if (queue.completeNode(node, nodeBytes)) {
+        context.counters().fetchedBytes.addAndGet(nodeBytes);
+        backoffNanos = MIN_BACKOFF_NANOS;
+      }
+    }
+  }
+
+  private void cancelRequest(PendingRequest request) {
+    request.nodes.forEach(node -> node.markCancelled(slot));
+  }
+
+  private void rejectSource(long nowNanos) {
+    faulty = true;
+    disconnect(nowNanos);
+    context.counters().rejectedCount.incrementAndGet();
+    if (slot != context.getOwnSlot()) { // A slot cannot accuse itself.
+      context.counters().reportFaultySlot(slot);
+    }
+    context.ports().wakeOrdering().run();
+  }
+}

@@ -1,0 +1,111 @@
+package io.gridcast.storage.transfer;
+
+import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.crypto.TlsContext;
+import io.gridcast.protocol.transport.CoreHandle;
+import io.gridcast.protocol.transport.EventLoop;
+import io.gridcast.protocol.transport.TlsNetwork;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.StoreOptions;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link StateService} in a real process: one transfer thread, and workers on demand. */
+public final class StateRuntime implements AutoCloseable {
+  /** Most of them wait for the disk. */
+  private static final int MAX_WORKERS = 16;
+
+  private final EventLoop loop;
+  private final StateService service;
+
+  /**
+   * What a process supplies.
+   *
+   * @param addressIndex this replica's index in {@code replicaAddresses}
+   * @param replicaAddresses the address of each endpoint; transfer uses the next port
+   * @param wakeOrdering makes the ordering thread poll soon; called from any thread
+   */
+  public record Settings(
+      int addressIndex,
+      List<InetSocketAddress> replicaAddresses,
+      TlsContext tls,
+      Disk disk,
+      @Nullable Disk predecessorDisk,
+      Runnable wakeOrdering) {}
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback is the only observer of a failure.
+  private StateRuntime(EventLoop loop, Settings settings, TransferDecorator decorator)
+      throws IOException {
+    this.loop = loop;
+    List<InetSocketAddress> addresses =
+        settings.replicaAddresses().stream().map(GroupDescriptor::getTransferAddress).toList();
+    CoreHandle handle = loop.createHandle();
+    TlsNetwork network = new TlsNetwork(handle, settings.tls(), addresses);
+    StatePorts ports =
+        new StatePorts(
+            settings.disk(),
+            settings.predecessorDisk(),
+            decorator.decorateNetwork(network),
+            createWorkers(loop),
+            settings.wakeOrdering(),
+            handle::wake,
+            new SecureRandom().nextLong());
+    service = new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports);
+    TransferHandler handler = decorator.decorateHandler(service);
+    network.listen(addresses.get(settings.addressIndex()), handler);
+    handle.start(handler::poll);
+    loop.getTermination()
+        .exceptionally(
+            cause -> {
+              service.reportFailure(new IllegalStateException("state transfer failed", cause));
+              return null;
+            });
+  }
+
+  /**
+   * Opens the store and listens on the transfer port.
+   *
+   * @throws IOException if that port cannot be bound
+   */
+  public static StateRuntime start(Settings settings, TransferDecorator decorator)
+      throws IOException {
+    EventLoop loop = EventLoop.start("state-transfer");
+    try {
+      return new StateRuntime(loop, settings, decorator);
+    } catch (IOException | RuntimeException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  /** Returns the store, for the ordering thread. */
+  public StateStore getStore() {
+    return service.getStore();
+  }
+
+  /** Stops like a crash: unfinished work is abandoned. */
+  @Override
+  public void close() {
+    loop.close();
+    loop.getTermination().exceptionally(cause -> null).join();
+    service.closeFile();
+  }
+
+  /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */
+  private static Executor createWorkers(EventLoop loop) {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    WorkerPool pool = new WorkerPool(Math.min(MAX_WORKERS, 2 * processorCount));
+    return task -> {
+      if (loop.isLoopThread()) {
+        pool.execute(task);
+      } else {
+        loop.execute(() -> pool.execute(task));
+      }
+    };
+  }
+}

@@ -1,0 +1,128 @@
+package io.gridcast.storage;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** A single-threaded {@link Disk} that can lose power, and counts its writes and syncs. */
+public final class MemoryDisk implements Disk {
+  private static final int SECTOR_BYTES = 64;
+
+  private final Map<String, MemoryFile> files = new TreeMap<>();
+  private Map<String, MemoryFile> durableFiles = new TreeMap<>();
+  private long writtenBytes;
+  private int syncCount;
+  private int yieldCount;
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public DiskFile openFile(String name) {
+    return files.computeIfAbsent(name, unused -> new MemoryFile());
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void syncDirectory() {
+    durableFiles = new TreeMap<>(files);
+  }
+
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  public int getSyncCount() {
+    return syncCount;
+  }
+
+  public int getYieldCount() {
+    return yieldCount;
+  }
+
+  public long getTotalBytes() {
+    return files.values().stream().mapToLong(MemoryFile::getSize).sum();
+  }
+
+  /** Reverts the directory, and a random subset of the sectors, to their last sync. */
+  public void losePower(Random random) {
+    files.clear();
+    files.putAll(durableFiles);
+    double lossProbability = random.nextBoolean() ? 1 : random.nextDouble();
+    for (MemoryFile file : files.values()) {
+      byte[] durable = Arrays.copyOf(file.durableBytes, file.bytes.length);
+      for (int offset = 0; offset < durable.length; offset += SECTOR_BYTES) {
+        if (random.nextDouble() < lossProbability) {
+          int length = Math.min(SECTOR_BYTES, durable.length - offset);
+          System.arraycopy(durable, offset, file.bytes, offset, length);
+        }
+      }
+      file.durableBytes = file.bytes.clone();
+    }
+  }
+
+  /** Inverts the byte at {@code position} of a synced file. */
+  public void corruptByte(String name, long position) {
+    MemoryFile file = files.get(name);
+    file.bytes[(int) position] = (byte) ~file.bytes[(int) position];
+    file.durableBytes[(int) position] = file.bytes[(int) position];
+  }
+
+  private final class MemoryFile implements DiskFile {
+    private byte[] bytes = new byte[0];
+    private byte[] durableBytes = new byte[0];
+    private long size;
+
+    @Override
+    public long getSize() {
+      return size;
+    }
+
+    @Override
+    public int read(long position, byte[] target, int offset, int length) {
+      int count = (int) Math.max(0, Math.min(length, size - position));
+      System.arraycopy(bytes, (int) Math.min(position, bytes.length), target, offset, count);
+      return count;
+    }
+
+    @Override
+    public void write(long position, byte[] source, int offset, int length) {
+      if (position + length > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * (int) position + length);
+      }
+      size = Math.max(size, position + length);
+      System.arraycopy(source, offset, bytes, (int) position, length);
+      writtenBytes += length;
+    }
+
+    @Override
+    public void truncate(long maxSize) {
+      size = Math.min(size, maxSize);
+      bytes = Arrays.copyOf(bytes, (int) size);
+    }
+
+    @Override
+    public void sync() {
+      durableBytes = bytes.clone();
+      syncCount++;
+    }
+
+    @Override
+    public long syncAndYield(long maxPauseNanos) {
+      sync();
+      yieldCount += maxPauseNanos > 0 ? 1 : 0;
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+}
