@@ -21,6 +21,14 @@ public interface StateReader {
   Enrollment getEnrollment(ClientId client);
 
   /**
+   * Returns a number that rises whenever the credentials of {@code client} are revoked, also if it
+   * gets a new one in the same step. It is 0 for an unknown client.
+   */
+  default long getCredentialGeneration(ClientId client) {
+    return 0;
+  }
+
+  /**
    * Checks that {@code client} has or had a credential for this group.
    *
    * @throws RejectedMessageException if it never had one

@@ -42,6 +42,12 @@ public interface Transaction extends StateReader {
   default void setStreamPayload(byte[] payload) {}
 
   /**
+   * Adds an update of this call's sender to the group stream, before the call's own, for a message
+   * that holds several updates. It has at most {@link StateMachine#MAX_PAYLOAD_BYTES}.
+   */
+  default void appendStreamUpdate(byte[] payload) {}
+
+  /**
    * Adds an event to the outbox of {@code recipient}, where it stays until it is acknowledged or
    * has expired.
    *

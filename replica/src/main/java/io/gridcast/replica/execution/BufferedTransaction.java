@@ -115,6 +115,18 @@ final class BufferedTransaction implements Transaction {
   }
 
   @Override
+  public long getCredentialGeneration(ClientId client) {
+    Objects.requireNonNull(client.role());
+    meter.chargeRead(0);
+    checkLimits();
+    try {
+      return roster.getGeneration(client);
+    } catch (RuntimeException e) {
+      throw recordStoreFailure(e);
+    }
+  }
+
+  @Override
   public void put(byte[] key, byte[] value) {
     checkLength("valueLength", value.length, MAX_VALUE_BYTES);
     writeValue(key, value.clone());
@@ -148,6 +160,12 @@ final class BufferedTransaction implements Transaction {
     checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
     countEffect(payload.length);
     streamPayload = payload.clone();
+  }
+
+  @Override
+  public void appendStreamUpdate(byte[] payload) {
+    checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
+    emitEvent(StreamKey.GROUP, DEFAULT_TOPIC, payload, NO_EXPIRY);
   }
 
   @Override
@@ -233,7 +251,7 @@ final class BufferedTransaction implements Transaction {
       streams.append(
           emission.stream,
           origin,
-          Event.Kind.APPLICATION,
+          emission.stream.equals(StreamKey.GROUP) ? Event.Kind.UPDATE : Event.Kind.APPLICATION,
           emission.topic,
           emission.payload,
           emission.expiryMicros);

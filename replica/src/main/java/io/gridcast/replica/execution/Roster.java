@@ -32,6 +32,11 @@ final class Roster {
         : Enrollment.UNKNOWN;
   }
 
+  long getGeneration(ClientId client) {
+    RosterEntry entry = findEntry(client);
+    return entry == null ? 0 : entry.generation();
+  }
+
   boolean lacksEntry(RosterEntry entry) {
     return entry.supersedes(findEntry(entry.client()));
   }

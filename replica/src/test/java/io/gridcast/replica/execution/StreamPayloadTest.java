@@ -25,6 +25,21 @@ class StreamPayloadTest {
   }
 
   @Test
+  void appendedUpdatesPrecedeTheOwnUpdate() {
+    fixture.commitUpdate(
+        CLIENT,
+        (message, transaction) -> {
+          transaction.appendStreamUpdate(new byte[] {1});
+          transaction.appendStreamUpdate(new byte[] {2});
+        });
+
+    assertThat(fixture.readStream(StreamKey.GROUP))
+        .allMatch(event -> event.kind() == Event.Kind.UPDATE && CLIENT.equals(event.sender()))
+        .map(Event::payload)
+        .containsExactly(new byte[] {1}, new byte[] {2}, new byte[0]);
+  }
+
+  @Test
   void rejectsOversizedPayload() {
     byte[] payload = new byte[StateMachine.MAX_PAYLOAD_BYTES + 1];
     Outcome outcome =
