@@ -2,8 +2,10 @@ package io.gridcast.fuzz;
 
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encodable;
-import io.gridcast.grid.message.GatewayOrigin;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.SwitchState;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.Request;
@@ -43,7 +45,15 @@ public final class Samples {
           Map.entry(View.class, View.INITIAL),
           Map.entry(SwitchState.class, SwitchState.ON),
           Map.entry(PointId.class, PointId.parse("Süd")),
-          Map.entry(GatewayOrigin.class, new GatewayOrigin(1, 1, 1)),
+          Map.entry(
+              ConnectionRecord.class,
+              new ConnectionRecord.Values(
+                  Evidence.REPORT,
+                  true,
+                  List.of(
+                      new PointUpdate(PointId.ofNumber(7), SwitchState.ON)
+                          .withSourceTime(1)
+                          .withAlarm(true)))),
           Map.entry(
               GroupDescriptor.class,
               new GroupDescriptor(

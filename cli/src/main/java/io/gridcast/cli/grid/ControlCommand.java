@@ -139,7 +139,9 @@ public final class ControlCommand extends GridSubcommand {
             + " has status="
             + Values.formatEnum(result.status())
             + (result.detail().isEmpty() ? "" : ": " + result.detail()));
-    return false;
+    return command.action() == Command.Action.SELECT
+        && selectBeforeOperate
+        && result.permitsOperate();
   }
 
   /** Returns null if the query has timed out, expired or exceeded the work budget. */

@@ -6,12 +6,12 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
-import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.ConnectionStatus;
+import io.gridcast.grid.message.Derivation;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
-import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridUpdate;
-import io.gridcast.grid.message.LateAlarm;
+import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
@@ -37,7 +37,10 @@ final class GridJson {
 
   static ObjectNode putGridEvent(ObjectNode json, GridEvent event) {
     if (event instanceof GridEvent.Alarm alarm) {
-      putUpdate(json, alarm.update());
+      putPointUpdate(json, alarm.update());
+      if (alarm.disconnectCause() != null) {
+        json.put("cause", Values.formatEnum(alarm.disconnectCause()));
+      }
       if (alarm.possibleRepeat()) {
         json.put("possible_repeat", true);
       }
@@ -60,31 +63,23 @@ final class GridJson {
   }
 
   static ObjectNode putUpdate(ObjectNode json, GridUpdate<?> update) {
-    putUpdateFields(json, update);
-    // A gateway that is killed or cut off sends nothing, so a follower needs the timeout.
-    return GatewayLeaseState.extendsLease(update)
-        ? json.put("topical_for_ms", GatewayLeaseState.TOPICAL_DURATION_MICROS / 1000)
-        : json;
-  }
-
-  private static ObjectNode putUpdateFields(ObjectNode json, GridUpdate<?> update) {
+    // A gateway that is killed or cut off sends nothing, so a follower needs topical_for_ms.
     if (update instanceof PointUpdate point) {
-      putMeasurement(
-          json.put("type", "update"),
-          point.point(),
-          point.value(),
-          point.quality(),
-          point.sourceTimeMicros());
-      putPointType(json, point.type(), point.value());
-      if (point.origin() != null && point.origin().kind() == GatewayOrigin.Kind.POSSIBLE_REPEAT) {
-        json.put("possible_repeat", true);
-      }
-      return putAttachment(json.put("alarm", point.alarm()), point.attachment());
+      putPointUpdate(json, point);
+      return point.derivation() == null
+          ? json
+          : json.put("topical_for_ms", point.derivation().topicalMillis());
     }
-    if (update instanceof LateAlarm alarm) {
-      return putUpdateFields(json, alarm.update())
-          .put("type", "late_alarm")
-          .put("possible_repeat", true);
+    if (update instanceof ConnectionStatus status) {
+      json.put("type", "gateway_lease").put("action", Values.formatEnum(status.leaseEffect()));
+      json.put("connection", status.connectionId());
+      return status.leaseEffect() == ConnectionStatus.LeaseEffect.RENEW
+          ? json.put("topical_for_ms", status.topicalMillis())
+          : json;
+    }
+    if (update instanceof LateUpdate late) {
+      return putPointUpdate(json, late.update())
+          .put("type", late.update().alarm() ? "late_alarm" : "late_update");
     }
     if (update instanceof Command command) {
       return putCommand(json, command);
@@ -94,6 +89,9 @@ final class GridJson {
     }
     if (update instanceof CommandResult result) {
       json.put("type", "result").put("command", result.commandNumber());
+      if (result.keepsSelection()) {
+        json.put("keeps_selection", true);
+      }
       return json.put("status", Values.formatEnum(result.status())).put("detail", result.detail());
     }
     if (update instanceof GatewayLeaseUpdate lease) {
@@ -121,6 +119,24 @@ final class GridJson {
 
   static ObjectNode putNumber(ObjectNode json, String key, double value) {
     return json.putRawValue(key, new RawValue(Values.formatNumber(value)));
+  }
+
+  private static ObjectNode putPointUpdate(ObjectNode json, PointUpdate update) {
+    putMeasurement(
+        json.put("type", "update"),
+        update.point(),
+        update.value(),
+        update.quality(),
+        update.sourceTimeMicros());
+    putPointType(json, update.type(), update.value());
+    Derivation derivation = update.derivation();
+    if (derivation != null) {
+      json.put("evidence", Values.formatEnum(derivation.evidence()));
+      if (derivation.possibleRepeat()) {
+        json.put("possible_repeat", true);
+      }
+    }
+    return putAttachment(json.put("alarm", update.alarm()), update.attachment());
   }
 
   private static ObjectNode putCommand(ObjectNode json, Command command) {

@@ -8,6 +8,10 @@ import io.gridcast.fuzz.FuzzTarget;
 import io.gridcast.fuzz.Samples;
 import io.gridcast.fuzz.Step;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.DisconnectCause;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
@@ -32,6 +36,15 @@ public final class GridTargets {
                             Command.Type.SINGLE,
                             1)
                         .encode())));
+    steps.add(new Step(0, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 2).encode()));
+    List<ConnectionRecord> records =
+        List.of(
+            new ConnectionRecord.Heartbeat(1),
+            Samples.createSample(ConnectionRecord.class),
+            new ConnectionRecord.InterrogationEnd(),
+            new ConnectionRecord.DataLoss(),
+            new ConnectionRecord.End(true, DisconnectCause.GATEWAY_STOPPED));
+    steps.add(new Step(0, new ConnectionAppend(2, 1, 0, 0, records).encode()));
     Samples.encodeSamples(GridUpdate.class).forEach(update -> steps.add(new Step(0, update)));
     Samples.encodeSamples(GridQuery.class).forEach(query -> steps.add(new Step(2, query)));
     return List.of(

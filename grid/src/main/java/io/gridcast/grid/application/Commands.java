@@ -3,6 +3,7 @@ package io.gridcast.grid.application;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
@@ -56,6 +57,7 @@ final class Commands {
       throw new RejectedMessageException("the outbox of " + recipient + " is full");
     }
     selections.save();
+    CommandIssuers.recordIssuer(retained, transaction);
     account.appendCommand(new CommandState(retained, false, null));
     account.appendHistory(timestampMicros, retained);
     account.save();
@@ -65,7 +67,7 @@ final class Commands {
   static CommandClaim.Receipt applyClaim(
       int substation, Message message, CommandClaim claim, Transaction transaction) {
     CommandState state = readCommand(substation, claim, transaction);
-    CommandClaim.Status status = decideClaim(state, message);
+    CommandClaim.Status status = decideClaim(state, message, transaction);
     // A standby must not take the active gateway's claim for an interrupted attempt.
     if (claim.leaseId() != 0 && status != CommandClaim.Status.COMPLETED) {
       new GatewayLease(transaction, substation, message).admitClaim(claim.leaseId(), transaction);
@@ -80,20 +82,23 @@ final class Commands {
         status, message.timestampMicros(), state.issued().expiryMicros());
   }
 
-  /** The row has no commit time; the expiry less the lifetime is a lower bound for it. */
-  static boolean hasExpired(GridEvent.CommandIssued issued, Message message) {
+  /** A command also expires with the credential that issued it, which may have been stolen. */
+  static boolean hasExpired(GridEvent.CommandIssued issued, Message message, StateReader reader) {
+    // The row has no commit time; the expiry less the lifetime is a lower bound for it.
     long issuedMicros = issued.expiryMicros() - issued.command().lifetimeMillis() * 1000L;
-    return message.hasExpired(issuedMicros, issued.expiryMicros() - 1); // The expiry is exclusive.
+    return message.hasExpired(issuedMicros, issued.expiryMicros() - 1) // The expiry is exclusive.
+        || CommandIssuers.isIssuerRevoked(issued, reader);
   }
 
-  private static CommandClaim.Status decideClaim(CommandState state, Message message) {
+  private static CommandClaim.Status decideClaim(
+      CommandState state, Message message, StateReader reader) {
     if (state.result() != null) {
       return CommandClaim.Status.COMPLETED;
     }
     if (state.claimed()) {
       return CommandClaim.Status.ALREADY_CLAIMED;
     }
-    return hasExpired(state.issued(), message)
+    return hasExpired(state.issued(), message, reader)
         ? CommandClaim.Status.EXPIRED
         : CommandClaim.Status.GRANTED;
   }
@@ -109,8 +114,7 @@ final class Commands {
     transaction.put(
         Table.COMMANDS.createKey(substation, result.commandNumber()),
         new CommandState(issued, state.claimed(), result).encode());
-    if (issued.command().action() == Command.Action.SELECT
-        && result.status() != CommandResult.Status.SUCCEEDED) {
+    if (issued.command().action() == Command.Action.SELECT && !result.permitsOperate()) {
       Selections selections = new Selections(transaction, substation, message);
       selections.releaseSelection(result.commandNumber());
       selections.save();

@@ -7,12 +7,12 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.DisconnectCause;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
-import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
-import io.gridcast.grid.message.GridQuery;
 
 /** The lease of a substation's active gateway, at the agreed time of one message. */
 final class GatewayLease {
@@ -22,9 +22,15 @@ final class GatewayLease {
   private long renewalMicros;
   private long expiryMicros;
   private boolean hasStandby;
-  private long reportCount;
-  private long acknowledgedReportCount;
-  private boolean mayHaveOpenConnection;
+  private long connectionId;
+  private long heartbeatMicros;
+  private long timerMicros;
+
+  /** The last connection whose end has raised an alarm. No later one that ended had a value. */
+  private long lostConnectionId;
+
+  /** Whether no connection has had a record since that alarm, so that a retry raises no other. */
+  private boolean isLost;
 
   GatewayLease(StateReader state, int substation, Message message) {
     this.substation = substation;
@@ -37,97 +43,85 @@ final class GatewayLease {
       long storedExpiryMicros = decoder.getCounter();
       expiryMicros = message.hasExpired(renewalMicros, storedExpiryMicros) ? 0 : storedExpiryMicros;
       hasStandby = decoder.getBoolean();
-      reportCount = decoder.getCounter();
-      acknowledgedReportCount = decoder.getCounter();
-      mayHaveOpenConnection = decoder.getRemaining() == 0 || decoder.getBoolean();
+      connectionId = decoder.getCounter();
+      heartbeatMicros = decoder.getCounter();
+      timerMicros = decoder.getCounter();
+      lostConnectionId = decoder.getCounter();
+      isLost = decoder.getBoolean();
     }
   }
 
-  GatewayLeaseState getState() {
+  static GatewayLeaseState applyUpdate(
+      int substation, Message message, GatewayLeaseUpdate update, Transaction transaction) {
+    GatewayLease lease = new GatewayLease(transaction, substation, message);
+    Alarms alarms = new Alarms(transaction, substation, message, true);
+    lease.endExpiredLease(transaction, alarms);
+    switch (update.action()) {
+      case ACQUIRE -> lease.acquireLease(update.leaseId(), transaction);
+      case RENEW -> {
+        lease.checkHolder(update.leaseId());
+        lease.extendLease();
+      }
+      case RELEASE -> {
+        lease.checkHolder(update.leaseId());
+        lease.releaseLease(DisconnectCause.GATEWAY_STOPPED, transaction, alarms);
+      }
+      case PROBE -> lease.probeLease(transaction);
+      case INVALIDATE -> {}
+    }
+    lease.save(transaction);
+    alarms.getAccount().save(); // Stored now, so that the timer's alarm adds no row for it.
+    new StalePoints(transaction, substation, lease).publishPage(transaction);
+    return lease.readState(transaction);
+  }
+
+  GatewayLeaseState readState(StateReader state) {
+    ConnectionRow connection = ConnectionRow.readRow(state, substation, connectionId);
     return new GatewayLeaseState(
         leaseId,
         Math.max(0, expiryMicros - timestampMicros),
-        reportCount,
-        acknowledgedReportCount,
-        mayHaveOpenConnection);
+        timestampMicros,
+        connectionId,
+        connection == null ? 0 : connection.getMissingHeartbeatCount(),
+        new StalePoints(state, substation, this).hasStalePoints());
   }
 
-  boolean isHeldBy(long candidateId) {
-    return leaseId == candidateId && expiryMicros > timestampMicros;
+  long getConnectionId() {
+    return connectionId;
   }
 
-  boolean isTopical(long candidateId) {
-    return isHeldBy(candidateId)
-        && timestampMicros - renewalMicros < GatewayLeaseState.TOPICAL_DURATION_MICROS;
+  long getLostConnectionId() {
+    return lostConnectionId;
   }
 
-  /** Returns whether {@code candidateId} can no longer be renewed. */
-  boolean hasEnded(long candidateId) {
-    return leaseId != candidateId;
+  boolean isHeldBy(ConnectionRow connection) {
+    return connection.getConnectionId() == connectionId && isHeldBy(connection.getLeaseId());
   }
 
-  GatewayLeaseState applyUpdate(GatewayLeaseUpdate update, Transaction transaction) {
-    switch (update.action()) {
-      case ACQUIRE -> {
-        checkNoOtherHolder(update.leaseId());
-        if (leaseId != update.leaseId()) {
-          endExpiredLease();
-        }
-        hasStandby &= leaseId == update.leaseId();
-        leaseId = update.leaseId();
-        extendLease(leaseId);
-      }
-      case RENEW -> extendLease(update.leaseId());
-      case RELEASE -> {
-        checkCurrent(update.leaseId());
-        leaseId = 0;
-        expiryMicros = 0;
-        mayHaveOpenConnection = update.mayHaveOpenConnection();
-        if (hasStandby) {
-          notifyGateways(transaction);
-        }
-      }
-      case PROBE -> {
-        hasStandby = true;
-        endExpiredLease();
-        long deadlineMicros = timestampMicros + GatewayLeaseState.PROBE_TIMEOUT_MICROS;
-        if (expiryMicros > deadlineMicros) {
-          // A full outbox drops the notice, but a holder with waiting commands renews each second.
-          notifyGateways(transaction);
-          expiryMicros = deadlineMicros;
-        }
-      }
+  /** Returns how long the points of the current connection stay topical without a heartbeat. */
+  long getTopicalMicros() {
+    long endMicros = heartbeatMicros + GatewayLeaseState.TOPICAL_DURATION_MICROS;
+    return isHeldBy(leaseId) && heartbeatMicros != 0 ? Math.max(0, endMicros - timestampMicros) : 0;
+  }
+
+  int getTopicalMillis() {
+    return (int) (getTopicalMicros() / 1000);
+  }
+
+  /** Applies the next record of the current connection. */
+  void applyRecord(ConnectionRecord record, Transaction transaction, Alarms alarms) {
+    if (record instanceof ConnectionRecord.End end) {
+      releaseLease(end.cause(), transaction, alarms);
+      return;
     }
-    acknowledgedReportCount =
-        Math.max(acknowledgedReportCount, Math.min(reportCount, update.acknowledgedReportCount()));
-    save(transaction);
-    return getState();
-  }
-
-  /** Admits a point update of the holder, and retains the fingerprint of its report. */
-  void admitPointUpdate(GatewayOrigin origin, Transaction transaction) {
-    extendLease(origin.leaseId());
-    if (origin.isDisconnected()) {
-      // The lease still excludes other gateways, but none of its points is topical.
-      renewalMicros = Math.max(0, timestampMicros - GatewayLeaseState.TOPICAL_DURATION_MICROS);
+    if (isLost) {
+      isLost = false;
+      alarms.raiseConnectionAlarm(null);
     }
-    if (origin.reportNumber() != 0) {
-      // After a gap, the outstation's replay would put the missing alarm behind its successors.
-      if (origin.reportNumber() != ++reportCount) {
-        throw new RejectedMessageException(
-            GatewayLeaseState.SEQUENCE_REJECTION_PREFIX
-                + origin.reportNumber()
-                + ", expected "
-                + reportCount);
-      }
-      Table.GATEWAY_REPORTS.putRetained(
-          transaction,
-          substation,
-          reportCount,
-          GridFormat.putVersion(new Encoder(9)).putLong(origin.fingerprint()).toBytes(),
-          GridQuery.ListGatewayReports.RETAINED_COUNT);
+    if (record instanceof ConnectionRecord.Heartbeat heartbeat) {
+      heartbeatMicros =
+          Math.max(heartbeatMicros, Math.min(heartbeat.timeMicros(), timestampMicros));
     }
-    save(transaction);
   }
 
   /**
@@ -137,17 +131,105 @@ final class GatewayLease {
   void admitClaim(long claimantId, Transaction transaction) {
     checkNoOtherHolder(claimantId);
     if (claimantId != GatewayLeaseState.NO_LEASE_ID) {
-      extendLease(claimantId);
+      checkHolder(claimantId);
+      extendLease();
       save(transaction);
-    } else if (leaseId != 0) {
-      throw createRejection("leaseId=" + leaseId + " has expired, but can still be renewed");
     }
   }
 
-  private void endExpiredLease() {
+  void extendLease() {
+    renewalMicros = timestampMicros;
+    expiryMicros = timestampMicros + GatewayLeaseState.DURATION_MICROS;
+  }
+
+  void releaseLease(DisconnectCause cause, Transaction transaction, Alarms alarms) {
+    endLease(cause, transaction, alarms);
+    if (hasStandby) {
+      notifyGateways(transaction);
+    }
+  }
+
+  /** A standby knows the expiry, and needs no notice. */
+  void endExpiredLease(Transaction transaction, Alarms alarms) {
     if (leaseId != 0 && !isHeldBy(leaseId)) {
-      leaseId = 0;
-      mayHaveOpenConnection = true;
+      endLease(DisconnectCause.LEASE_EXPIRED, transaction, alarms);
+    }
+  }
+
+  void handleTimer(Transaction transaction, Alarms alarms) {
+    endExpiredLease(transaction, alarms);
+    if (leaseId != 0) {
+      setTimer(expiryMicros, transaction);
+    }
+  }
+
+  void save(Transaction transaction) {
+    Encoder encoder = GridFormat.putVersion(new Encoder(59)).putLong(leaseId);
+    encoder.putLong(renewalMicros).putLong(expiryMicros).putBoolean(hasStandby);
+    encoder.putLong(connectionId).putLong(heartbeatMicros).putLong(timerMicros);
+    encoder.putLong(lostConnectionId).putBoolean(isLost);
+    transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
+  }
+
+  private boolean isHeldBy(long candidateId) {
+    return leaseId == candidateId && expiryMicros > timestampMicros;
+  }
+
+  private void acquireLease(long candidateId, Transaction transaction) {
+    checkNoOtherHolder(candidateId);
+    ConnectionRow previous = ConnectionRow.readRow(transaction, substation, connectionId);
+    if (previous != null && previous.getLeaseId() == candidateId) { // A retry.
+      checkHolder(candidateId);
+      extendLease();
+      return;
+    }
+    boolean isClean = previous == null ? connectionId == 0 : previous.hasEndedCleanly();
+    connectionId++;
+    Table.CONNECTIONS.putRetained(
+        transaction,
+        substation,
+        connectionId,
+        ConnectionRow.createRow(connectionId, candidateId, isClean).encode(),
+        Quotas.RETAINED_CONNECTIONS_PER_SUBSTATION);
+    leaseId = candidateId;
+    hasStandby = false;
+    heartbeatMicros = 0;
+    extendLease();
+    setTimer(expiryMicros, transaction);
+  }
+
+  private void probeLease(Transaction transaction) {
+    hasStandby = true;
+    long deadlineMicros = timestampMicros + GatewayLeaseState.PROBE_TIMEOUT_MICROS;
+    if (expiryMicros > deadlineMicros) {
+      // A full outbox drops the notice, but a connected holder appends a heartbeat each second.
+      notifyGateways(transaction);
+      expiryMicros = deadlineMicros;
+      setTimer(expiryMicros, transaction);
+    }
+  }
+
+  private void endLease(DisconnectCause cause, Transaction transaction, Alarms alarms) {
+    leaseId = 0;
+    expiryMicros = 0;
+    setTimer(0, transaction);
+    if (isLost) {
+      transaction.creditUsage(ClientId.ofSubstation(substation), LeaseTimers.getTimerRowBytes());
+    } else {
+      isLost = true;
+      lostConnectionId = connectionId;
+      alarms.raiseConnectionAlarm(cause);
+    }
+  }
+
+  /** {@code dueMicros} is 0 for no timer. */
+  private void setTimer(long dueMicros, Transaction transaction) {
+    if (timerMicros != 0) {
+      LeaseTimers.removeTimer(timerMicros, substation, transaction);
+    }
+    timerMicros = dueMicros;
+    if (dueMicros != 0) {
+      LeaseTimers.addTimer(dueMicros, substation, transaction);
     }
   }
 
@@ -157,15 +239,10 @@ final class GatewayLease {
     }
   }
 
-  private void extendLease(long candidateId) {
-    checkCurrent(candidateId);
-    renewalMicros = timestampMicros;
-    expiryMicros = timestampMicros + GatewayLeaseState.DURATION_MICROS;
-  }
-
-  private void checkCurrent(long candidateId) {
-    if (hasEnded(candidateId)) {
-      throw createRejection("leaseId=" + candidateId + " has been released or replaced");
+  private void checkHolder(long candidateId) {
+    if (!isHeldBy(candidateId)) {
+      throw createRejection(
+          "leaseId=" + candidateId + " has expired, or has been released or replaced");
     }
   }
 
@@ -175,18 +252,6 @@ final class GatewayLease {
         GridEvent.TOPIC,
         new GridEvent.GatewayNotice().encode(),
         timestampMicros + GatewayLeaseState.PROBE_TIMEOUT_MICROS);
-  }
-
-  private void save(Transaction transaction) {
-    Encoder encoder =
-        GridFormat.putVersion(new Encoder(50)).putLong(leaseId).putLong(renewalMicros);
-    encoder
-        .putLong(expiryMicros)
-        .putBoolean(hasStandby)
-        .putLong(reportCount)
-        .putLong(acknowledgedReportCount)
-        .putBoolean(mayHaveOpenConnection);
-    transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
   }
 
   private static RejectedMessageException createRejection(String reason) {

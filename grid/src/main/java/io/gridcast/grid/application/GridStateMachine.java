@@ -2,6 +2,7 @@ package io.gridcast.grid.application;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
+import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -13,11 +14,12 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandReference;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.DerivedUpdate;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridResults;
 import io.gridcast.grid.message.GridUpdate;
-import io.gridcast.grid.message.LateAlarm;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
@@ -27,7 +29,28 @@ import java.util.function.Function;
 public final class GridStateMachine implements StateMachine {
   @Override
   public byte[] applyUpdate(Message message, Transaction transaction) {
+    byte[] result = dispatchUpdate(message, transaction);
+    LeaseTimers.fireDueTimers(message, transaction);
+    return result;
+  }
+
+  @Override
+  public void applyView(Membership membership, Transaction transaction) {
+    // The timers use only the message's time.
+    Message message =
+        new Message(
+            new ClientId(Role.ADMINISTRATOR, 0),
+            membership.logIndex(),
+            membership.timestampMicros(),
+            new byte[0]);
+    LeaseTimers.fireDueTimers(message, transaction);
+  }
+
+  private static byte[] dispatchUpdate(Message message, Transaction transaction) {
     GridUpdate<?> update = decodePayload(message, GridUpdate::decode);
+    if (update instanceof DerivedUpdate) {
+      throw new RejectedMessageException("only the group creates a derived update");
+    }
     if (!(update instanceof RecordWrite || update instanceof PointUpdate)) {
       transaction.markEssential(); // A full group refuses only records and new points.
     }
@@ -48,8 +71,8 @@ public final class GridStateMachine implements StateMachine {
     if (update instanceof CommandReference reference && reference.hasAddedIdentity()) {
       transaction.setStreamPayload(reference.withIdentity(0, 0).encode());
     }
-    if (update instanceof LateAlarm alarm) {
-      return Telemetry.raiseLateAlarm(substation, message, alarm.update(), transaction).encode();
+    if (update instanceof ConnectionAppend append) {
+      return ConnectionLog.applyAppend(substation, message, append, transaction).encode();
     }
     if (update instanceof CommandClaim claim) {
       return Commands.applyClaim(substation, message, claim, transaction).encode();
@@ -58,8 +81,7 @@ public final class GridStateMachine implements StateMachine {
       return Commands.applyResult(substation, message, result, transaction).encode();
     }
     if (update instanceof GatewayLeaseUpdate leaseUpdate) {
-      GatewayLease lease = new GatewayLease(transaction, substation, message);
-      return lease.applyUpdate(leaseUpdate, transaction).encode();
+      return GatewayLease.applyUpdate(substation, message, leaseUpdate, transaction).encode();
     }
     if (update instanceof RecordWrite write) {
       return Records.writeRecord(substation, message.timestampMicros(), write, transaction)
@@ -84,21 +106,11 @@ public final class GridStateMachine implements StateMachine {
     if (query instanceof GridQuery.ListPoints list) {
       return GridResults.encodeList(Telemetry.listPoints(list, message, state));
     }
-    if (query instanceof GridQuery.ReadStoredReadings read) {
-      return GridResults.encodeList(Telemetry.readStoredReadings(read, message, state));
-    }
-    if (query instanceof GridQuery.ListStoredReadings list) {
-      return GridResults.encodeList(Telemetry.listStoredReadings(list, message, state));
-    }
-    if (query instanceof GridQuery.ListStalePoints list) {
-      return Telemetry.listStalePoints(list, message, state).encode();
+    if (query instanceof GridQuery.ReadFeedback read) {
+      return GridResults.encodeOptional(Telemetry.readFeedback(read, message, state));
     }
     if (query instanceof GridQuery.ReadGatewayLease) {
-      return new GatewayLease(state, substation, message).getState().encode();
-    }
-    if (query instanceof GridQuery.ListGatewayReports list) {
-      int maxCount = GridQuery.ListGatewayReports.PAGE_SIZE;
-      return listRows(Table.GATEWAY_REPORTS, substation, list.fromReportNumber(), maxCount, state);
+      return new GatewayLease(state, substation, message).readState(state).encode();
     }
     if (query instanceof GridQuery.ReadCommand read) {
       return GridResults.encodeOptional(

@@ -1,45 +1,92 @@
 package io.gridcast.grid.application;
 
+import io.gridcast.api.StateReader;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A stored point. Trailing fields that are 0 are omitted.
+ * A stored point. One that no gateway has published encodes as its {@code state} alone.
  *
- * @param leaseId the lease of the gateway that published it, or 0 for any other publisher
- * @param inferredAlarmMicros when {@code inferredValue} raised an alarm whose report is missing, or
- *     0
+ * @param state has the publisher's own quality; {@link #getState} adds the group's
+ * @param isTypeConfirmed see {@link PointMapper}; it concerns the newest connection
  */
-record PointRow(PointState state, long leaseId, long inferredAlarmMicros, double inferredValue) {
+record PointRow(PointState state, Source source, boolean isTypeConfirmed, ReadingHistory history) {
+  /** Where {@code state} is from. The ordinal is the stored code. */
+  enum Source {
+    /** A {@link PointUpdate}. */
+    PUBLISHER,
+    /** The newest connection. The group stream has the value as not topical. */
+    UNVERIFIED_READING,
+    /** The newest connection, on which the value cannot have been a replay. */
+    VERIFIED_READING
+  }
+
+  private static final int EXPECTED_GATEWAY_ROW_BYTES = 160;
+
   static PointRow decode(byte[] bytes) {
     Decoder decoder = new Decoder(bytes);
+    PointState state = PointState.readFrom(decoder);
+    if (decoder.getRemaining() == 0) {
+      return new PointRow(state, Source.PUBLISHER, false, ReadingHistory.EMPTY);
+    }
     return new PointRow(
-        PointState.readFrom(decoder),
-        decoder.getRemaining() > 0 ? decoder.getCounter() : 0,
-        decoder.getRemaining() > 0 ? decoder.getCounter() : 0,
-        decoder.getRemaining() > 0 ? Double.longBitsToDouble(decoder.getLong()) : 0);
+        state,
+        decoder.getEnum(Source.values()),
+        decoder.getBoolean(),
+        ReadingHistory.readFrom(decoder));
+  }
+
+  static @Nullable PointRow readRow(StateReader reader, byte[] key) {
+    byte[] stored = reader.get(key);
+    return stored == null ? null : decode(stored);
+  }
+
+  /** Returns the state that {@code update} gives a point whose row is {@code previous}. */
+  static PointState createState(
+      @Nullable PointRow previous, PointUpdate update, long timestampMicros) {
+    return new PointState(
+        update.point(),
+        update.value(),
+        update.quality(),
+        update.sourceTimeMicros(),
+        timestampMicros,
+        previous == null ? 1 : previous.state.version() + 1,
+        update.type());
   }
 
   byte[] encode() {
-    if (leaseId == 0) {
+    if (history.readings().isEmpty()) {
       return state.encode();
     }
-    Encoder encoder = new Encoder(47).put(state).putLong(leaseId);
-    if (inferredAlarmMicros != 0) {
-      encoder.putLong(inferredAlarmMicros).putLong(Double.doubleToLongBits(inferredValue));
-    }
-    return encoder.toBytes();
+    Encoder encoder = new Encoder(EXPECTED_GATEWAY_ROW_BYTES).put(state).putEnum(source);
+    return encoder.putBoolean(isTypeConfirmed).put(history).toBytes();
   }
 
-  /**
-   * Returns whether {@code update} differs at most in its source time and the flags for its age and
-   * time.
-   */
-  boolean hasReading(PointUpdate update) {
-    return state.value() == update.value()
-        && state.type() == update.type()
-        && state.quality().getReadingFlags().equals(update.quality().getReadingFlags());
+  PointRow withSource(Source newSource) {
+    return new PointRow(state, newSource, isTypeConfirmed, history);
+  }
+
+  PointRow withHistory(ReadingHistory newHistory) {
+    return new PointRow(state, source, isTypeConfirmed, newHistory);
+  }
+
+  boolean isVerifiedOn(long connectionId) {
+    return source == Source.VERIFIED_READING && history.getNewestConnectionId() == connectionId;
+  }
+
+  boolean isTypeConfirmedOn(long connectionId) {
+    return isTypeConfirmed && history.getNewestConnectionId() == connectionId;
+  }
+
+  /** Returns what a read shows. A killed gateway cannot mark its points, so the lease decides. */
+  PointState getState(GatewayLease lease) {
+    return source == Source.PUBLISHER
+            || (isVerifiedOn(lease.getConnectionId()) && lease.getTopicalMicros() > 0)
+        ? state
+        : state.withQuality(state.quality().withFlag(Quality.Flag.NOT_TOPICAL));
   }
 }

@@ -17,5 +17,8 @@ public final class Quotas {
   public static final int RETAINED_COMMANDS_PER_SUBSTATION = 4096;
   public static final int RETAINED_HISTORY_PER_SUBSTATION = 1024;
 
+  /** The records of an older connection are still published, but are not stored. */
+  public static final int RETAINED_CONNECTIONS_PER_SUBSTATION = 256;
+
   private Quotas() {}
 }

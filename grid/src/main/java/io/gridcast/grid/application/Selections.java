@@ -29,7 +29,7 @@ final class Selections {
     byte[] stored = transaction.get(key);
     if (stored != null) {
       selections.addAll(GridFormat.decode(stored, Selections::readSelections));
-      removeSelections(selection -> Commands.hasExpired(selection, message));
+      removeSelections(selection -> Commands.hasExpired(selection, message, transaction));
     }
   }
 

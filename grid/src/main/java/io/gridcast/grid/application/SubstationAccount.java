@@ -9,12 +9,9 @@ import io.gridcast.grid.message.CommandState;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridFormat;
 import io.gridcast.grid.message.HistoryEntry;
-import io.gridcast.grid.message.PointUpdate;
 
 /** The counters of one substation, read from the state and written back by {@link #save}. */
 final class SubstationAccount {
-  private static final byte[] NO_ATTACHMENT = new byte[0];
-
   private final Transaction transaction;
   private final int substation;
   private final boolean stored;
@@ -45,6 +42,14 @@ final class SubstationAccount {
     checkQuota("pointCount", ++pointCount, Quotas.MAX_POINTS_PER_SUBSTATION);
   }
 
+  boolean tryAddPoint() {
+    boolean hasRoom = pointCount < Quotas.MAX_POINTS_PER_SUBSTATION;
+    if (hasRoom) {
+      addPoint();
+    }
+    return hasRoom;
+  }
+
   void addRecordBytes(long deltaBytes) {
     recordBytes += deltaBytes;
     checkQuota("recordBytes", recordBytes, Quotas.MAX_RECORD_BYTES_PER_SUBSTATION);
@@ -52,13 +57,6 @@ final class SubstationAccount {
 
   long allocateCommandNumber() {
     return ++commandCount;
-  }
-
-  void appendAlarm(long timestampMicros, GridEvent.Alarm alarm) {
-    PointUpdate update = alarm.update().withAttachment(NO_ATTACHMENT);
-    appendHistory(
-        timestampMicros,
-        new GridEvent.Alarm(substation, alarm.version(), update, alarm.possibleRepeat()));
   }
 
   /** Appends {@code event}, which has no attachment, and drops the oldest entry when full. */

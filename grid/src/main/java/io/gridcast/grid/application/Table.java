@@ -23,7 +23,10 @@ enum Table {
   RECORD_INDEX,
   RECORD_DATA,
   GATEWAY_LEASES,
-  GATEWAY_REPORTS;
+  CONNECTIONS,
+  STALE_POINT_CURSORS,
+  LEASE_TIMERS,
+  COMMAND_ISSUERS;
 
   byte[] createKey(int clientIndex) {
     return createPrefix(clientIndex, 0).toBytes();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiryMicros see {@link CommandClaim#expiryMicros}. The group does not store it.
  * @param checksum see {@link CommandReference#checksum}. The group does not store it.
  * @param hasAddedIdentity see {@link CommandReference#hasAddedIdentity}
+ * @param keepsSelection whether a select keeps its selection although its status is {@code UNKNOWN}
  */
 public record CommandResult(
     long commandNumber,
@@ -20,7 +21,8 @@ public record CommandResult(
     String detail,
     long expiryMicros,
     long checksum,
-    boolean hasAddedIdentity)
+    boolean hasAddedIdentity,
+    boolean keepsSelection)
     implements GridUpdate<CommandResult.Receipt>, CommandReference {
   public static final int MAX_DETAIL_BYTES = 256;
 
@@ -28,6 +30,9 @@ public record CommandResult(
   public static final String DUPLICATE_REASON = "the command already has a result";
 
   private static final Status[] STATUSES = Status.values();
+
+  /** The status code of {@code UNKNOWN} with {@code keepsSelection}. */
+  private static final int KEPT_SELECTION_CODE = 0x83;
 
   /** What the substation did. */
   public enum Status {
@@ -61,6 +66,17 @@ public record CommandResult(
     GridFormat.checkCounter("expiryMicros", expiryMicros);
     GridFormat.checkRange(
         "checksum", checksum, hasAddedIdentity ? 1 : 0, expiryMicros == 0 ? 0 : 0xffffffffL);
+    keepsSelection &= status == Status.UNKNOWN;
+  }
+
+  public CommandResult(
+      long commandNumber,
+      Status status,
+      String detail,
+      long expiryMicros,
+      long checksum,
+      boolean hasAddedIdentity) {
+    this(commandNumber, status, detail, expiryMicros, checksum, hasAddedIdentity, false);
   }
 
   public CommandResult(
@@ -81,19 +97,31 @@ public record CommandResult(
     this(commandNumber, status, detail, 0);
   }
 
+  /** For an {@code UNKNOWN} select whose positive confirmation may belong to an earlier one. */
+  public CommandResult withKeptSelection() {
+    return new CommandResult(
+        commandNumber, status, detail, expiryMicros, checksum, hasAddedIdentity, true);
+  }
+
+  /** Returns whether an operate may follow a select that has this result. */
+  public boolean permitsOperate() {
+    return status == Status.SUCCEEDED || keepsSelection;
+  }
+
   public CommandResult withExpiry(long value) {
     return withIdentity(value, 0);
   }
 
   @Override
   public CommandResult withIdentity(long commandExpiryMicros, long commandChecksum) {
-    return new CommandResult(commandNumber, status, detail, commandExpiryMicros, commandChecksum);
+    return new CommandResult(
+        commandNumber, status, detail, commandExpiryMicros, commandChecksum, false, keepsSelection);
   }
 
   @Override
   public CommandResult withAddedIdentity(long commandExpiryMicros, long commandChecksum) {
     return new CommandResult(
-        commandNumber, status, detail, commandExpiryMicros, commandChecksum, true);
+        commandNumber, status, detail, commandExpiryMicros, commandChecksum, true, keepsSelection);
   }
 
   @Override
@@ -109,7 +137,12 @@ public record CommandResult(
 
   @Override
   public void writeTo(Encoder encoder) {
-    RequestType.COMMAND_RESULT.writeHeader(encoder).putLong(commandNumber).putEnum(status);
+    RequestType.COMMAND_RESULT.writeHeader(encoder).putLong(commandNumber);
+    if (keepsSelection) {
+      encoder.putByte(KEPT_SELECTION_CODE);
+    } else {
+      encoder.putEnum(status);
+    }
     encoder.putBytes(detail.getBytes(StandardCharsets.UTF_8));
     if (expiryMicros != 0) {
       encoder.putLong(expiryMicros);
@@ -119,12 +152,19 @@ public record CommandResult(
   }
 
   static CommandResult readBody(Decoder decoder) {
+    long commandNumber = decoder.getCounter();
+    int statusCode = decoder.getByte();
+    boolean keepsSelection = statusCode == KEPT_SELECTION_CODE;
+    if (!keepsSelection) {
+      GridFormat.checkRange("statusCode", statusCode, 0, STATUSES.length - 1);
+    }
     return new CommandResult(
-        decoder.getCounter(),
-        decoder.getEnum(STATUSES),
+        commandNumber,
+        keepsSelection ? Status.UNKNOWN : STATUSES[statusCode],
         GridFormat.decodeText(decoder.getBytes(MAX_DETAIL_BYTES)),
         decoder.getRemaining() > 0 ? GridFormat.getFlaggedCounter(decoder, "expiryMicros") : 0,
         GridFormat.getChecksum(decoder),
-        GridFormat.getAddedIdentityFlag(decoder));
+        GridFormat.getAddedIdentityFlag(decoder),
+        keepsSelection);
   }
 }

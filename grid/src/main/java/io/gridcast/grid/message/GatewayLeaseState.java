@@ -7,23 +7,27 @@ import io.gridcast.base.Encoder;
 /**
  * The lease that makes one of a substation's gateways the active one.
  *
- * @param leaseId the random identifier of the last holder's connection, or 0 after a release
+ * @param leaseId the random identifier of the last holder's connection, or 0 after its end. Unlike
+ *     {@code connectionId}, it does not repeat after a restore.
  * @param remainingMicros the agreed time until the lease expires; 0 if it is vacant
- * @param reportCount the number of the last committed report; see {@link GatewayOrigin}
- * @param acknowledgedReportCount the outstation has received acknowledgements through this report
- * @param mayHaveOpenConnection whether the outstation may not have seen the last connection end
+ * @param timestampMicros the agreed time of this state
+ * @param connectionId counts the substation's acquisitions, from 1
+ * @param missingHeartbeatCount the last connection is settled after this many further heartbeats
+ * @param hasStalePoints whether the group stream may still show points of an ended connection as
+ *     good. Each lease update and each append publishes some of them as not topical.
  */
 public record GatewayLeaseState(
     long leaseId,
     long remainingMicros,
-    long reportCount,
-    long acknowledgedReportCount,
-    boolean mayHaveOpenConnection)
+    long timestampMicros,
+    long connectionId,
+    int missingHeartbeatCount,
+    boolean hasStalePoints)
     implements Encodable {
   /** Any message of the holder extends the lease to this duration. */
   public static final long DURATION_MICROS = 20_000_000;
 
-  /** The holder's points are topical for this long after any message that extends the lease. */
+  /** The holder's points are topical for this long after the time in its last heartbeat. */
   public static final long TOPICAL_DURATION_MICROS = 4_000_000;
 
   /** No other gateway can hold the lease for this long after a message of its holder. */
@@ -35,40 +39,20 @@ public record GatewayLeaseState(
   /** The reason of each rejection that the lease causes starts with this text. */
   public static final String REJECTION_PREFIX = "gateway lease: ";
 
-  /** The reason of the rejection of a report that is out of sequence starts with this text. */
-  public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
-
-  /**
-   * Returns whether {@code update}, from the group stream, has kept its sender's points topical. A
-   * lease's points are no longer topical after the sender's next {@code ACQUIRE} or {@code
-   * RELEASE}.
-   */
-  public static boolean extendsLease(GridUpdate<?> update) {
-    long leaseId = 0;
-    if (update instanceof GatewayLeaseUpdate lease) {
-      return lease.action() == GatewayLeaseUpdate.Action.ACQUIRE
-          || lease.action() == GatewayLeaseUpdate.Action.RENEW;
-    } else if (update instanceof PointUpdate point && point.origin() != null) {
-      leaseId = point.origin().isDisconnected() ? 0 : point.origin().leaseId();
-    } else if (update instanceof CommandClaim claim) {
-      leaseId = claim.leaseId();
-    }
-    return leaseId != 0 && leaseId != NO_LEASE_ID;
-  }
-
   @Override
   public void writeTo(Encoder encoder) {
     GridFormat.putVersion(encoder).putLong(leaseId).putLong(remainingMicros);
-    encoder.putLong(reportCount).putLong(acknowledgedReportCount).putBoolean(mayHaveOpenConnection);
+    encoder.putLong(timestampMicros).putLong(connectionId);
+    encoder.putByte(missingHeartbeatCount).putBoolean(hasStalePoints);
   }
 
   static GatewayLeaseState readFrom(Decoder decoder) {
-    GridFormat.checkVersion(decoder);
     return new GatewayLeaseState(
+        GridFormat.checkVersion(decoder).getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
         decoder.getCounter(),
-        decoder.getCounter(),
+        decoder.getByte(),
         decoder.getBoolean());
   }
 

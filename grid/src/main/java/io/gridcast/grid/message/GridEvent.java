@@ -18,27 +18,63 @@ public sealed interface GridEvent extends Encodable {
     COMMAND_ISSUED,
     COMMAND_COMPLETED,
     GATEWAY_NOTICE,
-    POSSIBLE_REPEAT_ALARM
+    POSSIBLE_REPEAT_ALARM,
+    DISCONNECT_ALARM
   }
 
   /**
    * An alarm, in the {@code ROLE} stream of consoles.
    *
-   * @param version the point's version after the update
-   * @param possibleRepeat whether a gateway could not tell the change from one that it has raised
+   * @param version the point's version after the update, or 0 if the point is not stored
+   * @param possibleRepeat whether an earlier alarm may stand for the same change. It may also be a
+   *     new one, so a console must display it.
+   * @param disconnectCause set if the alarm reports that the substation's gateway or outstation is
+   *     lost; otherwise null
    */
-  record Alarm(int substation, long version, PointUpdate update, boolean possibleRepeat)
+  record Alarm(
+      int substation,
+      long version,
+      PointUpdate update,
+      boolean possibleRepeat,
+      @Nullable DisconnectCause disconnectCause)
       implements GridEvent {
+    /**
+     * The point of the alarms about a gateway's connection: 0 when it is lost, and 1 when it is
+     * restored. It is not stored.
+     */
+    public static final PointId CONNECTION_POINT = new PointId(-1, "gateway/connected");
+
+    public Alarm {
+      possibleRepeat &= disconnectCause == null; // The group raises each loss once.
+    }
+
+    public Alarm(int substation, long version, PointUpdate update, boolean possibleRepeat) {
+      this(substation, version, update, possibleRepeat, null);
+    }
+
     public Alarm(int substation, long version, PointUpdate update) {
       this(substation, version, update, false);
     }
 
+    /** Returns how a gateway learned of the value, or null if it is not from an outstation. */
+    public @Nullable Evidence evidence() {
+      return update.derivation() == null ? null : update.derivation().evidence();
+    }
+
+    public Alarm withUpdate(PointUpdate newUpdate) {
+      return new Alarm(substation, version, newUpdate, possibleRepeat, disconnectCause);
+    }
+
     @Override
     public void writeTo(Encoder encoder) {
+      Type pointType = possibleRepeat ? Type.POSSIBLE_REPEAT_ALARM : Type.ALARM;
       GridFormat.putVersion(encoder)
-          .putEnum(possibleRepeat ? Type.POSSIBLE_REPEAT_ALARM : Type.ALARM);
+          .putEnum(disconnectCause == null ? pointType : Type.DISCONNECT_ALARM);
       encoder.putInt(substation).putLong(version);
       NestedUpdates.write(encoder, update);
+      if (disconnectCause != null) {
+        encoder.putEnum(disconnectCause);
+      }
     }
   }
 
@@ -117,12 +153,13 @@ public sealed interface GridEvent extends Encodable {
   static GridEvent readFrom(Decoder decoder) {
     Type type = GridFormat.checkVersion(decoder).getEnum(Type.values());
     return switch (type) {
-      case ALARM, POSSIBLE_REPEAT_ALARM ->
+      case ALARM, POSSIBLE_REPEAT_ALARM, DISCONNECT_ALARM ->
           new Alarm(
               GridFormat.getIndex(decoder),
               decoder.getCounter(),
               NestedUpdates.read(decoder, PointUpdate.class),
-              type == Type.POSSIBLE_REPEAT_ALARM);
+              type == Type.POSSIBLE_REPEAT_ALARM,
+              type == Type.DISCONNECT_ALARM ? decoder.getEnum(DisconnectCause.values()) : null);
       case COMMAND_ISSUED -> CommandIssued.readBody(decoder);
       case COMMAND_COMPLETED ->
           new CommandCompleted(

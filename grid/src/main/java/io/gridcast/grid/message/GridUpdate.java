@@ -18,7 +18,8 @@ public sealed interface GridUpdate<R> extends Encodable
         RecordWrite,
         RecordDeletion,
         GatewayLeaseUpdate,
-        LateAlarm {
+        ConnectionAppend,
+        DerivedUpdate {
   R decodeResult(byte[] bytes);
 
   /**
@@ -43,7 +44,9 @@ public sealed interface GridUpdate<R> extends Encodable
       case RECORD_WRITE -> new RecordWrite(decoder.getCounter(), GridFormat.getAttachment(decoder));
       case RECORD_DELETION -> new RecordDeletion(decoder.getCounter());
       case GATEWAY_LEASE_UPDATE -> GatewayLeaseUpdate.readBody(decoder);
-      case LATE_ALARM -> LateAlarm.readBody(decoder);
+      case CONNECTION_APPEND -> ConnectionAppend.readBody(decoder);
+      case CONNECTION_STATUS -> ConnectionStatus.readBody(decoder);
+      case LATE_UPDATE -> LateUpdate.readBody(decoder);
       default -> throw new MalformedDataException("type=" + type + " is not an update");
     };
   }

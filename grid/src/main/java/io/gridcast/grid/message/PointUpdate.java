@@ -3,6 +3,7 @@ package io.gridcast.grid.message;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sourceTimeMicros the device's time since the Unix epoch, or 0 if it gave none
  * @param alarm whether the update is also delivered to every console of the group
  * @param attachment opaque bytes that are delivered with the update but not stored with the point
- * @param origin the lease of the gateway that publishes it, or null for any other publisher
+ * @param derivation set by the group if the value is from a gateway; otherwise null
  */
 public record PointUpdate(
     PointId point,
@@ -22,12 +23,14 @@ public record PointUpdate(
     boolean alarm,
     byte[] attachment,
     PointType type,
-    @Nullable GatewayOrigin origin)
+    @Nullable Derivation derivation)
     implements GridUpdate<PointUpdate.Receipt> {
   private static final int ALARM_FLAG = 1;
   private static final int SOURCE_TIME_FLAG = 2;
   private static final int TYPE_FLAG = 4;
-  private static final int ORIGIN_FLAG = 8;
+
+  /** Flag 8 is unassigned, so that the update of an earlier release's gateway is refused. */
+  private static final int DERIVATION_FLAG = 16;
 
   /**
    * The result of an update.
@@ -75,7 +78,7 @@ public record PointUpdate(
     type.findSwitchState(value); // Refuses a value that is no position of a switch.
   }
 
-  /** Creates an update with no type or origin. */
+  /** Creates an update with no type or derivation. */
   public PointUpdate(
       PointId point,
       double value,
@@ -106,38 +109,38 @@ public record PointUpdate(
 
   public PointUpdate withPoint(PointId newPoint) {
     return new PointUpdate(
-        newPoint, value, quality, sourceTimeMicros, alarm, attachment, type, origin);
+        newPoint, value, quality, sourceTimeMicros, alarm, attachment, type, derivation);
   }
 
   public PointUpdate withQuality(Quality newQuality) {
     return new PointUpdate(
-        point, value, newQuality, sourceTimeMicros, alarm, attachment, type, origin);
+        point, value, newQuality, sourceTimeMicros, alarm, attachment, type, derivation);
   }
 
   public PointUpdate withSourceTime(long newSourceTimeMicros) {
     return new PointUpdate(
-        point, value, quality, newSourceTimeMicros, alarm, attachment, type, origin);
+        point, value, quality, newSourceTimeMicros, alarm, attachment, type, derivation);
   }
 
   public PointUpdate withAlarm(boolean newAlarm) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, newAlarm, attachment, type, origin);
+        point, value, quality, sourceTimeMicros, newAlarm, attachment, type, derivation);
   }
 
   public PointUpdate withType(PointType newType) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, newType, origin);
+        point, value, quality, sourceTimeMicros, alarm, attachment, newType, derivation);
   }
 
-  public PointUpdate withOrigin(@Nullable GatewayOrigin newOrigin) {
+  public PointUpdate withDerivation(@Nullable Derivation newDerivation) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, type, newOrigin);
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, newDerivation);
   }
 
   /** Each byte of {@code newAttachment} adds exactly one byte to the encoding. */
   public PointUpdate withAttachment(byte[] newAttachment) {
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, newAttachment, type, origin);
+        point, value, quality, sourceTimeMicros, alarm, newAttachment, type, derivation);
   }
 
   @Override
@@ -151,7 +154,7 @@ public record PointUpdate(
         (alarm ? ALARM_FLAG : 0)
             | (sourceTimeMicros != 0 ? SOURCE_TIME_FLAG : 0)
             | (type != PointType.UNSPECIFIED ? TYPE_FLAG : 0)
-            | (origin != null ? ORIGIN_FLAG : 0);
+            | (derivation != null ? DERIVATION_FLAG : 0);
     RequestType.POINT_UPDATE.writeHeader(encoder).putByte(flags).put(point);
     GridFormat.putDouble(encoder, value).putByte(quality.bits());
     if (sourceTimeMicros != 0) {
@@ -160,16 +163,17 @@ public record PointUpdate(
     if (type != PointType.UNSPECIFIED) {
       encoder.putEnum(type);
     }
-    if (origin != null) {
-      encoder.put(origin);
+    if (derivation != null) {
+      encoder.put(derivation);
     }
     encoder.putFixedBytes(attachment);
   }
 
   static PointUpdate readBody(Decoder decoder) {
     int flags = decoder.getByte();
-    GridFormat.checkRange(
-        "flags", flags, 0, ALARM_FLAG | SOURCE_TIME_FLAG | TYPE_FLAG | ORIGIN_FLAG);
+    if ((flags & ~(ALARM_FLAG | SOURCE_TIME_FLAG | TYPE_FLAG | DERIVATION_FLAG)) != 0) {
+      throw new MalformedDataException("flags=" + flags + " include an undefined flag");
+    }
     PointId point = PointId.readFrom(decoder);
     double value = GridFormat.getDouble(decoder);
     Quality quality = new Quality(decoder.getByte());
@@ -179,10 +183,10 @@ public record PointUpdate(
             : 0;
     PointType type =
         (flags & TYPE_FLAG) != 0 ? PointType.readSpecified(decoder) : PointType.UNSPECIFIED;
-    GatewayOrigin origin = (flags & ORIGIN_FLAG) != 0 ? GatewayOrigin.readFrom(decoder) : null;
+    Derivation derivation = (flags & DERIVATION_FLAG) != 0 ? Derivation.readFrom(decoder) : null;
     boolean alarm = (flags & ALARM_FLAG) != 0;
     byte[] attachment = GridFormat.getAttachment(decoder);
     return new PointUpdate(
-        point, value, quality, sourceTimeMicros, alarm, attachment, type, origin);
+        point, value, quality, sourceTimeMicros, alarm, attachment, type, derivation);
   }
 }

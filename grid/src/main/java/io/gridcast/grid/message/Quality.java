@@ -42,9 +42,8 @@ public record Quality(int bits) {
     return new Quality(bits | flag.mask);
   }
 
-  /** Returns the flags that describe the outstation's reading, and not its age or its time. */
-  public Quality getReadingFlags() {
-    return new Quality(bits & ~Flag.NOT_TOPICAL.mask & ~Flag.AMBIGUOUS_TIME.mask);
+  public Quality withoutFlag(Flag flag) {
+    return new Quality(bits & ~flag.mask);
   }
 
   public boolean hasFlag(Flag flag) {

@@ -9,12 +9,18 @@ import io.gridcast.base.Encodable;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.ConnectionStatus;
+import io.gridcast.grid.message.Derivation;
+import io.gridcast.grid.message.DisconnectCause;
+import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
-import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.GridUpdate;
-import io.gridcast.grid.message.LateAlarm;
+import io.gridcast.grid.message.LateUpdate;
 import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import io.gridcast.grid.message.RecordDeletion;
@@ -55,14 +61,34 @@ class CodecTest {
           new CommandClaim(1, 0, 9, 0xffffffffL),
           new CommandResult(1, CommandResult.Status.FAILED, "", 9, 1),
           new CommandResult(1, CommandResult.Status.FAILED, "", 9),
-          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5, 1),
-          new PointUpdate(NUMBER, SwitchState.OFF).withOrigin(new GatewayOrigin(5, 1, -1)),
-          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5, 1, false),
-          new PointUpdate(NUMBER, 0.1).withOrigin(GatewayOrigin.INVALIDATION),
-          new CommandResult(1, CommandResult.Status.UNKNOWN, "détail"),
-          new PointUpdate(NUMBER, 0.1)
-              .withOrigin(new GatewayOrigin(5, GatewayOrigin.Kind.REPORT, 1, 2, true)),
-          new LateAlarm(new PointUpdate(NUMBER, 0.1).withAlarm(true)),
+          new CommandResult(1, CommandResult.Status.UNKNOWN, "détail").withKeptSelection(),
+          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, 5),
+          new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.RELEASE, 5),
+          new ConnectionAppend(
+              5,
+              1,
+              0,
+              0,
+              List.of(
+                  new ConnectionRecord.Values(
+                      Evidence.REPORT,
+                      true,
+                      List.of(
+                          new PointUpdate(NUMBER, -0.0).withType(PointType.FLOAT).withSourceTime(9),
+                          new PointUpdate(PointId.ofNumber(8), 255)
+                              .withType(PointType.FLOAT)
+                              .withAlarm(true),
+                          new PointUpdate(PointId.ofNumber(0), 256)
+                              .withType(PointType.FLOAT)
+                              .withQuality(new Quality(Quality.ALL_BITS)))),
+                  new ConnectionRecord.Heartbeat(9),
+                  new ConnectionRecord.InterrogationEnd(),
+                  new ConnectionRecord.DataLoss(),
+                  new ConnectionRecord.End(true, DisconnectCause.RECONNECTION))),
+          new PointUpdate(NUMBER, SwitchState.OFF)
+              .withDerivation(new Derivation(Evidence.SCAN, true, 4000)),
+          new ConnectionStatus(1, ConnectionStatus.LeaseEffect.RENEW, 1),
+          new LateUpdate(new PointUpdate(NUMBER, 0.1).withAlarm(true)),
           new RecordWrite(4, new byte[] {3}),
           new RecordDeletion(4));
   private static final List<GridQuery<?>> QUERIES =
@@ -73,10 +99,7 @@ class CodecTest {
           new GridQuery.ReadCommand(3, 1),
           new GridQuery.ReadHistory(3, 1),
           new GridQuery.ReadGatewayLease(3),
-          new GridQuery.ListGatewayReports(3, 1),
-          new GridQuery.ReadStoredReadings(3, List.of(NUMBER, NAME)),
-          new GridQuery.ListStalePoints(3, NUMBER),
-          new GridQuery.ListStoredReadings(3, NUMBER),
+          new GridQuery.ReadFeedback(3, NUMBER, 5, 0),
           new GridQuery.ReadRecord(3, 4),
           new GridQuery.ListRecords(3, 4));
 

@@ -7,17 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.api.ClientId;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Evidence;
 import io.gridcast.grid.message.GatewayLeaseState;
 import io.gridcast.grid.message.GatewayLeaseUpdate;
 import io.gridcast.grid.message.GatewayLeaseUpdate.Action;
-import io.gridcast.grid.message.GatewayOrigin;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.grid.message.GridQuery;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import io.gridcast.grid.message.SwitchState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,11 +33,12 @@ class GatewayLeaseTest {
   private static final long STANDBY = 22;
 
   private final InMemoryGroup group = new InMemoryGroup();
+  private final Map<Long, TestConnection> connections = new HashMap<>();
 
   @BeforeEach
   void acquireLease() {
     updateLease(Action.ACQUIRE, HOLDER);
-    publishPoint(1, new GatewayOrigin(HOLDER));
+    publishPoint(1, HOLDER);
   }
 
   @Test
@@ -44,22 +49,23 @@ class GatewayLeaseTest {
 
   @Test
   void onlyTheGatewaysPointsAreNotTopicalAfterExpiry() {
-    publishPoint(2, null);
+    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(2), 1));
     group.advanceTime(4_000_000 - 1);
     assertThat(readQualities()).containsExactly(Quality.GOOD, Quality.GOOD);
     group.advanceTime(1);
     assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD);
-    group.advanceTime(DURATION_MICROS);
     updateLease(Action.RENEW, HOLDER);
+    assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD);
+    connections.get(HOLDER).appendHeartbeats(1);
     assertThat(readQualities()).containsExactly(Quality.GOOD, Quality.GOOD);
   }
 
   @Test
   void successorMakesOnlyThePointsThatItPublishesTopical() {
-    publishPoint(2, new GatewayOrigin(HOLDER));
+    publishPoint(2, HOLDER);
     group.advanceTime(45_000_000);
     updateLease(Action.ACQUIRE, STANDBY);
-    publishPoint(2, new GatewayOrigin(STANDBY));
+    publishPoint(2, STANDBY);
     assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD);
   }
 
@@ -74,8 +80,8 @@ class GatewayLeaseTest {
     updateLease(Action.PROBE, STANDBY);
     group.advanceTime(3_000_000);
     updateLease(Action.ACQUIRE, STANDBY);
-    assertThatThrownBy(() -> publishPoint(1, new GatewayOrigin(HOLDER)))
-        .hasMessageContaining("replaced");
+    assertThat(publishPoint(1, HOLDER)).isFalse();
+    assertThat(readQualities()).containsExactly(NOT_TOPICAL);
     for (Action action : List.of(Action.RENEW, Action.RELEASE)) {
       assertThatThrownBy(() -> updateLease(action, HOLDER)).hasMessageContaining("replaced");
     }
@@ -137,10 +143,7 @@ class GatewayLeaseTest {
     assertThatThrownBy(() -> claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
         .hasMessageContaining("active");
     group.advanceTime(DURATION_MICROS);
-    assertThatThrownBy(() -> claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
-        .hasMessageContaining("renewed");
-
-    updateLease(Action.PROBE, STANDBY);
+    assertThatThrownBy(() -> updateLease(Action.RENEW, HOLDER)).hasMessageContaining("expired");
     assertThat(claimNewCommand(GatewayLeaseState.NO_LEASE_ID))
         .isEqualTo(CommandClaim.Status.GRANTED);
     assertThatThrownBy(() -> updateLease(Action.RENEW, HOLDER)).hasMessageContaining("replaced");
@@ -153,40 +156,11 @@ class GatewayLeaseTest {
   }
 
   @Test
-  void invalidatesOnlyUnchangedPointOfEndedLease() {
-    PointUpdate invalidation =
-        new PointUpdate(PointId.ofNumber(1), 1)
-            .withQuality(NOT_TOPICAL)
-            .withOrigin(GatewayOrigin.INVALIDATION);
-    assertThatThrownBy(() -> group.applyUpdate(SUBSTATION, invalidation))
-        .hasMessageContaining("ended");
-    publishPoint(2, new GatewayOrigin(HOLDER));
-    publishPoint(3, null);
+  void repeatedAcquisitionOpensNoSecondConnection() {
+    assertThat(updateLease(Action.ACQUIRE, HOLDER).connectionId()).isEqualTo(1);
     updateLease(Action.RELEASE, HOLDER);
-    updateLease(Action.ACQUIRE, STANDBY);
-    publishPoint(2, new GatewayOrigin(STANDBY));
-    GridQuery.ListStalePoints query = new GridQuery.ListStalePoints(3, null);
-    assertThat(group.answerQuery(SUBSTATION, query).readings()).hasSize(1);
-
-    group.applyUpdate(SUBSTATION, invalidation);
-    assertThatThrownBy(
-            () -> group.applyUpdate(SUBSTATION, invalidation.withPoint(PointId.ofNumber(2))))
-        .hasMessageContaining("ended");
-    assertThat(group.answerQuery(SUBSTATION, query).readings()).isEmpty();
-    assertThat(readQualities()).containsExactly(NOT_TOPICAL, Quality.GOOD, Quality.GOOD);
-  }
-
-  @Test
-  void acceptsReportsOnlyInSequenceAndRetainsBoundedNumber() {
-    assertThatThrownBy(() -> publishPoint(1, new GatewayOrigin(HOLDER, 2, 0)))
-        .hasMessageContaining("expected 1");
-    int retainedCount = GridQuery.ListGatewayReports.RETAINED_COUNT;
-    for (int number = 1; number <= retainedCount + 1; number++) {
-      publishPoint(1, new GatewayOrigin(HOLDER, number, -number));
-    }
-    assertThat(group.answerQuery(SUBSTATION, new GridQuery.ListGatewayReports(3, 0)))
-        .hasSize(GridQuery.ListGatewayReports.PAGE_SIZE)
-        .startsWith(-2L);
+    assertThatThrownBy(() -> updateLease(Action.ACQUIRE, HOLDER)).hasMessageContaining("released");
+    assertThat(updateLease(Action.ACQUIRE, STANDBY).connectionId()).isEqualTo(2);
   }
 
   private CommandClaim.Status claimNewCommand(long leaseId) {
@@ -198,11 +172,22 @@ class GatewayLeaseTest {
   }
 
   private GatewayLeaseState updateLease(Action action, long leaseId) {
-    return group.applyUpdate(SUBSTATION, new GatewayLeaseUpdate(action, leaseId, 0));
+    GatewayLeaseState state =
+        group.applyUpdate(SUBSTATION, new GatewayLeaseUpdate(action, leaseId));
+    if (action == Action.ACQUIRE) {
+      connections.putIfAbsent(leaseId, new TestConnection(group, SUBSTATION, state));
+    }
+    return state;
   }
 
-  private void publishPoint(int number, GatewayOrigin origin) {
-    group.applyUpdate(SUBSTATION, new PointUpdate(PointId.ofNumber(number), 1).withOrigin(origin));
+  private boolean publishPoint(int address, long leaseId) {
+    PointUpdate object = new PointUpdate(PointId.ofNumber(address), SwitchState.ON);
+    TestConnection connection = connections.get(leaseId);
+    return connection
+        .appendRecords(
+            connection.createHeartbeat(),
+            new ConnectionRecord.Values(Evidence.INTERROGATION, false, List.of(object)))
+        .isCurrent();
   }
 
   private List<Quality> readQualities() {

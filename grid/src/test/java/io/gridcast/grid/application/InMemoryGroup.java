@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Runs the grid application on a sorted map, with the rollback and the outboxes of a replica. */
@@ -34,6 +36,9 @@ public final class InMemoryGroup implements Transaction {
   private byte[] streamPayload;
   private ClientId currentSender;
   final Map<ClientId, Long> usedBytes = new HashMap<>();
+  final Set<ClientId> revokedClients = new HashSet<>();
+  final Map<ClientId, Long> credentialGenerations = new HashMap<>();
+  boolean refusesGrowth;
   long epochMicros;
   int outboxCapacity = Integer.MAX_VALUE;
   int getCount;
@@ -89,11 +94,15 @@ public final class InMemoryGroup implements Transaction {
 
   byte[] applyPayload(ClientId sender, byte[] payload) {
     currentSender = sender;
+    long initialUsedBytes = usedBytes.getOrDefault(sender, 0L);
     try {
       byte[] result =
           application.applyUpdate(
               new Message(sender, 1, timestampMicros, epochMicros, payload), this);
       assertThat(result.length).isLessThanOrEqualTo(StateMachine.MAX_UPDATE_RESULT_BYTES);
+      if (refusesGrowth && usedBytes.getOrDefault(sender, 0L) > initialUsedBytes) {
+        throw new RejectedMessageException("state quota exceeded: " + sender);
+      }
       return result;
     } catch (RuntimeException e) {
       undoLog.forEach(Runnable::run);
@@ -128,7 +137,12 @@ public final class InMemoryGroup implements Transaction {
 
   @Override
   public Enrollment getEnrollment(ClientId client) {
-    return Enrollment.PROVISIONED;
+    return revokedClients.contains(client) ? Enrollment.REVOKED : Enrollment.PROVISIONED;
+  }
+
+  @Override
+  public long getCredentialGeneration(ClientId client) {
+    return credentialGenerations.getOrDefault(client, 0L);
   }
 
   @Override
@@ -158,6 +172,12 @@ public final class InMemoryGroup implements Transaction {
   @Override
   public void setStreamPayload(byte[] payload) {
     streamPayload = payload;
+  }
+
+  @Override
+  public void appendStreamUpdate(byte[] payload) {
+    groupStream.add(GridUpdate.decode(payload));
+    undoLog.push(() -> groupStream.remove(groupStream.size() - 1));
   }
 
   @Override

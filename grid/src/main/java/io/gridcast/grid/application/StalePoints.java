@@ -1,0 +1,87 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.grid.message.GridFormat;
+import io.gridcast.grid.message.GridQuery;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointState;
+import io.gridcast.grid.message.PointUpdate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes the points of ended connections as not topical, for the followers of the group stream.
+ * A read derives that from the lease. One pass over a substation's points takes many calls.
+ */
+final class StalePoints {
+  private final int substation;
+  private final GatewayLease lease;
+
+  /** A finished pass has covered the connections through this one. */
+  private long finishedConnectionId;
+
+  /** What the running pass will have covered. It is not restarted, so that it always ends. */
+  private long runningConnectionId;
+
+  private @Nullable PointId lastScannedPoint;
+
+  StalePoints(StateReader state, int substation, GatewayLease lease) {
+    this.substation = substation;
+    this.lease = lease;
+    byte[] stored = state.get(Table.STALE_POINT_CURSORS.createKey(substation));
+    if (stored != null) {
+      Decoder decoder = GridFormat.checkVersion(new Decoder(stored));
+      finishedConnectionId = decoder.getCounter();
+      runningConnectionId = decoder.getCounter();
+      lastScannedPoint = decoder.getRemaining() > 0 ? PointId.readFrom(decoder) : null;
+    }
+  }
+
+  boolean hasStalePoints() {
+    return finishedConnectionId < lease.getLostConnectionId();
+  }
+
+  void publishPage(Transaction transaction) {
+    if (!hasStalePoints()) {
+      return;
+    }
+    if (lastScannedPoint == null) {
+      runningConnectionId = lease.getLostConnectionId();
+    }
+    List<byte[]> rows = Telemetry.scanRows(substation, lastScannedPoint, transaction);
+    for (byte[] stored : rows) {
+      PointRow row = PointRow.decode(stored);
+      lastScannedPoint = row.state().point();
+      if (row.source() == PointRow.Source.VERIFIED_READING
+          && row.history().getNewestConnectionId() <= lease.getLostConnectionId()) {
+        publishPoint(row, transaction);
+      }
+    }
+    if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
+      finishedConnectionId = runningConnectionId;
+      lastScannedPoint = null;
+    }
+    Encoder encoder = GridFormat.putVersion(new Encoder(21));
+    encoder.putLong(finishedConnectionId).putLong(runningConnectionId);
+    if (lastScannedPoint != null) {
+      encoder.put(lastScannedPoint);
+    }
+    transaction.put(Table.STALE_POINT_CURSORS.createKey(substation), encoder.toBytes());
+  }
+
+  private void publishPoint(PointRow row, Transaction transaction) {
+    PointState state = row.getState(lease);
+    transaction.put(
+        Table.POINTS.createKey(substation, state.point()),
+        row.withSource(PointRow.Source.UNVERIFIED_READING).encode());
+    transaction.appendStreamUpdate(
+        new PointUpdate(state.point(), state.value())
+            .withQuality(state.quality())
+            .withSourceTime(state.sourceTimeMicros())
+            .withType(state.type())
+            .encode());
+  }
+}

@@ -1,0 +1,164 @@
+package io.gridcast.grid.application;
+
+import io.gridcast.api.Message;
+import io.gridcast.api.Transaction;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Derivation;
+import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.LateUpdate;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.Quality;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores and publishes what {@link PointDeriver} derives from the frames of one append. A value
+ * that cannot be stored still reaches the group stream and raises its alarm.
+ */
+final class ValuePublisher {
+  private final Transaction transaction;
+  private final long timestampMicros;
+  private final GatewayLease lease;
+  private final Alarms alarms;
+  private final boolean isConnectionRetained;
+  private final boolean mayGrowState;
+  private final PointMapper mapper;
+  private final List<ConnectionAppend.Notice> notices = new ArrayList<>();
+
+  ValuePublisher(
+      Transaction transaction,
+      Message message,
+      GatewayLease lease,
+      Alarms alarms,
+      boolean isConnectionRetained,
+      boolean mayGrowState) {
+    this.transaction = transaction;
+    this.timestampMicros = message.timestampMicros();
+    this.lease = lease;
+    this.alarms = alarms;
+    this.isConnectionRetained = isConnectionRetained;
+    this.mayGrowState = mayGrowState;
+    mapper = new PointMapper(transaction, message.sender().index());
+  }
+
+  List<ConnectionAppend.Notice> getNotices() {
+    return notices;
+  }
+
+  void publishValues(ConnectionRecord.Values values, ConnectionRow connection, boolean isLate) {
+    long connectionId = connection.getConnectionId();
+    boolean hasCurrentType =
+        !isLate
+            && (values.evidence() == Evidence.INTERROGATION || connection.hasInterrogationEnded());
+    for (PointUpdate object : values.objects()) {
+      PointMapper.Target target = mapper.mapObject(object, connectionId, hasCurrentType);
+      Observation observation =
+          new Observation(
+              object.withPoint(target.point()),
+              values.evidence(),
+              values.hasTimeTag(),
+              connectionId,
+              connection.getDataLossCount(),
+              connection.isSettled(),
+              isLate,
+              hasCurrentType,
+              timestampMicros);
+      publishObservation(target, observation);
+    }
+  }
+
+  private void publishObservation(PointMapper.Target target, Observation observation) {
+    PointRow previous = target.row();
+    if (!isConnectionRetained) { // Its position among the point's readings is unknown.
+      publishUnstoredValue(previous, observation);
+      return;
+    }
+    PointDeriver.Outcome outcome = PointDeriver.derivePoint(previous, observation);
+    PointRow row = fitRow(previous, outcome.row());
+    if (row == null) {
+      addNotice(ConnectionAppend.Notice.Kind.NOT_STORED, target.point());
+      publishUnstoredValue(previous, observation);
+      return;
+    }
+    transaction.put(target.key(), row.encode());
+    addNotices(previous, observation);
+    PointUpdate update = createUpdate(observation, outcome.raisesAlarm(), outcome.possibleRepeat());
+    if (update.alarm()) {
+      alarms.raisePointAlarm(update, row.state().version());
+    }
+    if (!outcome.changesState()) {
+      transaction.appendStreamUpdate(new LateUpdate(update).encode());
+    } else if (row.source() == PointRow.Source.VERIFIED_READING) {
+      transaction.appendStreamUpdate(update.encode());
+    } else {
+      transaction.appendStreamUpdate(markNotTopical(update).encode());
+    }
+  }
+
+  /** Nothing shows that the value is unchanged, so at an alarm address it is a labelled alarm. */
+  private void publishUnstoredValue(@Nullable PointRow row, Observation observation) {
+    boolean raisesAlarm = observation.object().alarm();
+    PointUpdate update = createUpdate(observation, raisesAlarm, raisesAlarm);
+    if (raisesAlarm) {
+      alarms.raisePointAlarm(update, row == null ? 0 : row.state().version());
+    }
+    GridUpdate<?> published = row == null ? markNotTopical(update) : new LateUpdate(update);
+    transaction.appendStreamUpdate(published.encode());
+  }
+
+  /** Returns {@code row} within the limits on the state, or null if it cannot be stored. */
+  private @Nullable PointRow fitRow(@Nullable PointRow previous, PointRow row) {
+    if (previous == null) {
+      return mayGrowState && alarms.getAccount().tryAddPoint() ? row : null;
+    }
+    if (mayGrowState) {
+      return row;
+    }
+    int readingCount = Math.max(1, previous.history().readings().size());
+    PointRow limited = row.withHistory(row.history().limitReadings(readingCount));
+    return limited.encode().length <= previous.encode().length ? limited : null;
+  }
+
+  private PointUpdate createUpdate(
+      Observation observation, boolean raisesAlarm, boolean possibleRepeat) {
+    Derivation derivation =
+        new Derivation(observation.evidence(), possibleRepeat, lease.getTopicalMillis());
+    return observation.object().withAlarm(raisesAlarm).withDerivation(derivation);
+  }
+
+  private void addNotices(@Nullable PointRow previous, Observation observation) {
+    PointUpdate object = observation.object();
+    if (previous == null) {
+      if (!object.point().hasNumber()) {
+        addNotice(ConnectionAppend.Notice.Kind.NAMED, object.point());
+      }
+      return;
+    }
+    PointType previousType = previous.state().type();
+    if (previousType != object.type() && previousType != PointType.UNSPECIFIED) {
+      addNotice(ConnectionAppend.Notice.Kind.RETYPED, object.point());
+    }
+    if (observation.evidence() == Evidence.REPORT
+        && observation.isSettled()
+        && !observation.isLate()
+        && object.sourceTimeMicros() != 0
+        && object.sourceTimeMicros() < previous.history().maxTagMicros()) {
+      addNotice(ConnectionAppend.Notice.Kind.OLD_TIME_TAG, object.point());
+    }
+  }
+
+  private void addNotice(ConnectionAppend.Notice.Kind kind, PointId point) {
+    if (notices.size() < ConnectionAppend.Receipt.MAX_NOTICE_COUNT) {
+      notices.add(new ConnectionAppend.Notice(kind, point));
+    }
+  }
+
+  private static PointUpdate markNotTopical(PointUpdate update) {
+    return update.withQuality(update.quality().withFlag(Quality.Flag.NOT_TOPICAL));
+  }
+}
