@@ -170,4 +170,92 @@ public sealed interface GridQuery<R> extends Encodable {
       default -> throw new MalformedDataException("type=" + type + " is not a query");
     };
   }
+
+  /** Lists each retained {@link GatewayOrigin#fingerprint} from {@code fromReportNumber} on. */
+  record ListGatewayReports(int substation, long fromReportNumber)
+      implements GridQuery<List<Long>> {
+    public static final int PAGE_SIZE = 512;
+
+    /** Exceeds the 1,524 objects that fit into the standard's window of 12 frames. */
+    public static final int RETAINED_COUNT = 4096;
+
+    @Override
+    public List<Long> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(
+          bytes, PAGE_SIZE, decoder -> GridFormat.checkVersion(decoder).getLong());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_GATEWAY_REPORTS.writeHeader(encoder).putInt(substation);
+      encoder.putLong(fromReportNumber);
+    }
+  }
+
+  /** Reads those of {@code points} that are stored. */
+  record ReadStoredReadings(int substation, List<PointId> points)
+      implements GridQuery<List<StoredReading>> {
+    public static final int MAX_COUNT = 128;
+
+    @Override
+    public List<StoredReading> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(bytes, MAX_COUNT, StoredReading::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.READ_STORED_READINGS.writeHeader(encoder).putInt(substation).putList(points);
+    }
+  }
+
+  /** Lists the stored points from {@code fromPoint} on. */
+  record ListStoredReadings(int substation, PointId fromPoint)
+      implements GridQuery<List<StoredReading>> {
+    public static final int PAGE_SIZE = ReadStoredReadings.MAX_COUNT;
+
+    @Override
+    public List<StoredReading> decodeResult(byte[] bytes) {
+      return GridResults.decodeList(bytes, PAGE_SIZE, StoredReading::readFrom);
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      RequestType.LIST_STORED_READINGS.writeHeader(encoder).putInt(substation).put(fromPoint);
+    }
+  }
+
+  /**
+   * Lists the points after {@code afterPoint} whose gateway lease has ended, and whose last update
+   * lacks the flag {@code NOT_TOPICAL}.
+   */
+  record ListStalePoints(int substation, @Nullable PointId afterPoint)
+      implements GridQuery<ListStalePoints.Page> {
+    /** Their invalidation takes half a second at 64 kbit/s. */
+    public static final int MAX_COUNT = 64;
+
+    /** {@code lastScannedPoint} is the next query's {@code afterPoint}, or null at the end. */
+    public record Page(List<StoredReading> readings, @Nullable PointId lastScannedPoint)
+        implements Encodable {
+      @Override
+      public void writeTo(Encoder encoder) {
+        writeOptionalPoint(GridFormat.putVersion(encoder).putList(readings), lastScannedPoint);
+      }
+    }
+
+    @Override
+    public Page decodeResult(byte[] bytes) {
+      return GridFormat.decode(
+          bytes,
+          decoder ->
+              new Page(
+                  GridFormat.checkVersion(decoder).getList(MAX_COUNT, StoredReading::readFrom),
+                  readOptionalPoint(decoder)));
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      writeOptionalPoint(
+          RequestType.LIST_STALE_POINTS.writeHeader(encoder).putInt(substation), afterPoint);
+    }
+  }
 }

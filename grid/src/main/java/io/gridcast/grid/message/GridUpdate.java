@@ -19,7 +19,8 @@ public sealed interface GridUpdate<R> extends Encodable
         RecordDeletion,
         GatewayLeaseUpdate,
         ConnectionAppend,
-        DerivedUpdate {
+        DerivedUpdate,
+        LateAlarm {
   R decodeResult(byte[] bytes);
 
   /**
