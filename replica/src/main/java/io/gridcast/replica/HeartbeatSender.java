@@ -25,16 +25,16 @@ final class HeartbeatSender {
   }
 
   /**
-   * Judges ordering by this member's own proposals: in a working group they commit, whereas a
-   * hostile client's request need not.
+   * Judges ordering by this member's own proposals and records: in a working group they commit,
+   * whereas a hostile client's request need not.
    */
   void sendHeartbeat(
-      boolean hearsQuorum, boolean hasOpenProposal, long backlogStartNanos, long nowNanos) {
+      boolean hearsQuorum, boolean awaitsCommit, long backlogStartNanos, long nowNanos) {
     long messageCount = context.getCounters().get(ReplicaCounter.APPLIED_MESSAGES);
     StateStore.Statistics statistics = context.getPorts().stateStore().getStatistics();
     boolean isWorking =
         context.isMember()
-            ? hearsQuorum && !hasOpenProposal
+            ? hearsQuorum && !awaitsCommit
             : backlogStartNanos == Long.MAX_VALUE || !statistics.equals(lastStatistics);
     lastStatistics = statistics;
     if (isWorking || messageCount != appliedMessageCount) {

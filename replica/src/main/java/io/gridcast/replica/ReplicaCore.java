@@ -4,19 +4,20 @@ import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.PeerFrame;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.clients.Clients;
 import io.gridcast.replica.delivery.BatchFetcher;
 import io.gridcast.replica.delivery.DeliveryQueue;
-import io.gridcast.replica.execution.ActiveApplication;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.ReadPredictor;
+import io.gridcast.replica.execution.Rounds;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.replica.peers.Peers;
+import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.AccusationReason;
 import io.gridcast.wormhole.api.LogEntry;
@@ -24,6 +25,7 @@ import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.View;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,10 @@ public final class ReplicaCore implements ReplicaHandler {
 
   private final ReplicaContext context;
   private final ReplicaPorts ports;
-  private final ActiveApplication application;
   private final HeartbeatSender heartbeats;
   private final LoadMeter loadMeter;
   private final Executor executor;
-  private final ReadPredictor readPredictor;
+  private final RoundDriver roundDriver;
 
   private final Authenticator authenticator;
   private final Peers peers;
@@ -65,21 +66,28 @@ public final class ReplicaCore implements ReplicaHandler {
 
   public ReplicaCore(ReplicaSettings settings, ReplicaPorts ports, Applications applications) {
     this.ports = ports;
-    application = new ActiveApplication(applications);
+
     context = new ReplicaContext(settings, ports);
     heartbeats = new HeartbeatSender(context);
 
     loadMeter = new LoadMeter(ports.coreWait());
     executor =
         new Executor(
-            ports.stateStore(), application, settings.group(), settings.checkpointIntervalMicros());
-    readPredictor = new ReadPredictor(application);
+            ports.stateStore(), null, settings.group(), settings.checkpointIntervalMicros());
     authenticator = new Authenticator(settings, ports.verifier());
     peers = new Peers(context, new PeerRouter());
     fetcher = new BatchFetcher(context, peers);
     ordering =
-        new Ordering(context, peers, executor.getSessions(), authenticator, this::offerBatch);
-    clients = new Clients(context, executor, ordering, authenticator);
+        new Ordering(
+            context,
+            peers,
+            executor.getSessions(),
+            authenticator,
+            this::offerBatch,
+            executor.getRounds()::isQueueFull);
+    roundDriver = new RoundDriver(context, executor, applications, ordering);
+    executor.getRounds().addListener(roundDriver);
+    clients = new Clients(context, executor, roundDriver, ordering, authenticator);
     acceptedLinks = new AcceptedLinks(context, peers, clients);
   }
 
@@ -96,6 +104,10 @@ public final class ReplicaCore implements ReplicaHandler {
   /** Returns the digest of all entries through {@link #getAppliedIndex}. */
   public Digest getHistoryDigest() {
     return executor.getHistoryDigest();
+  }
+
+  public Rounds getRounds() {
+    return executor.getRounds();
   }
 
   public long getCounter(ReplicaCounter counter) {
@@ -139,7 +151,7 @@ public final class ReplicaCore implements ReplicaHandler {
       installView(welcome.view(), nowNanos);
       delivery =
           new DeliveryQueue(
-              context, executor, application, readPredictor, fetcher, ordering, welcome);
+              context, executor, roundDriver::activateVersion, fetcher, ordering, welcome);
     }
   }
 
@@ -160,9 +172,11 @@ public final class ReplicaCore implements ReplicaHandler {
     if (delivery != null) {
       boolean isReadyToJoin =
           context.isMember()
-              || peers.areAllConnected()
-              || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos);
+              || (roundDriver.isReadyToJoin()
+                  && (peers.areAllConnected()
+                      || context.isDue(welcomeNanos + CONNECT_WAIT_NANOS, nowNanos)));
       delivery.applyEntries(executionRouter, isReadyToJoin, nowNanos);
+      roundDriver.poll(nowNanos);
       fetcher.sendFetches(ordering.getLoadNanos(), nowNanos);
       clients.serveClients(nowNanos);
       if (context.isMember()) {
@@ -216,6 +230,7 @@ public final class ReplicaCore implements ReplicaHandler {
     acceptedLinks.closeOverdueLinks(nowNanos);
     clients.removeIdleAccounts(nowNanos);
     ordering.runTick(nowNanos);
+    roundDriver.runTick(nowNanos);
     if (delivery != null) {
       markFaultySources();
       peers.runTick(loadMeter.sampleSaturation(), nowNanos);
@@ -225,7 +240,10 @@ public final class ReplicaCore implements ReplicaHandler {
       boolean hearsQuorum = responsiveCount >= Thresholds.QUORUM;
       delivery.checkProgress(hearsQuorum, nowNanos);
       heartbeats.sendHeartbeat(
-          hearsQuorum, ordering.awaitsCommit(), delivery.getBacklogStartNanos(), nowNanos);
+          hearsQuorum,
+          ordering.awaitsCommit() || roundDriver.isStalled(),
+          delivery.getBacklogStartNanos(),
+          nowNanos);
       reportCounters(nowNanos);
     }
   }
@@ -250,6 +268,19 @@ public final class ReplicaCore implements ReplicaHandler {
 
   /** Routes the results of applying. A joiner answers nobody. */
   private final class ExecutionRouter implements Executor.Listener {
+    /** The ordered requests that have no reply yet, of those that arrived at this member. */
+    private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
+
+    private record Arrival(long requestId, long arrivalNanos) {}
+
+    @Override
+    public void onOrdered(SignedRequest request) {
+      long pendingNanos = context.isMember() ? ordering.handleOrdered(request, pollNanos) : -1;
+      if (pendingNanos >= 0 && !RosterUpdate.isSessionless(request.request())) {
+        arrivals.add(new Arrival(request.getId(), pollNanos - pendingNanos));
+      }
+    }
+
     @Override
     public void onReply(SignedRequest request, byte[] reply) {
 
@@ -257,9 +288,8 @@ public final class ReplicaCore implements ReplicaHandler {
           .getCounters()
           .add(ReplicaCounter.APPLIED_MESSAGES, request.request().operations().size());
       if (context.isMember()) {
-        long latencyNanos = ordering.handleAnswer(request, pollNanos);
-        if (latencyNanos >= 0) {
-          context.getCounters().recordLatency(latencyNanos);
+        if (!arrivals.isEmpty() && arrivals.element().requestId == request.getId()) {
+          context.getCounters().recordLatency(pollNanos - arrivals.remove().arrivalNanos);
         }
         clients.sendReply(request, reply);
       }

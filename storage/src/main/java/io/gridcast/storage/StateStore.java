@@ -4,7 +4,6 @@ import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Equal writes with checkpoints at equal positions give equal roots, also after a restore. A
  * method that meets data that does not match its digest throws {@link DamagedStateException}.
  */
-public interface StateStore {
+public interface StateStore extends RowStore {
   int MAX_KEY_BYTES = 320;
   int MAX_VALUE_BYTES = 544 * 1024;
 
@@ -57,13 +56,6 @@ public interface StateStore {
   /** Returns, once each, the slots that have served wrong data, or -1. */
   int pollFaultySlot();
 
-  byte @Nullable [] get(byte[] key);
-
-  /**
-   * Returns the first {@code maxCount} entries with {@code fromKey <= key < toKey}, in key order.
-   */
-  List<Map.Entry<byte[], byte[]>> scan(byte[] fromKey, byte[] toKey, int maxCount);
-
   /** Returns how many reads of the state, by any thread, have waited for the device. */
   long getDeviceReadCount();
 
@@ -75,10 +67,6 @@ public interface StateStore {
    * once that has ended.
    */
   BooleanSupplier startPrefetch(List<byte[]> keys);
-
-  void put(byte[] key, byte[] value);
-
-  void delete(byte[] key);
 
   /**
    * Returns the size of the writes that the next checkpoint would take. It depends on the state and

@@ -18,6 +18,7 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.ordering.Authenticator;
 import io.gridcast.replica.ordering.Ordering;
+import io.gridcast.replica.rounds.RoundDriver;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.Collections;
 import java.util.Comparator;
@@ -71,7 +72,11 @@ public final class Clients {
   private long announcedViewNumber;
 
   public Clients(
-      ReplicaContext context, Executor executor, Ordering ordering, Authenticator authenticator) {
+      ReplicaContext context,
+      Executor executor,
+      RoundDriver roundDriver,
+      Ordering ordering,
+      Authenticator authenticator) {
     this.context = context;
     this.executor = executor;
     this.ordering = ordering;
@@ -80,7 +85,10 @@ public final class Clients {
     this.roster = new RosterSynchronizer(context, executor.getSessions(), ordering);
     this.subscriptions =
         new Subscriptions(
-            context::pollBy, executor, context.getPorts().stateStore()::getDeviceReadCount);
+            context::pollBy,
+            executor.getStreams(),
+            roundDriver::checkAccess,
+            context.getPorts().stateStore()::getDeviceReadCount);
   }
 
   /** Adopts an accepted link if {@code credential} is valid for its key. */

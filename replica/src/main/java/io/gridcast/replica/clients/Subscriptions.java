@@ -1,6 +1,7 @@
 package io.gridcast.replica.clients;
 
 import io.gridcast.protocol.ClientFrame;
+import io.gridcast.protocol.Credential;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.Limits;
@@ -8,15 +9,16 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
-import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
+import io.gridcast.replica.rounds.SubscriptionAccess;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +64,8 @@ final class Subscriptions {
   }
 
   private final LongConsumer pollScheduler;
-  private final Executor executor;
+  private final Streams streams;
+  private final BiFunction<Credential, StreamId, SubscriptionAccess> accessChecker;
   private final LongSupplier deviceReadCount;
   private final Map<StreamKey, Map<ClientLink, Subscription>> subscribers = new HashMap<>();
 
@@ -74,9 +77,14 @@ final class Subscriptions {
   /** The followers of the group stream, while the coalescer holds its new events. */
   private @Nullable Map<ClientLink, Subscription> waitingFollowers;
 
-  Subscriptions(LongConsumer pollScheduler, Executor executor, LongSupplier deviceReadCount) {
+  Subscriptions(
+      LongConsumer pollScheduler,
+      Streams streams,
+      BiFunction<Credential, StreamId, SubscriptionAccess> accessChecker,
+      LongSupplier deviceReadCount) {
     this.pollScheduler = pollScheduler;
-    this.executor = executor;
+    this.streams = streams;
+    this.accessChecker = accessChecker;
     this.deviceReadCount = deviceReadCount;
   }
 
@@ -144,10 +152,14 @@ final class Subscriptions {
       subscription.isReady = false;
       ClientLink link = subscription.link;
       int queuedBytes = link.link.getQueuedBytes();
-      if (queuedBytes > MAX_QUEUED_BYTES || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0) {
+      SubscriptionAccess access =
+          queuedBytes > MAX_QUEUED_BYTES || link.account.byteBudget.getWaitNanos(0, nowNanos) > 0
+              ? SubscriptionAccess.PENDING
+              : accessChecker.apply(link.credential, subscription.stream.id());
+      if (access == SubscriptionAccess.PENDING) {
         pollScheduler.accept(nowNanos + RETRY_NANOS);
         markReady(subscription);
-      } else if (!executor.maySubscribe(link.credential, subscription.stream.id())) {
+      } else if (access == SubscriptionAccess.DENIED) {
         link.link.send(new ReplicaFrame.SubscriptionDenied(subscription.stream.id()).encode());
         unsubscribe(link, subscription.stream.id());
       } else if (sendPages(subscription, nowNanos)) {
@@ -173,7 +185,7 @@ final class Subscriptions {
    * @return whether more events are waiting
    */
   private boolean sendPages(Subscription subscription, long nowNanos) {
-    Streams.Extent extent = executor.getStreams().getExtent(subscription.stream);
+    Streams.Extent extent = streams.getExtent(subscription.stream);
     long newEventCount = Math.max(0, extent.nextSequence() - subscription.lastStreamSequence);
     subscription.lastStreamSequence = extent.nextSequence();
     long startSequence = subscription.nextSequence;
@@ -198,7 +210,7 @@ final class Subscriptions {
       return false;
     }
     long initialReadCount = deviceReadCount.getAsLong();
-    List<Event> events = executor.getStreams().readEvents(stream, subscription.nextSequence);
+    List<Event> events = streams.readEvents(stream, subscription.nextSequence);
     subscription.link.account.byteBudget.take(
         (double) DEVICE_READ_COST_BYTES * (deviceReadCount.getAsLong() - initialReadCount),
         nowNanos);

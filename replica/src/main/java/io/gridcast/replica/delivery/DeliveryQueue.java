@@ -1,13 +1,14 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
-import io.gridcast.replica.execution.ActiveApplication;
 import io.gridcast.replica.execution.Executor;
-import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.replica.ordering.EncodedBatch;
 import io.gridcast.replica.ordering.Ordering;
 import io.gridcast.storage.StateStore;
@@ -17,6 +18,7 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +47,12 @@ public final class DeliveryQueue {
 
   private record Queued(LogEntry entry, @Nullable EncodedBatch batch, long arrivalNanos) {}
 
-  private record Loaded(LogEntry entry, @Nullable Batch batch, int batchBytes, long arrivalNanos) {
+  private record Loaded(
+      LogEntry entry,
+      @Nullable Batch batch,
+      @Nullable RecordHeader header,
+      int batchBytes,
+      long arrivalNanos) {
     List<SignedRequest> getRequests() {
       return batch == null ? List.of() : batch.requests();
     }
@@ -53,7 +60,8 @@ public final class DeliveryQueue {
 
   private final ReplicaContext context;
   private final Executor executor;
-  private final ActiveApplication application;
+  private final Consumer<Digest> versionActivator;
+  private final RecordLoader recordLoader;
   private final BatchFetcher fetcher;
   private final Ordering ordering;
   private final WormholeNotice.Welcome welcome;
@@ -90,24 +98,26 @@ public final class DeliveryQueue {
   public DeliveryQueue(
       ReplicaContext context,
       Executor executor,
-      ActiveApplication application,
-      ReadPredictor predictor,
+      Consumer<Digest> versionActivator,
       BatchFetcher fetcher,
       Ordering ordering,
       WormholeNotice.Welcome welcome) {
     this.context = context;
     this.executor = executor;
-    this.application = application;
+    this.versionActivator = versionActivator;
+    this.recordLoader =
+        new RecordLoader(
+            context.getPorts().batchLog(), fetcher, retention, ordering.getRecordVoter());
     this.fetcher = fetcher;
     this.ordering = ordering;
     this.welcome = welcome;
     unreportedViewIndex = welcome.viewIndex();
     this.checkpoints = new Checkpoints(context, welcome.checkpoint());
-    this.prefetcher = new Prefetcher(context, predictor);
+    this.prefetcher = new Prefetcher(context, executor);
     this.syncReporter = new SyncReporter(context, checkpoints);
     this.appliedReporter = new AppliedReporter(context, executor);
     ordering.startFrom(welcome.checkpoint());
-    application.activateVersion(welcome.application());
+    versionActivator.accept(welcome.application());
     context.getPorts().stateStore().startRestore(welcome.checkpoint());
   }
 
@@ -183,7 +193,10 @@ public final class DeliveryQueue {
       if (loaded.isEmpty() || !prefetcher.mayApplyOldest(nowNanos)) {
         break;
       }
-      workCount += applyOldestEntry(listener, nowNanos);
+      workCount += 1 + loaded.getFirst().getRequests().size();
+      if (!applyOldestEntry(listener, nowNanos)) {
+        break;
+      }
     }
     if (isReadyToJoin
         && executor.getAppliedIndex() >= unreportedViewIndex
@@ -207,11 +220,8 @@ public final class DeliveryQueue {
    * Raises the alarm for a batch that nobody supplies, or restarts if a checkpoint has passed it.
    */
   public void checkProgress(boolean hearsQuorum, long nowNanos) {
-    Queued oldest = queue.peek();
-    boolean isStalled =
-        oldest != null
-            && oldest.entry instanceof LogEntry.BatchCommitted commit
-            && fetcher.isUnobtainable(commit.digest(), nowNanos);
+    Digest awaited = findAwaitedDigest();
+    boolean isStalled = awaited != null && fetcher.isUnobtainable(awaited, nowNanos);
     context.getCounters().set(ReplicaCounter.MISSING_BATCH, isStalled ? 1 : 0);
     if (isRestored) {
       checkFetchProgress(isStalled && hearsQuorum);
@@ -219,6 +229,15 @@ public final class DeliveryQueue {
       checkRestoreProgress(hearsQuorum);
     }
     reportMissingData(hearsQuorum ? findMissingIndex(nowNanos) : 0);
+  }
+
+  /** Returns the chunk or batch that delivery needs next, if any. */
+  private @Nullable Digest findAwaitedDigest() {
+    Digest chunk = recordLoader.findMissingChunk();
+    Queued oldest = queue.peek();
+    return chunk == null && oldest != null && oldest.entry instanceof LogEntry.BatchCommitted commit
+        ? commit.digest()
+        : chunk;
   }
 
   /** Returns the first entry, or the checkpoint, that no source supplies, and otherwise 0. */
@@ -229,11 +248,8 @@ public final class DeliveryQueue {
               && context.getPorts().stateStore().isRestoreBlocked();
       return isMissing ? welcome.checkpoint().index() : 0;
     }
-    Queued oldest = loaded.isEmpty() ? queue.peek() : null;
-    boolean isBatchMissing =
-        oldest != null
-            && oldest.entry instanceof LogEntry.BatchCommitted commit
-            && fetcher.isExhausted(commit.digest(), nowNanos);
+    Digest awaited = loaded.isEmpty() ? findAwaitedDigest() : recordLoader.findMissingChunk();
+    boolean isBatchMissing = awaited != null && fetcher.isExhausted(awaited, nowNanos);
     return isBatchMissing || gapNanos != Long.MAX_VALUE ? executor.getAppliedIndex() + 1 : 0;
   }
 
@@ -321,6 +337,7 @@ public final class DeliveryQueue {
   private @Nullable Loaded loadNextEntry(long nowNanos) {
     Queued next = queue.getFirst();
     Batch batch = null;
+    RecordHeader header = null;
     int batchBytes = 0;
     if (next.batch != null) {
       batch = next.batch.batch();
@@ -333,26 +350,43 @@ public final class DeliveryQueue {
         return null;
       }
       // Correct members decoded it before they voted. Validating it again could split the group.
-      batch = Batch.decode(bytes, commit.digest());
+      if (RecordHeader.isRecord(bytes)) {
+        header = Decoder.decode(bytes, RecordHeader::readFrom);
+      } else {
+        batch = Batch.decode(bytes, commit.digest());
+      }
       batchBytes = bytes.length;
     }
     queue.removeFirst();
-    return new Loaded(next.entry, batch, batchBytes, next.arrivalNanos);
+    return new Loaded(next.entry, batch, header, batchBytes, next.arrivalNanos);
   }
 
-  /** Returns the amount of work done. */
-  private int applyOldestEntry(Executor.Listener listener, long nowNanos) {
-    Loaded oldest = loaded.removeFirst();
+  /** Returns false if the entry waits for a chunk of its record. */
+  private boolean applyOldestEntry(Executor.Listener listener, long nowNanos) {
+    Loaded oldest = loaded.getFirst();
     LogEntry entry = oldest.entry;
+    MemberRecord record = null;
+    // Its voters may have released the chunks of a record that comes too late to decide anything.
+    if (oldest.header != null && executor.getRounds().awaitsRecord(oldest.header)) {
+      record = recordLoader.loadRecord((LogEntry.BatchCommitted) entry, oldest.header, nowNanos);
+      if (record == null) {
+        return false;
+      }
+    }
+    loaded.removeFirst();
     if (entry instanceof LogEntry.BatchCommitted commit) {
       retention.onApplied(commit, oldest.batchBytes);
     }
     prefetcher.onOldestApplied();
     appliedReporter.reportBefore(entry, nowNanos);
-    executor.applyEntry(entry, oldest.getRequests(), listener);
     if (entry instanceof LogEntry.ApplicationActivated activation) {
-      application.activateVersion(activation.version());
+      versionActivator.accept(activation.version());
       followsActivation = true;
+    }
+    if (record != null) {
+      executor.applyRecord((LogEntry.BatchCommitted) entry, record, listener);
+    } else {
+      executor.applyEntry(entry, oldest.getRequests(), listener);
     }
     syncReporter.onApplied(entry);
     if (context.isMember()) {
@@ -361,7 +395,7 @@ public final class DeliveryQueue {
         ordering.handleApplied(oldest.batch, entry.timestampMicros(), nowNanos);
       }
     }
-    return 1 + oldest.getRequests().size();
+    return true;
   }
 
   private void followUpEntry(LogEntry entry) {

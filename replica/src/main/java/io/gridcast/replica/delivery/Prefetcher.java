@@ -1,7 +1,9 @@
 package io.gridcast.replica.delivery;
 
+import io.gridcast.api.StateMachine;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.ReplicaContext;
+import io.gridcast.replica.execution.Executor;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.LogEntry;
@@ -35,16 +37,16 @@ final class Prefetcher {
 
   private final ReplicaContext context;
   private final StateStore store;
-  private final ReadPredictor predictor;
+  private final Executor executor;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
   private int pendingKeyCount;
   private long deviceReadCount;
   private long creditKeys;
 
-  Prefetcher(ReplicaContext context, ReadPredictor predictor) {
+  Prefetcher(ReplicaContext context, Executor executor) {
     this.context = context;
     this.store = context.getPorts().stateStore();
-    this.predictor = predictor;
+    this.executor = executor;
   }
 
   /** Returns whether {@link #startPrefetch} should be called for one more entry. */
@@ -59,7 +61,9 @@ final class Prefetcher {
 
   /** Starts to load for the entry that follows the pending ones. */
   void startPrefetch(LogEntry entry, List<SignedRequest> requests, long nowNanos) {
-    List<byte[]> keys = predictor.predictKeys(entry, requests);
+    StateMachine application = executor.findDirectApplication(); // A worker predicts for itself.
+    List<byte[]> keys =
+        application == null ? List.of() : ReadPredictor.predictKeys(application, entry, requests);
     creditKeys -= Math.max(1, keys.size());
     keys = keys.subList(0, Math.min(keys.size(), 2 * MAX_PENDING_KEYS));
     pendingKeyCount += keys.size();

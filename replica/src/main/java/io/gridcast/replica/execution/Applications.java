@@ -2,9 +2,19 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
+import org.jspecify.annotations.Nullable;
 
 /** The application versions of a replica's image. */
 public interface Applications {
-  /** Throws if the image lacks {@code version}, which ends the incarnation. */
-  StateMachine getApplication(Digest version);
+  /**
+   * Returns the state machine of a version that runs directly on the ordering thread, or null if
+   * the version is verified. The mode decides results, so it must depend on the jar alone. Throws
+   * if the image lacks {@code version}, which ends the incarnation.
+   */
+  @Nullable StateMachine findDirectApplication(Digest version);
+
+  /** Starts a worker for a verified version, and returns without waiting for it to load. */
+  default Worker startWorker(Digest version, Worker.Listener listener) {
+    throw new IllegalStateException("version=" + version + " is direct, and has no worker");
+  }
 }

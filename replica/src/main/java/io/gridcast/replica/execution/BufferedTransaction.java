@@ -6,22 +6,21 @@ import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
-import io.gridcast.protocol.Event;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.storage.EmptyRanges;
+import io.gridcast.storage.RowStore;
 import io.gridcast.storage.StateStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Holds the effects of one call of the application until it has returned normally. */
+/** Collects the effects of one call of the application, and enforces the call's limits. */
 final class BufferedTransaction implements Transaction {
   static final int MAX_EFFECT_BYTES = 8 << 20;
   private static final int EFFECT_OVERHEAD_BYTES = 64;
@@ -30,26 +29,21 @@ final class BufferedTransaction implements Transaction {
   private static final int ROWS_PER_SCAN = 128;
 
   /** The leaves of a state up to this size stay cached, so a seek costs nothing. */
-  private static final int MAX_CACHED_STATE_BYTES = 4 << 20;
+  static final int MAX_CACHED_STATE_BYTES = 4 << 20;
 
-  /** Marks a deletion in {@code writes}; compared by identity. */
-  private static final byte[] DELETED = new byte[0];
+  /** See {@link Outbox#makeRoom}. */
+  interface OutboxSpace {
+    boolean makeRoom(StreamKey outbox, int eventCount, long payloadBytes, Origin origin);
+  }
 
-  private record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros) {}
-
-  private final StateStore store;
-  private final Streams streams;
+  private final RowStore store;
+  private final OutboxSpace outboxSpace;
   private final WorkMeter meter;
   private final StateQuota quota;
   private final Roster roster;
   private final Origin origin;
-  private final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
-  private final ArrayList<Emission> emissions = new ArrayList<>();
+  private final Effects effects;
   private long effectBytes;
-  private long growthBytes;
-  private boolean isEssential;
-  private @Nullable Map<ClientId, Long> creditedBytes;
-  private byte @Nullable [] streamPayload;
 
   // A write needs the size of the value that it replaces, which the call has usually just read.
   private byte @Nullable [] lastReadKey;
@@ -67,14 +61,16 @@ final class BufferedTransaction implements Transaction {
   private @Nullable EmptyRanges deletedRanges;
 
   BufferedTransaction(
-      StateStore store,
-      Streams streams,
+      RowStore store,
+      OutboxSpace outboxSpace,
       Roster roster,
       WorkMeter meter,
       StateQuota quota,
-      Origin origin) {
+      Origin origin,
+      Effects effects) {
+    this.effects = effects;
     this.store = store;
-    this.streams = streams;
+    this.outboxSpace = outboxSpace;
     this.meter = meter;
     this.quota = quota;
     this.roster = roster;
@@ -134,12 +130,12 @@ final class BufferedTransaction implements Transaction {
 
   @Override
   public void delete(byte[] key) {
-    writeValue(key, DELETED);
+    writeValue(key, Effects.DELETED);
   }
 
   @Override
   public void markEssential() {
-    isEssential = true;
+    effects.isEssential = true;
   }
 
   @Override
@@ -150,8 +146,7 @@ final class BufferedTransaction implements Transaction {
     }
     if (!writer.equals(origin.sender())) {
       countEffect(0);
-      creditedBytes = creditedBytes == null ? new LinkedHashMap<>() : creditedBytes;
-      creditedBytes.merge(writer, (long) byteCount, Long::sum);
+      effects.addCredit(writer, byteCount);
     }
   }
 
@@ -159,7 +154,7 @@ final class BufferedTransaction implements Transaction {
   public void setStreamPayload(byte[] payload) {
     checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
     countEffect(payload.length);
-    streamPayload = payload.clone();
+    effects.streamPayload = payload.clone();
   }
 
   @Override
@@ -179,16 +174,16 @@ final class BufferedTransaction implements Transaction {
     StreamKey outbox = StreamKey.resolve(StreamId.OUTBOX, recipient);
     int eventCount = 1;
     long payloadBytes = payload.length;
-    for (Emission earlier : emissions) {
-      if (earlier.stream.equals(outbox)) {
+    for (Effects.Emission earlier : effects.emissions) {
+      if (earlier.stream().equals(outbox)) {
         eventCount++;
-        payloadBytes += earlier.payload.length;
+        payloadBytes += earlier.payload().length;
       }
     }
-    meter.chargeRead((long) emissions.size() * Long.BYTES); // Also if the outbox is full.
+    meter.chargeRead((long) effects.emissions.size() * Long.BYTES); // Also if the outbox is full.
     checkLimits();
     try {
-      if (!streams.makeRoom(outbox, eventCount, payloadBytes, origin)) {
+      if (!outboxSpace.makeRoom(outbox, eventCount, payloadBytes, origin)) {
         return false;
       }
     } catch (RuntimeException e) {
@@ -209,14 +204,6 @@ final class BufferedTransaction implements Transaction {
         expiryMicros);
   }
 
-  byte[] getStreamPayload(byte[] updatePayload) {
-    return streamPayload == null ? updatePayload : streamPayload;
-  }
-
-  Origin getOrigin() {
-    return origin;
-  }
-
   @Nullable RejectedMessageException getRejection() {
     return rejection;
   }
@@ -224,37 +211,6 @@ final class BufferedTransaction implements Transaction {
   void throwStoreFailure() {
     if (storeFailure != null) {
       throw storeFailure;
-    }
-  }
-
-  /**
-   * Charges the sender for the state's growth, or rejects the call. {@link #commit} must follow.
-   */
-  void chargeQuota() {
-    if (creditedBytes != null) {
-      quota.chargeGrowthWithCredits(origin.sender(), growthBytes, isEssential, creditedBytes);
-    } else {
-      quota.chargeGrowth(origin.sender(), growthBytes, isEssential);
-    }
-  }
-
-  void commit() {
-    for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
-      if (write.getValue() == DELETED) {
-        store.delete(write.getKey());
-      } else {
-        store.put(write.getKey(), write.getValue());
-      }
-    }
-    for (int index = 0; index < emissions.size(); index++) {
-      Emission emission = emissions.get(index);
-      streams.append(
-          emission.stream,
-          origin,
-          emission.stream.equals(StreamKey.GROUP) ? Event.Kind.UPDATE : Event.Kind.APPLICATION,
-          emission.topic,
-          emission.payload,
-          emission.expiryMicros);
     }
   }
 
@@ -272,7 +228,7 @@ final class BufferedTransaction implements Transaction {
   }
 
   private byte @Nullable [] readValue(byte[] storeKey) {
-    byte[] value = writes.get(storeKey);
+    byte[] value = effects.writes.get(storeKey);
     if (value == null) {
       if (!Arrays.equals(storeKey, lastReadKey)) {
         chargeSeek(storeKey);
@@ -287,17 +243,17 @@ final class BufferedTransaction implements Transaction {
     }
     meter.chargeRead(value == null ? 0 : value.length);
     checkLimits();
-    return value == DELETED ? null : value;
+    return value == Effects.DELETED ? null : value;
   }
 
   private void writeValue(byte[] key, byte[] value) {
     byte[] storeKey = getStoreKey(key);
     countEffect(key.length + value.length);
-    growthBytes +=
-        StateQuota.getRowBytes(storeKey, value == DELETED ? null : value)
+    effects.growthBytes +=
+        StateQuota.getRowBytes(storeKey, value == Effects.DELETED ? null : value)
             - StateQuota.getRowBytes(storeKey, readValue(storeKey));
-    writes.put(storeKey, value);
-    if (deletedRanges != null && value != DELETED) {
+    effects.writes.put(storeKey, value);
+    if (deletedRanges != null && value != Effects.DELETED) {
       deletedRanges.excludeKey(storeKey);
     }
   }
@@ -313,10 +269,10 @@ final class BufferedTransaction implements Transaction {
     int examinedCount = 0;
     long byteCount = 0;
     for (Map.Entry<byte[], byte[]> row :
-        overlayWrites(stored, writes.subMap(from, end), rowCount)) {
+        overlayWrites(stored, effects.writes.subMap(from, end), rowCount)) {
       byte[] key = row.getKey();
       byteCount += key.length + row.getValue().length;
-      if (row.getValue() != DELETED) {
+      if (row.getValue() != Effects.DELETED) {
         entries.add(Map.entry(Arrays.copyOfRange(key, 1, key.length), row.getValue().clone()));
       }
       if (++examinedCount == rowCount) {
@@ -375,7 +331,7 @@ final class BufferedTransaction implements Transaction {
       }
     }
     countEffect(payload.length);
-    emissions.add(new Emission(stream, topic, payload.clone(), expiryMicros));
+    effects.emissions.add(new Effects.Emission(stream, topic, payload.clone(), expiryMicros));
   }
 
   private void countEffect(int byteCount) {

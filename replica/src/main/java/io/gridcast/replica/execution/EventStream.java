@@ -4,7 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Event;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.List;
 import java.util.Map;
 
@@ -23,9 +23,9 @@ abstract class EventStream implements Encodable {
   /** Whether the current entry has appended to it. */
   boolean isGrown;
 
-  private final StateStore store;
+  private final RowStore store;
 
-  EventStream(StateStore store, StreamKey key) {
+  EventStream(RowStore store, StreamKey key) {
     this.store = store;
     this.key = key;
   }

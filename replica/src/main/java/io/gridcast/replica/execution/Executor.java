@@ -6,28 +6,28 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
-import io.gridcast.protocol.Credential;
+import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Limits;
-import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
-import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.protocol.StreamId;
 import io.gridcast.storage.StateStore;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Applies committed entries to the replicated state. Its results depend on the log alone. */
+/**
+ * Applies committed entries to the replicated state. Its results depend on the log alone. A direct
+ * application runs at once, and a verified one's calls wait in {@link Rounds}.
+ */
 public final class Executor {
   private static final int STATE_VERSION = Limits.STATE_VERSION;
 
@@ -36,19 +36,6 @@ public final class Executor {
 
   /** Bounds what a joiner replays, and the batches that are kept for it. */
   private static final int MAX_REPLAY_BYTES = 32 << 20;
-
-  // These costs only delay the sender. They decide no result, so they may differ between replicas.
-  private static final int SENT_BYTE_NANOS = 25;
-  private static final int DEVICE_READ_NANOS = 100_000;
-  private static final int SKIPPED_KEY_NANOS = 500;
-
-  private static final Outcome OVER_BUDGET =
-      OperationRunner.createFailure(
-          "not applied: the sender's earlier calls have used up its work budget; send it again later");
-
-  private static final Set<Operation.Kind> OUTBOX_SCANS =
-      EnumSet.of(
-          Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
 
   /** Receives what applying produces. */
   public interface Listener {
@@ -59,13 +46,18 @@ public final class Executor {
 
     /** Precedes the reply to a request that took more work than its operations include. */
     void onWorkCharged(ClientId sender, long workNanos);
+
+    /** {@code request} needs no more ordering. Its reply follows, at once or at a later entry. */
+    default void onOrdered(SignedRequest request) {}
   }
 
   private final StateStore store;
   private final Sessions sessions;
   private final Streams streams;
   private final StateQuota quota;
-  private final OperationRunner runner;
+  private final RequestRunner runner;
+  private final Rounds rounds;
+  private final RowServer rowServer;
   private final AgreedLimits limits = new AgreedLimits();
   private final HeldRequests heldRequests = new HeldRequests();
   private final WorkMeter meter = new WorkMeter();
@@ -73,6 +65,9 @@ public final class Executor {
   private final HistoryHash history = new HistoryHash();
   private final long checkpointIntervalMicros;
   private final long checkpointPhaseMicros;
+
+  /** Null while the active version is verified. */
+  private @Nullable StateMachine directApplication;
 
   private long appliedIndex;
   private long appliedMicros;
@@ -83,12 +78,18 @@ public final class Executor {
   private boolean isCheckpointDue;
 
   public Executor(
-      StateStore store, StateMachine application, int group, long checkpointIntervalMicros) {
+      StateStore store,
+      @Nullable StateMachine directApplication,
+      int group,
+      long checkpointIntervalMicros) {
+    this.directApplication = directApplication;
     this.store = store;
     this.sessions = new Sessions(store);
     this.streams = new Streams(store, meter, limits::getLimits);
     this.quota = new StateQuota(store, limits::getLimits);
-    this.runner = new OperationRunner(application, store, sessions, streams, meter, quota);
+    this.runner = new RequestRunner(store, sessions, streams, quota, meter, ledger);
+    this.rounds = new Rounds(group, store, sessions, runner, limits::getLimits, () -> epochMicros);
+    this.rowServer = new RowServer(store, streams, quota);
     this.checkpointIntervalMicros = checkpointIntervalMicros;
     // Fibonacci hashing spreads the checkpoints of a host's groups over the interval.
     this.checkpointPhaseMicros =
@@ -113,27 +114,79 @@ public final class Executor {
       history.resumeFrom(Digest.readFrom(decoder));
       limits.restoreFrom(decoder);
       ledger.restoreFrom(decoder);
+      rounds.restoreState();
     }
+  }
+
+  /** Sets the application of the next entry, or null for a verified one. */
+  public void setDirectApplication(@Nullable StateMachine application) {
+    directApplication = application;
+  }
+
+  public @Nullable StateMachine findDirectApplication() {
+    return directApplication;
   }
 
   /** Applies the next entry. {@code requests} are those of its batch, if it has one. */
   public void applyEntry(LogEntry entry, List<SignedRequest> requests, Listener listener) {
-    if (entry.index() != appliedIndex + 1) {
-      throw new IllegalStateException(
-          "entry index=" + entry.index() + " does not follow appliedIndex=" + appliedIndex);
-    }
+    startEntry(entry);
     if (entry instanceof LogEntry.BatchCommitted batch) {
-      ledger.startEntry(entry.timestampMicros());
       for (SignedRequest request : requests) {
         replayBytes += request.getEncodedSize();
         applyInOrder(request, batch, listener);
       }
     } else if (entry instanceof LogEntry.ViewCommitted change) {
-      epochMicros = change.epochMicros();
-      limits.applyView(change);
-      meter.startOperation(WorkMeter.MAX_CALL_NANOS, 1);
-      runner.runView(
-          change.view(), new Origin(entry.index(), entry.timestampMicros(), epochMicros, null));
+      applyView(change);
+    } else if (entry instanceof LogEntry.ApplicationActivated) {
+      rounds.invalidateRound();
+    }
+    finishEntry(entry, listener);
+  }
+
+  /**
+   * Applies the next entry, whose record {@link Rounds#awaitsRecord} accepts. Any other record is
+   * an entry without requests.
+   */
+  public void applyRecord(LogEntry.BatchCommitted entry, MemberRecord record, Listener listener) {
+    startEntry(entry);
+    replayBytes += record.getBodyLength();
+    rounds.applyRecord(record, entry, listener);
+    finishEntry(entry, listener);
+  }
+
+  private void startEntry(LogEntry entry) {
+    if (entry.index() != appliedIndex + 1) {
+      throw new IllegalStateException(
+          "entry index=" + entry.index() + " does not follow appliedIndex=" + appliedIndex);
+    }
+    ledger.startEntry(entry.timestampMicros());
+  }
+
+  private void applyView(LogEntry.ViewCommitted change) {
+    GroupLimits previousLimits = limits.getLimits();
+    limits.applyView(change);
+    if (epochMicros != change.epochMicros() || !previousLimits.equals(limits.getLimits())) {
+      rounds.invalidateRound();
+    }
+    epochMicros = change.epochMicros();
+    if (directApplication == null || !rounds.isQueueEmpty()) {
+      rounds.addView(change);
+      return;
+    }
+    Origin origin = new Origin(change.index(), change.timestampMicros(), epochMicros, null);
+    Call call = Call.createUnqueued(Call.Kind.VIEW, origin, change.view().encode());
+    runner.applyEffects(call, runner.computeEffects(directApplication, call), origin);
+  }
+
+  private void finishEntry(LogEntry entry, Listener listener) {
+    if (rounds.hasWork()) {
+      StateMachine application = directApplication;
+      if (application == null) {
+        rounds.openNextRound(entry, listener);
+      } else {
+        rounds.invalidateRound(); // A direct version has replaced a verified one.
+        rounds.applyQueue(entry, call -> runner.computeEffects(application, call), listener);
+      }
     }
     streams.finishEntry(listener);
     appliedIndex = entry.index();
@@ -178,7 +231,7 @@ public final class Executor {
    */
   public void sealCheckpoint() {
     heldRequests.clear();
-    runner.resetApplication();
+    rounds.flushChanges(appliedMicros);
     sessions.flushChanges();
     streams.flushChanges();
     quota.flushChanges();
@@ -208,9 +261,21 @@ public final class Executor {
         .toBytes();
   }
 
-  public boolean maySubscribe(Credential credential, StreamId stream) {
-    return !sessions.isRevoked(credential)
-        && (stream != StreamId.GROUP || runner.mayFollowGroupLocally(credential.client()));
+  /** Asks the direct application, for a subscription. */
+  public boolean mayFollowGroup(ClientId client) {
+    return runner
+        .computeEffects(
+            Objects.requireNonNull(directApplication), Call.createSubscriptionCheck(client))
+        .outcome
+        .succeeded();
+  }
+
+  public Rounds getRounds() {
+    return rounds;
+  }
+
+  public RowServer getRowServer() {
+    return rowServer;
   }
 
   public long getAppliedIndex() {
@@ -257,29 +322,29 @@ public final class Executor {
   private void applyRequest(
       SignedRequest signed, LogEntry.BatchCommitted entry, Listener listener) {
     Request request = signed.request();
-
-    List<Outcome> outcomes = new ArrayList<>(request.operations().size());
-    ReplicaFrame.Status status;
     boolean isSessionless = RosterUpdate.isSessionless(request);
-    if (request.sequence() == 1) {
-      // The credential proves as much as a roster update, which may not have arrived.
-      sessions.applyRosterEntry(
-          new RosterEntry(request.getClient(), request.credential().generation(), true));
-    }
+    ReplicaFrame.Status status = ReplicaFrame.Status.APPLIED;
+    List<Outcome> outcomes = List.of();
     if (isSessionless) {
-      status = ReplicaFrame.Status.APPLIED;
+      // Members serve no client until it applies, so it does not wait for the application.
       RosterUpdate.decodeEntries(request).forEach(sessions::applyRosterEntry);
-    } else if (Expiry.hasPassed(
-        request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
-      status = ReplicaFrame.Status.EXPIRED;
+      rounds.invalidateRound();
+    } else if (directApplication == null || !rounds.isQueueEmpty()) {
+      sessions.consumeSequence(request, entry.index(), null);
+      rounds.addRequest(signed, entry);
+      listener.onOrdered(signed);
+      return;
     } else {
-      status = ReplicaFrame.Status.APPLIED;
-      Origin origin =
-          new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
-      long workNanos = runOperations(request, origin, outcomes);
-      workNanos += runner.getResetNanos() * signed.getEncodedSize() / MAX_REPLAY_BYTES;
-      if (workNanos > 0) {
-        listener.onWorkCharged(request.getClient(), workNanos);
+      if (request.sequence() == 1) {
+        sessions.registerSender(request);
+      }
+      if (Expiry.hasPassed(
+          request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {
+        status = ReplicaFrame.Status.EXPIRED;
+      } else {
+        Origin origin =
+            new Origin(entry.index(), entry.timestampMicros(), epochMicros, request.getClient());
+        outcomes = runner.runRequest(directApplication, request, origin, listener);
       }
     }
     byte[] reply =
@@ -289,53 +354,12 @@ public final class Executor {
     if (!isSessionless) {
       sessions.consumeSequence(request, entry.index(), reply);
     }
+    listener.onOrdered(signed);
     listener.onReply(signed, reply);
-  }
-
-  /** Adds each operation's outcome to {@code outcomes}, and returns the work to charge. */
-  private long runOperations(Request request, Origin origin, List<Outcome> outcomes) {
-    ClientId sender = request.getClient();
-    long workNanos = -getLocalWorkNanos();
-    for (Operation operation : request.operations()) {
-      long limitNanos = ledger.getLimitNanos(sender);
-      boolean scansOutbox = OUTBOX_SCANS.contains(operation.kind());
-      if (limitNanos == 0
-          && (operation.kind() == Operation.Kind.UPDATE
-              || operation.kind() == Operation.Kind.QUERY
-              || (scansOutbox && ledger.hasExhaustedOutboxReserve(sender, operation.kind())))) {
-        outcomes.add(OVER_BUDGET);
-        continue;
-      }
-      meter.startOperation(limitNanos, request.operations().size());
-      Outcome outcome = runner.runOperation(operation, sender, origin);
-      meter.chargeReply(outcome.value().length);
-      outcomes.add(outcome);
-      long chargedNanos =
-          ledger.chargeOperation(sender, meter.getUsedNanos(), meter.getStepNanos());
-      if (scansOutbox) {
-        ledger.chargeOutboxReserve(sender, operation.kind(), chargedNanos);
-      }
-      workNanos += chargedNanos;
-    }
-    return workNanos + getLocalWorkNanos();
   }
 
   /** Returns the price of sending a reply of {@code byteCount} bytes again. */
   public static long getSendWorkNanos(int byteCount) {
-    return SENT_BYTE_NANOS * WorkMeter.getChargedBytes(byteCount);
-  }
-
-  private long getLocalWorkNanos() {
-    return SENT_BYTE_NANOS * meter.getSentBytes()
-        + meter.getLocalStepNanos()
-        + DEVICE_READ_NANOS * store.getDeviceReadCount()
-        + SKIPPED_KEY_NANOS * store.getSkippedKeyCount()
-        + getUnsavedResetNanos();
-  }
-
-  /** Returns the share of the unsaved bytes in the load that their checkpoint will cause. */
-  private long getUnsavedResetNanos() {
-    long resetNanos = runner.getResetNanos();
-    return resetNanos == 0 ? 0 : resetNanos * getUnsavedBytes() / MAX_UNSAVED_BYTES;
+    return WorkMeter.priceSentBytes(byteCount);
   }
 }

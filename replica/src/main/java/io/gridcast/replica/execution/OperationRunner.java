@@ -1,9 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
-import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
@@ -19,219 +17,122 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.storage.StateStore;
-import io.gridcast.worker.budget.Metered;
-import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.View;
+import io.gridcast.storage.RowStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
-/** Carries out single operations and views, and confines the application's failures. */
+/** Changes the state by single built-in operations, and by the effects of single calls. */
 final class OperationRunner {
   private static final byte[] NO_VALUE = new byte[0];
 
-  private final StateMachine application;
-  private final Metered stepMeter;
-  private final StateStore store;
+  private final RowStore store;
   private final Sessions sessions;
   private final Streams streams;
-  private final WorkMeter meter;
   private final StateQuota quota;
 
-  // Created once, since C1 allocates a capturing lambda through a call of the VM.
-  private final BiFunction<byte[], BufferedTransaction, byte[]> updateCall;
-  private final BiFunction<byte[], BufferedTransaction, byte[]> queryCall;
-
-  OperationRunner(
-      StateMachine application,
-      StateStore store,
-      Sessions sessions,
-      Streams streams,
-      WorkMeter meter,
-      StateQuota quota) {
-    this.application = application;
-    this.stepMeter = Metered.getMeter(application);
+  OperationRunner(RowStore store, Sessions sessions, Streams streams, StateQuota quota) {
     this.store = store;
     this.sessions = sessions;
     this.streams = streams;
-    this.meter = meter;
     this.quota = quota;
-    this.updateCall =
-        (payload, state) ->
-            application.applyUpdate(createMessage(payload, state.getOrigin()), state);
-    this.queryCall =
-        (payload, state) ->
-            application.answerQuery(createMessage(payload, state.getOrigin()), state);
   }
 
-  Outcome runOperation(Operation operation, ClientId sender, Origin origin) {
+  Outcome runBuiltIn(Operation operation, ClientId sender, Origin origin) {
     byte[] payload = operation.payload();
     return switch (operation.kind()) {
-      case UPDATE -> runUpdate(payload, origin);
-      case QUERY -> callApplication(origin, false, queryCall, payload);
+      case UPDATE, QUERY ->
+          throw new IllegalArgumentException("kind=" + operation.kind() + " is not built in");
       case MULTICAST -> {
         streams.append(
             StreamKey.GROUP, origin, Event.Kind.MULTICAST, payload, Transaction.NO_EXPIRY);
         yield new Outcome(true, NO_VALUE);
       }
       case ACKNOWLEDGE, READ_CHECKSUMS, READ_SEQUENCES ->
-          runBuiltIn(
+          runWithArgument(
               payload,
               Acknowledgement::readFrom,
               named -> acknowledgeEvents(sender, named, operation.kind()));
       case LOCATE_STREAM ->
-          runBuiltIn(
+          runWithArgument(
               payload,
               decoder -> decoder.getEnum(StreamId.values()),
               id -> locateStream(sender, id));
       case REVOKE, PROVISION, UPDATE_ROSTER -> updateRoster(sender, operation);
       case READ_ROSTER ->
           sender.role() == Role.ADMINISTRATOR
-              ? runBuiltIn(payload, ClientIds::read, this::readRosterEntry)
+              ? runWithArgument(payload, ClientIds::read, this::readRosterEntry)
               : createFailure(sender + " is not an administrator");
     };
   }
 
-  void runView(View view, Origin origin) {
-    streams.append(StreamKey.GROUP, origin, Event.Kind.VIEW, view.encode(), Transaction.NO_EXPIRY);
-    List<Long> incarnations = new ArrayList<>();
-    for (Member member : view.slots()) {
-      incarnations.add(member.state() == Member.State.MEMBER ? member.incarnation() : 0);
-    }
-    Membership membership =
-        new Membership(view.number(), origin.logIndex(), origin.timestampMicros(), incarnations);
-    callApplication(
-        origin,
-        true,
-        (argument, transaction) -> {
-          application.applyView(argument, transaction);
-          return NO_VALUE;
-        },
-        membership);
-  }
-
-  /** For a subscription, which reaches each member at another point of the log. */
-  boolean mayFollowGroupLocally(ClientId client) {
-    stepMeter.setLocal(true);
-    boolean isAllowed = mayFollowGroup(client);
-    stepMeter.setLocal(false);
-    return isAllowed;
-  }
-
-  void resetApplication() {
-    stepMeter.resetFields();
-  }
-
-  long getResetNanos() {
-    return stepMeter.getResetNanos();
-  }
-
-  private boolean mayFollowGroup(ClientId client) {
-    return callApplication(
-            new Origin(0, 0, 0, client),
-            false,
-            (follower, transaction) -> {
-              if (!application.mayFollowGroup(follower)) {
-                throw new RejectedMessageException("denied");
-              }
-              return NO_VALUE;
-            },
-            client)
-        .succeeded();
-  }
-
-  private Outcome runUpdate(byte[] payload, Origin origin) {
-    BufferedTransaction transaction = createTransaction(origin, meter);
-    Outcome outcome = callApplication(transaction, true, updateCall, payload);
-    if (outcome.succeeded()) {
-      streams.append(
-          StreamKey.GROUP,
-          origin,
-          Event.Kind.UPDATE,
-          transaction.getStreamPayload(payload),
-          Transaction.NO_EXPIRY);
-    }
-    return outcome;
-  }
-
-  private <T> Outcome callApplication(
-      Origin origin,
-      boolean isUpdate,
-      BiFunction<T, BufferedTransaction, byte[]> call,
-      T argument) {
-    return callApplication(createTransaction(origin, meter), isUpdate, call, argument);
-  }
-
-  private <T> Outcome callApplication(
-      BufferedTransaction transaction,
-      boolean isUpdate,
-      BiFunction<T, BufferedTransaction, byte[]> call,
-      T argument) {
-    Origin origin = transaction.getOrigin();
-    stepMeter.setStepLimit(meter.getStepLimit(), meter.getToleratedSteps());
-    Outcome outcome = runCall(isUpdate, call, argument, transaction);
-    int stepCount = stepMeter.getUsedSteps();
-    int repeatedStepCount = 0;
-    if (stepMeter.getReloadNanos() == 0
-        && (stepCount > meter.getStepLimit()
-            || (origin.sender() != null && meter.needsRepetition(stepCount)))) {
-      stepMeter.setStepLimit(meter.getStepLimit(), 0);
-      Outcome repeated =
-          runCall(isUpdate, call, argument, createTransaction(origin, meter.createScratchMeter()));
-      repeatedStepCount = stepMeter.getUsedSteps();
-      outcome = stepMeter.getReloadNanos() > 0 ? repeated : outcome;
-    }
-    if (stepMeter.getReloadNanos() > 0) {
-      meter.chargeAbortedCall(stepMeter.getReloadNanos());
-    } else {
-      meter.chargeSteps(stepCount, repeatedStepCount);
-    }
-    if (isUpdate && outcome.succeeded()) {
-      try {
-        transaction.chargeQuota();
-      } catch (RejectedMessageException e) {
-        return createFailure(String.valueOf(e.getMessage()));
+  /**
+   * Applies the effects of {@code call} at the entry of {@code origin}, and returns its outcome.
+   */
+  Outcome applyEffects(Call call, Effects effects, Origin origin) {
+    return switch (call.kind()) {
+      case UPDATE -> applyChanges(call, effects, origin);
+      case QUERY -> effects.outcome;
+      case VIEW -> {
+        streams.append(
+            StreamKey.GROUP, origin, Event.Kind.VIEW, call.payload(), Transaction.NO_EXPIRY);
+        yield applyChanges(call, effects, origin);
       }
-      transaction.commit();
+      case FOLLOW -> {
+        ClientId sender = Objects.requireNonNull(origin.sender());
+        yield effects.outcome.succeeded()
+            ? locateStream(sender, StreamId.GROUP)
+            : createFailure(sender + " may not follow the group stream");
+      }
+    };
+  }
+
+  private Outcome applyChanges(Call call, Effects effects, Origin origin) {
+    if (call.number() != Call.NOT_QUEUED && !makeRoom(effects.emissions, call.origin())) {
+      return createFailure("not applied: the call's events do not fit their outbox");
+    }
+    Outcome outcome = effects.chargeQuota(quota, origin.sender()).outcome;
+    if (!outcome.succeeded()) {
+      return outcome;
+    }
+    effects.applyWrites(store);
+    for (int index = 0; index < effects.emissions.size(); index++) {
+      effects.emissions.get(index).appendTo(streams, origin);
+    }
+    if (call.kind() == Call.Kind.UPDATE) {
+      byte[] payload = effects.streamPayload == null ? call.payload() : effects.streamPayload;
+      streams.append(StreamKey.GROUP, origin, Event.Kind.UPDATE, payload, Transaction.NO_EXPIRY);
     }
     return outcome;
   }
 
-  private BufferedTransaction createTransaction(Origin origin, WorkMeter callMeter) {
-    return new BufferedTransaction(store, streams, sessions.getRoster(), callMeter, quota, origin);
-  }
-
-  private static <T> Outcome runCall(
-      boolean isUpdate,
-      BiFunction<T, BufferedTransaction, byte[]> call,
-      T argument,
-      BufferedTransaction transaction) {
-    Outcome outcome;
-    try {
-      byte[] result = call.apply(argument, transaction);
-      transaction.checkLength(
-          "resultLength",
-          result.length,
-          isUpdate ? StateMachine.MAX_UPDATE_RESULT_BYTES : StateMachine.MAX_QUERY_RESULT_BYTES);
-      outcome = new Outcome(true, result.clone());
-    } catch (RejectedMessageException e) {
-      outcome = createFailure(String.valueOf(e.getMessage()));
-    } catch (VirtualMachineError e) {
-      throw e; // Local to this process, so it must not become a replicated result.
-    } catch (Throwable e) {
-      outcome = createFailure("the application threw " + e.getClass().getName());
+  /** Drops the expired events that a worker has dropped from its overlay. */
+  private boolean makeRoom(List<Effects.Emission> emissions, Origin callOrigin) {
+    if (emissions.isEmpty()) {
+      return true;
     }
-    transaction.throwStoreFailure();
-    RejectedMessageException rejection = transaction.getRejection();
-    return rejection == null ? outcome : createFailure(String.valueOf(rejection.getMessage()));
+    Map<StreamKey, Integer> eventCounts = new HashMap<>();
+    Map<StreamKey, Integer> payloadBytes = new HashMap<>();
+    for (Effects.Emission emission : emissions) {
+      StreamKey stream = emission.stream();
+      if (stream.id() == StreamId.OUTBOX
+          && !streams.makeRoom(
+              stream,
+              eventCounts.merge(stream, 1, Integer::sum),
+              payloadBytes.merge(stream, emission.payload().length, Integer::sum),
+              callOrigin)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private static <T> Outcome runBuiltIn(
+  private static <T> Outcome runWithArgument(
       byte[] payload, Function<Decoder, T> reader, Function<T, Outcome> action) {
     T argument;
     try {
@@ -279,9 +180,6 @@ final class OperationRunner {
   }
 
   private Outcome locateStream(ClientId sender, StreamId id) {
-    if (id == StreamId.GROUP && !mayFollowGroup(sender)) {
-      return createFailure(sender + " may not follow the group stream");
-    }
     Streams.Extent extent = streams.getExtent(StreamKey.resolve(id, sender));
     return new Outcome(
         true,
@@ -297,7 +195,7 @@ final class OperationRunner {
     if (sender.role() != Role.ADMINISTRATOR) {
       return createFailure(sender + " is not an administrator");
     }
-    return runBuiltIn(
+    return runWithArgument(
         operation.payload(),
         decoder ->
             operation.kind() == Operation.Kind.UPDATE_ROSTER

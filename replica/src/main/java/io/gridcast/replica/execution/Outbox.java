@@ -6,7 +6,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -23,7 +23,7 @@ final class Outbox extends EventStream {
   private long minIssuedMicros = Long.MAX_VALUE;
   private long minExpiryMicros = Transaction.NO_EXPIRY;
 
-  Outbox(StateStore store, StreamKey key, WorkMeter meter) {
+  Outbox(RowStore store, StreamKey key, WorkMeter meter) {
     super(store, key);
     this.meter = meter;
   }
@@ -117,7 +117,7 @@ final class Outbox extends EventStream {
     }
   }
 
-  private boolean hasRoom(int addedCount, long addedBytes) {
+  boolean hasRoom(int addedCount, long addedBytes) {
     return eventCount + addedCount <= MAX_EVENTS && payloadBytes + addedBytes <= MAX_PAYLOAD_BYTES;
   }
 

@@ -2,18 +2,14 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
-import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
-import io.gridcast.worker.budget.CallBudget;
-import io.gridcast.worker.budget.Metered;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class ReadPredictor {
   private static final int MAX_KEYS_PER_OPERATION = 8;
 
-  /** Enough to copy the largest payload several times. */
-  private static final int MAX_ORDINARY_STEPS = 200_000;
-
-  /**
-   * Limits a sender's expensive predictions, for which it is not charged, to about 1% of the time.
-   */
-  private static final int STEPS_PER_SUSPENDED_MICROSECOND = 5;
-
-  private final StateMachine application;
-  private final Metered stepMeter;
-  private final Map<ClientId, Long> suspendedUntilMicros = new HashMap<>();
-
   /** Ends a call. It has no stack trace, which would cost more than the call. */
   private static final class AbortedCallException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -46,10 +30,7 @@ public final class ReadPredictor {
     }
   }
 
-  public ReadPredictor(StateMachine application) {
-    this.application = application;
-    this.stepMeter = Metered.getMeter(application);
-  }
+  private ReadPredictor() {}
 
   /** Returns whether a call that was given {@code state} is only a prediction. */
   public static boolean isPrediction(StateReader state) {
@@ -57,52 +38,36 @@ public final class ReadPredictor {
   }
 
   /** Returns keys of the store. Those that depend on stored values are missing. */
-  public List<byte[]> predictKeys(LogEntry entry, List<SignedRequest> requests) {
+  public static List<byte[]> predictKeys(
+      StateMachine application, LogEntry entry, List<SignedRequest> requests) {
     List<byte[]> keys = new ArrayList<>();
     for (SignedRequest signed : requests) {
+      Origin origin =
+          new Origin(entry.index(), entry.timestampMicros(), 0, signed.request().getClient());
       for (Operation operation : signed.request().operations()) {
-        Message message =
-            new Message(
-                signed.request().getClient(),
-                entry.index(),
-                entry.timestampMicros(),
-                operation.payload().clone());
-        EmptyState state = new EmptyState();
-        stepMeter.setLocal(true);
-        callApplication(operation.kind(), message, state);
-        stepMeter.setLocal(false);
-        keys.addAll(state.readKeys);
+        Call.Kind kind = Call.Kind.findFor(operation);
+        if (kind != null) {
+          keys.addAll(
+              predictKeys(application, Call.createUnqueued(kind, origin, operation.payload())));
+        }
       }
     }
     return keys;
   }
 
-  private void callApplication(Operation.Kind kind, Message message, EmptyState state) {
-    if (message.timestampMicros() < suspendedUntilMicros.getOrDefault(message.sender(), 0L)) {
-      return;
+  static List<byte[]> predictKeys(StateMachine application, Call call) {
+    if (call.kind() != Call.Kind.UPDATE && call.kind() != Call.Kind.QUERY) {
+      return List.of();
     }
-    // A lower limit would abort calls that fill a cache, and each abort loads the application
-    // again.
-    stepMeter.setStepLimit(CallBudget.MAX_CALL_STEPS, 0);
+    EmptyState state = new EmptyState();
     try {
-      if (kind == Operation.Kind.UPDATE) {
-        application.applyUpdate(message, state);
-      } else if (kind == Operation.Kind.QUERY) {
-        application.answerQuery(message, state);
-      } else {
-        return;
-      }
+      CallRunner.invokeMethod(application, call, state);
     } catch (VirtualMachineError e) {
       throw e;
     } catch (Throwable e) {
       // The real call decides the outcome. The keys that were read so far are still useful.
     }
-    long stepCount = stepMeter.getUsedSteps() + stepMeter.getReloadNanos() / WorkMeter.STEP_NANOS;
-    if (stepCount > MAX_ORDINARY_STEPS) {
-      suspendedUntilMicros.put(
-          message.sender(),
-          message.timestampMicros() + stepCount / STEPS_PER_SUSPENDED_MICROSECOND);
-    }
+    return state.readKeys;
   }
 
   private static final class EmptyState implements Transaction {
@@ -127,11 +92,13 @@ public final class ReadPredictor {
 
     @Override
     public void put(byte[] key, byte[] value) {
+      recordKey(key); // A write reads the size of the value that it replaces.
       throw new AbortedCallException();
     }
 
     @Override
     public void delete(byte[] key) {
+      recordKey(key);
       throw new AbortedCallException();
     }
 

@@ -5,19 +5,21 @@ import io.gridcast.api.Enrollment;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.RosterEntry;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated record of the clients that have or had a credential for the group. */
 final class Roster {
-  private final StateStore store;
+  private final RowStore store;
 
   /** Holds only stored entries, whose number the authority controls. */
   private final Map<ClientId, RosterEntry> cache = new HashMap<>();
 
-  Roster(StateStore store) {
+  private long changeCount;
+
+  Roster(RowStore store) {
     this.store = store;
   }
 
@@ -41,7 +43,13 @@ final class Roster {
     return entry.supersedes(findEntry(entry.client()));
   }
 
+  /** Returns how often this replica has changed the roster. */
+  long getChangeCount() {
+    return changeCount;
+  }
+
   void putEntry(RosterEntry entry) {
+    changeCount++;
     cache.put(entry.client(), entry);
     store.put(
         StateKeys.getRosterKey(entry.client()),

@@ -102,8 +102,7 @@ public final class Sessions {
   public byte @Nullable [] findReply(Request request, long requestId) {
     SequenceStatus status = getSequenceStatus(request);
     if (status == SequenceStatus.REVOKED) {
-      return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.REVOKED, List.of())
-          .encode();
+      return encodeRevocation(requestId);
     } else if (status == SequenceStatus.EVICTED) {
       List<Outcome> outcomes = List.of(new Outcome(false, describeEviction(request)));
       return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.SESSION_EVICTED, outcomes)
@@ -118,8 +117,21 @@ public final class Sessions {
     return reply != null && decodeReply(reply).requestId() == requestId ? reply : null;
   }
 
-  /** Uses the sequence number of {@code request}, whose status must be {@code NEXT}. */
-  void consumeSequence(Request request, long logIndex, byte[] reply) {
+  static byte[] encodeRevocation(long requestId) {
+    return new ReplicaFrame.Reply(requestId, 0, 0, ReplicaFrame.Status.REVOKED, List.of()).encode();
+  }
+
+  /** The credential proves as much as a roster update, which may not have arrived. */
+  void registerSender(Request request) {
+    applyRosterEntry(new RosterEntry(request.getClient(), request.credential().generation(), true));
+  }
+
+  /**
+   * Uses the sequence number of {@code request}, whose status must be {@code NEXT}.
+   *
+   * @param reply null if {@link #storeReply} follows
+   */
+  void consumeSequence(Request request, long logIndex, byte @Nullable [] reply) {
     ClientId client = request.getClient();
     ClientRecord record = loadRecordForUpdate(client);
     ClientRecord.Session session = record.findSession(request);
@@ -137,6 +149,23 @@ public final class Sessions {
     }
     session.nextSequence++;
     session.lastUsedIndex = logIndex;
+    if (reply != null) {
+      addReply(request, record, session, reply);
+    }
+  }
+
+  /** Keeps the reply to a queued request for its retries, unless its session has been evicted. */
+  void storeReply(Request request, byte[] reply) {
+    ClientRecord record = loadRecordForUpdate(request.getClient());
+    ClientRecord.Session session = record.findSession(request);
+    if (session != null) {
+      addReply(request, record, session, reply);
+    }
+  }
+
+  private void addReply(
+      Request request, ClientRecord record, ClientRecord.Session session, byte[] reply) {
+    ClientId client = request.getClient();
     keepReply(record, session, getReplyIndex(request), reply);
     for (int index = 0; record.replyBytes > MAX_REPLY_BYTES_PER_CLIENT; index++) {
       discardOutcomes(client, record, record.sessions.get(index), SMALL_REPLY_BYTES);

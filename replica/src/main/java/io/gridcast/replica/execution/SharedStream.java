@@ -4,7 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,7 +56,7 @@ final class SharedStream extends EventStream {
   /** A cache: the first stored page at or after a sequence number. No result depends on it. */
   private final TreeMap<Long, PageSummary> summaries = new TreeMap<>();
 
-  SharedStream(StateStore store, StreamKey key, Supplier<GroupLimits> limits) {
+  SharedStream(RowStore store, StreamKey key, Supplier<GroupLimits> limits) {
     super(store, key);
     this.limits = limits;
   }

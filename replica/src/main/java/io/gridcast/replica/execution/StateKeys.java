@@ -7,16 +7,20 @@ import org.jspecify.annotations.Nullable;
 
 /** The layout of the replicated state. The first byte of a key names its section. */
 final class StateKeys {
-  static final byte[] METADATA = {0};
-  static final byte[] TOTAL_USAGE = {8};
-
+  static final int STREAM = 3;
+  static final int EVENT = 4;
+  static final int APPLICATION = 5;
+  static final int ROSTER = 6;
+  static final int GROUP_USAGE = 8;
+  static final int USAGE = 9;
   private static final int CLIENT = 1;
   private static final int REPLY = 2;
-  private static final int STREAM = 3;
-  private static final int EVENT = 4;
-  private static final int APPLICATION = 5;
-  private static final int ROSTER = 6;
-  private static final int USAGE = 9;
+  private static final int QUEUE = 10;
+
+  static final byte[] METADATA = {0};
+  static final byte[] TOTAL_USAGE = {GROUP_USAGE};
+  static final byte[] ROUND = {11};
+  static final byte[] HEAD_OUTCOMES = {12};
 
   private StateKeys() {}
 
@@ -55,5 +59,23 @@ final class StateKeys {
     storeKey[0] = APPLICATION;
     System.arraycopy(key, 0, storeKey, 1, key.length);
     return storeKey;
+  }
+
+  static byte[] getQueueKey(long number) {
+    return new Encoder(9).putByte(QUEUE).putLong(number).toBytes();
+  }
+
+  static boolean isEventKey(byte[] key) {
+    return key.length > 0 && key[0] == EVENT;
+  }
+
+  /** Returns whether a call may scan the section of {@code key}. */
+  static boolean isScannable(byte[] key) {
+    return key.length > 0 && (key[0] == APPLICATION || key[0] == EVENT);
+  }
+
+  /** Returns the first key after the section of {@code key}. */
+  static byte[] getSectionEnd(byte[] key) {
+    return new byte[] {(byte) (key[0] + 1)};
   }
 }

@@ -6,7 +6,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.GroupLimits;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -73,14 +73,14 @@ final class StateQuota {
     }
   }
 
-  private final StateStore store;
+  private final RowStore store;
   private final Supplier<GroupLimits> limits;
 
   // The usages that have changed since the last checkpoint.
   private final Map<@Nullable ClientId, Usage> changedUsages = new LinkedHashMap<>();
   private @Nullable Usage changedTotal;
 
-  StateQuota(StateStore store, Supplier<GroupLimits> limits) {
+  StateQuota(RowStore store, Supplier<GroupLimits> limits) {
     this.store = store;
     this.limits = limits;
   }
@@ -187,12 +187,12 @@ final class StateQuota {
         || ownBytes <= Math.min(freeBytes, smallPoolBytes / SMALL_POOL_SENDERS);
   }
 
-  private Usage getClientUsage(@Nullable ClientId client) {
+  Usage getClientUsage(@Nullable ClientId client) {
     Usage changed = changedUsages.get(client);
     return changed != null ? changed : readUsage(StateKeys.getUsageKey(client));
   }
 
-  private Usage getTotalUsage() {
+  Usage getTotalUsage() {
     return changedTotal != null ? changedTotal : readUsage(StateKeys.TOTAL_USAGE);
   }
 

@@ -1,6 +1,7 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
@@ -9,6 +10,7 @@ import io.gridcast.protocol.StreamId;
 /** Names one stream of the group. {@code owner} is reduced to what distinguishes the stream. */
 public record StreamKey(StreamId id, ClientId owner) implements Encodable {
   public static final StreamKey GROUP = new StreamKey(StreamId.GROUP, ClientId.ofSubstation(0));
+  private static final StreamId[] IDS = StreamId.values();
 
   /** Returns the stream that {@code id} means to {@code client}. */
   public static StreamKey resolve(StreamId id, ClientId client) {
@@ -17,6 +19,10 @@ public record StreamKey(StreamId id, ClientId owner) implements Encodable {
       case ROLE -> new StreamKey(id, new ClientId(client.role(), 0));
       case GROUP -> GROUP;
     };
+  }
+
+  static StreamKey readFrom(Decoder decoder) {
+    return resolve(decoder.getEnum(IDS), ClientIds.read(decoder));
   }
 
   @Override

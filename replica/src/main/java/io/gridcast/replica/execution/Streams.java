@@ -7,7 +7,7 @@ import io.gridcast.protocol.Acknowledgement;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.StreamId;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.RowStore;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ public final class Streams {
   /** The range of sequence numbers that holds a stream's retained events. It may have gaps. */
   public record Extent(long firstSequence, long nextSequence) {}
 
-  private final StateStore store;
+  private final RowStore store;
   private final WorkMeter meter;
   private final Supplier<GroupLimits> limits;
 
@@ -40,7 +40,7 @@ public final class Streams {
   /** The streams that the current entry has appended to. */
   private final ArrayDeque<EventStream> grownStreams = new ArrayDeque<>();
 
-  Streams(StateStore store, WorkMeter meter, Supplier<GroupLimits> limits) {
+  Streams(RowStore store, WorkMeter meter, Supplier<GroupLimits> limits) {
     this.store = store;
     this.meter = meter;
     this.limits = limits;
@@ -58,6 +58,16 @@ public final class Streams {
    */
   public List<Event> readEvents(StreamKey key, long fromSequence) {
     return getStream(key).readEvents(fromSequence);
+  }
+
+  /** Returns the stream's header row as a checkpoint would store it now. */
+  byte[] encodeHeader(StreamKey key) {
+    return getStream(key).encode();
+  }
+
+  /** Returns whether the outbox can take that much more without dropping anything. */
+  boolean hasRoom(StreamKey outbox, int eventCount, long payloadBytes) {
+    return ((Outbox) getStream(outbox)).hasRoom(eventCount, payloadBytes);
   }
 
   /** See {@link Outbox#makeRoom}. */

@@ -14,14 +14,10 @@ import java.util.Map;
  * The replicated limits on the work of one sender and of one log entry. Correct replicas delay a
  * sender's requests well before its limit, so it binds only a request of many expensive calls, or a
  * client that a hostile replica proposes for.
- *
- * <p>Debts for steps end at each checkpoint and are not stored, so a step count affects the state
- * only if it takes a sender or an entry past its limit. See
- * journal/bug-step-count-loses-confirmed-writes.md.
  */
 final class WorkLedger implements Encodable {
   /** An operation's work up to this is not charged, since the limits on operations cover it. */
-  private static final long INCLUDED_NANOS = 20_000;
+  static final long INCLUDED_NANOS = 20_000;
 
   static final long MAX_SENDER_NANOS = 120_000_000;
 
@@ -42,11 +38,8 @@ final class WorkLedger implements Encodable {
 
   private record OutboxReserve(ClientId sender, Operation.Kind kind) {}
 
-  /** For each sender that has a debt without its steps, the agreed time at which it is repaid. */
+  /** For each sender that has a debt, the agreed time at which it is repaid. */
   private final Map<ClientId, Long> repaidMicros = new LinkedHashMap<>();
-
-  /** The same with the steps since the last checkpoint. */
-  private final Map<ClientId, Long> totalRepaidMicros = new HashMap<>();
 
   private final Map<ClientId, Long> entryNanosBySender = new HashMap<>();
   private final Map<OutboxReserve, Long> usedNanosByReserve = new HashMap<>();
@@ -64,7 +57,7 @@ final class WorkLedger implements Encodable {
 
   /** Returns the limit of {@code sender}'s next operation, or 0 if it must be refused. */
   long getLimitNanos(ClientId sender) {
-    if (getDebtMicros(totalRepaidMicros, sender) * 1000 > MAX_SENDER_NANOS * REPAYMENT_DIVISOR) {
+    if (getDebtMicros(sender) * 1000 > MAX_SENDER_NANOS * REPAYMENT_DIVISOR) {
       return 0;
     }
     if (entryNanos <= MAX_ENTRY_NANOS) {
@@ -74,16 +67,12 @@ final class WorkLedger implements Encodable {
   }
 
   /** Records the work of one operation, and returns the part that is charged. */
-  long chargeOperation(ClientId sender, long workNanos, long stepNanos) {
-    long storedNanos = Math.max(0, workNanos - INCLUDED_NANOS);
-    long chargedNanos = storedNanos + stepNanos;
-    if (storedNanos > 0) {
-      addDebt(repaidMicros, sender, storedNanos);
-    }
+  long chargeOperation(ClientId sender, long workNanos) {
+    long chargedNanos = Math.max(0, workNanos - INCLUDED_NANOS);
     if (chargedNanos > 0) {
       entryNanos += Math.min(chargedNanos, MAX_ENTRY_NANOS - MAX_SENDER_NANOS);
       entryNanosBySender.merge(sender, chargedNanos, Long::sum);
-      addDebt(totalRepaidMicros, sender, chargedNanos);
+      addDebt(sender, chargedNanos);
     }
     return chargedNanos;
   }
@@ -103,15 +92,12 @@ final class WorkLedger implements Encodable {
   /** Leaves exactly what a member has that restores the checkpoint at {@code timestampMicros}. */
   void removeDebtsRepaidBy(long timestampMicros) {
     repaidMicros.values().removeIf(micros -> micros <= timestampMicros);
-    totalRepaidMicros.clear();
-    totalRepaidMicros.putAll(repaidMicros);
   }
 
   void restoreFrom(Decoder decoder) {
     for (int count = decoder.getInt(); count > 0; count--) {
       repaidMicros.put(ClientIds.read(decoder), decoder.getLong());
     }
-    totalRepaidMicros.putAll(repaidMicros);
   }
 
   @Override
@@ -120,13 +106,13 @@ final class WorkLedger implements Encodable {
     repaidMicros.forEach((sender, micros) -> ClientIds.write(encoder, sender).putLong(micros));
   }
 
-  private void addDebt(Map<ClientId, Long> debts, ClientId sender, long workNanos) {
-    debts.put(
-        sender, nowMicros + getDebtMicros(debts, sender) + workNanos * REPAYMENT_DIVISOR / 1000);
+  private void addDebt(ClientId sender, long workNanos) {
+    repaidMicros.put(
+        sender, nowMicros + getDebtMicros(sender) + workNanos * REPAYMENT_DIVISOR / 1000);
   }
 
-  private long getDebtMicros(Map<ClientId, Long> debts, ClientId sender) {
-    Long micros = debts.get(sender);
+  private long getDebtMicros(ClientId sender) {
+    Long micros = repaidMicros.get(sender);
     return micros == null ? 0 : Math.max(0, micros - nowMicros);
   }
 }

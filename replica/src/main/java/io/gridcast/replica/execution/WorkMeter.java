@@ -1,12 +1,11 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.worker.budget.CallBudget;
+import io.gridcast.storage.StateStore;
 import java.util.Arrays;
 
 /**
- * Prices the steps, the state access and the reply of one operation, in estimated nanoseconds of
- * the ordering thread. The prices decide results, so they are part of the replicated state's
- * version.
+ * Prices the state access and the reply of one operation, in estimated nanoseconds of the ordering
+ * thread. The prices decide results, so they are part of the replicated state's version.
  */
 final class WorkMeter {
   static final long MAX_CALL_NANOS = 50_000_000;
@@ -35,88 +34,26 @@ final class WorkMeter {
 
   private static final int ASSUMED_SUBSCRIBER_COUNT = 8;
 
-  static final long STEP_NANOS = MAX_CALL_NANOS / CallBudget.MAX_CALL_STEPS;
-
-  /** The step limit of a call in an exhausted log entry. */
-  private static final int MIN_STEP_LIMIT = 5_000_000;
-
-  /** The calls of one request share this many steps that only delay their sender. */
-  private static final int UNREPLICATED_REQUEST_STEPS = 2_000_000;
-
-  private static final int MIN_UNREPLICATED_CALL_STEPS = 50_000;
-
-  /** The limits on operations cover a call of up to this many steps. */
-  private static final int INCLUDED_STEPS = 10_000;
+  // These costs only delay the sender. They decide no result, so they may differ between replicas.
+  private static final int SENT_BYTE_NANOS = 25;
+  private static final int DEVICE_READ_NANOS = 100_000;
+  private static final int SKIPPED_KEY_NANOS = 500;
 
   private final byte[][] recentKeys = new byte[INCLUDED_SEEKS][];
   private int seekCount;
-  private long localStepNanos;
   private long sentBytes;
   private long usedNanos;
-  private long stepNanos;
   private long limitNanos = MAX_CALL_NANOS;
-  private int unreplicatedSteps = CallBudget.MAX_CALL_STEPS;
 
-  /** Starts one of the {@code operationCount} operations of a request. */
-  void startOperation(long newLimitNanos, int operationCount) {
+  void startOperation(long newLimitNanos) {
     usedNanos = 0;
-    stepNanos = 0;
     seekCount = 0;
     limitNanos = newLimitNanos;
-    unreplicatedSteps =
-        Math.max(MIN_UNREPLICATED_CALL_STEPS, UNREPLICATED_REQUEST_STEPS / operationCount);
-  }
-
-  /** Returns a meter with the same limit, whose charges have no effect on this one. */
-  WorkMeter createScratchMeter() {
-    WorkMeter scratch = new WorkMeter();
-    scratch.limitNanos = limitNanos;
-    return scratch;
   }
 
   /** Returns the price of the operation's state access and reply. */
   long getUsedNanos() {
     return usedNanos;
-  }
-
-  /** Returns the replicated price of the operation's steps. */
-  long getStepNanos() {
-    return stepNanos;
-  }
-
-  int getStepLimit() {
-    return Math.max(MIN_STEP_LIMIT, (int) (limitNanos / STEP_NANOS));
-  }
-
-  /** Returns what a first run may take beyond the limit, to fill caches. Its repetition may not. */
-  int getToleratedSteps() {
-    return getStepLimit() / 10;
-  }
-
-  /** Returns whether a call of {@code stepCount} steps must be repeated to find its price. */
-  boolean needsRepetition(int stepCount) {
-    return stepCount > unreplicatedSteps;
-  }
-
-  /**
-   * Only the repetition has a replicated price, which pays for both runs. The first run may have
-   * filled a library's caches, which are empty at a member that has just been rebuilt.
-   */
-  void chargeSteps(int firstStepCount, int repeatedStepCount) {
-    long replicatedNanos = 2 * STEP_NANOS * Math.max(0, repeatedStepCount - unreplicatedSteps);
-    long totalNanos = STEP_NANOS * (firstStepCount + repeatedStepCount - INCLUDED_STEPS);
-    stepNanos += replicatedNanos;
-    localStepNanos += Math.max(0, totalNanos - replicatedNanos);
-  }
-
-  /** Charges a call that its budget has aborted, whatever steps it had taken by then. */
-  void chargeAbortedCall(long reloadNanos) {
-    stepNanos += STEP_NANOS * getStepLimit() + reloadNanos;
-  }
-
-  /** Returns the price of all steps so far that are not replicated work. */
-  long getLocalStepNanos() {
-    return localStepNanos;
   }
 
   /**
@@ -159,13 +96,24 @@ final class WorkMeter {
     sentBytes += ASSUMED_SUBSCRIBER_COUNT * getChargedBytes(byteCount);
   }
 
-  static long getChargedBytes(long sentByteCount) {
+  private static long getChargedBytes(long sentByteCount) {
     return Math.max(0, sentByteCount - INCLUDED_SENT_BYTES);
   }
 
-  /** Returns the network traffic of all large replies and broadcasts so far. */
-  long getSentBytes() {
-    return sentBytes;
+  /** Returns the local price of sending {@code byteCount} bytes. */
+  static long priceSentBytes(long byteCount) {
+    return SENT_BYTE_NANOS * getChargedBytes(byteCount);
+  }
+
+  /** Returns the local price of all large replies and broadcasts so far. */
+  long getSendNanos() {
+    return SENT_BYTE_NANOS * sentBytes;
+  }
+
+  /** Returns the local price of all reads of the device, and of all skipped keys, so far. */
+  static long getStoreNanos(StateStore store) {
+    return DEVICE_READ_NANOS * store.getDeviceReadCount()
+        + SKIPPED_KEY_NANOS * store.getSkippedKeyCount();
   }
 
   long getLimitNanos() {

@@ -17,6 +17,7 @@ import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request from its arrival to a committed batch, by direct votes or in a proposal. */
@@ -31,6 +32,7 @@ public final class Ordering {
   private final Sessions sessions;
   private final Authenticator authenticator;
   private final Commits commits;
+  private final BooleanSupplier isQueueFull;
   private final HostRevocations hostRevocations = new HostRevocations();
   private final RequestPool pool = new RequestPool();
   private final ClientBudgets budgets = new ClientBudgets();
@@ -38,6 +40,7 @@ public final class Ordering {
   private final Voter voter;
   private final DirectVoter directVoter;
   private final ProposalVoter proposalVoter;
+  private final RecordVoter recordVoter;
   private final BatchSelector selector;
   private final Proposer proposer;
 
@@ -55,13 +58,16 @@ public final class Ordering {
       Peers peers,
       Sessions sessions,
       Authenticator authenticator,
-      Commits commits) {
+      Commits commits,
+      BooleanSupplier isQueueFull) {
+    this.isQueueFull = isQueueFull;
     this.context = context;
     this.sessions = sessions;
     this.authenticator = authenticator;
     this.commits = commits;
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
+    recordVoter = new RecordVoter(context, voter, commits);
     directVoter = new DirectVoter(context, voter);
     proposalVoter =
         new ProposalVoter(
@@ -74,6 +80,10 @@ public final class Ordering {
             voter);
     selector = new BatchSelector(context.getSlot(), pool, budgets, sessions);
     proposer = new Proposer(context, peers, schedule, selector, voter, proposalVoter);
+  }
+
+  public RecordVoter getRecordVoter() {
+    return recordVoter;
   }
 
   /** From now on, no proposal with a key that {@code updates} revoke gets a vote. */
@@ -137,6 +147,7 @@ public final class Ordering {
     }
     PendingRequest pending = pool.findRequest(commit.digest());
     if (pending == null) {
+      recordVoter.handleCommit(commit.digest());
       EncodedBatch own = proposer.takeCommitted(commit.digest(), nowNanos);
       return own != null ? own : proposalVoter.takeCommitted(commit.digest());
     }
@@ -170,8 +181,8 @@ public final class Ordering {
     }
   }
 
-  /** Removes an answered request. Returns how long it was pending, or -1 if it was not. */
-  public long handleAnswer(SignedRequest signed, long nowNanos) {
+  /** Removes an ordered request. Returns how long it was pending, or -1 if it was not. */
+  public long handleOrdered(SignedRequest signed, long nowNanos) {
     answeredCount++;
     budgets.recordAnswered(signed, nowNanos);
     PendingRequest pending = pool.findConflicting(signed);
@@ -185,7 +196,7 @@ public final class Ordering {
     return pending == null ? -1 : nowNanos - pending.arrivalNanos;
   }
 
-  /** Follows the calls of {@link #handleAnswer} for the requests of {@code batch}. */
+  /** Follows the calls of {@link #handleOrdered} for the requests of {@code batch}. */
   public void handleApplied(Batch batch, long timestampMicros, long nowNanos) {
     // Charges count from the commit, so a member that applies a backlog sees no false debt.
     long commitNanos = TimeUnit.MICROSECONDS.toNanos(timestampMicros) + clockOffsetNanos;
@@ -228,10 +239,15 @@ public final class Ordering {
         takeTurn(pending, backlogStartNanos, nowNanos);
       }
     }
-    proposer.proposeBatches(nowNanos);
+    boolean acceptsRequests = !isQueueFull.getAsBoolean();
+    if (acceptsRequests) {
+      proposer.proposeBatches(nowNanos);
+    }
     PendingRequest first = pool.findFirstTimer(); // A selection may have deferred it.
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
-    proposalVoter.addVotes(nowNanos);
+    if (acceptsRequests) {
+      proposalVoter.addVotes(nowNanos);
+    }
     voter.sendVotes();
   }
 
@@ -242,6 +258,7 @@ public final class Ordering {
         removeRequest(pending);
       }
     }
+    recordVoter.repeatOldVotes();
     pool.removeEmptyQueues();
     budgets.removeIdleBudgets(nowNanos);
     schedule.directTime.decayIfIdle();
@@ -253,7 +270,8 @@ public final class Ordering {
     return pool.findRequest(digest) != null
         || voter.hasClosedVote(digest)
         || proposalVoter.isOpen(digest)
-        || proposer.isOpen(digest);
+        || proposer.isOpen(digest)
+        || recordVoter.isOpen(digest);
   }
 
   /** Returns whether a proposal of this member holds a request that is still unanswered. */
@@ -261,7 +279,12 @@ public final class Ordering {
     return proposer.awaitsCommit();
   }
 
-  /** Returns how long this member's recent commits took, without the distance between hosts. */
+  /** Returns how long this member's recent commits took. */
+  public long getCommitNanos() {
+    return Math.max(schedule.directTime.getNanos(), schedule.proposalTime.getNanos());
+  }
+
+  /** Returns the same without the distance between hosts. */
   public long getLoadNanos() {
     return Math.max(
         schedule.getLocalNanos(schedule.directTime), schedule.getLocalNanos(schedule.proposalTime));
@@ -285,7 +308,10 @@ public final class Ordering {
   }
 
   private void admitRequest(PendingRequest pending, long nowNanos) {
-    long readyNanos = budgets.getReadyNanos(pending.queue.client);
+    long readyNanos =
+        isQueueFull.getAsBoolean()
+            ? nowNanos + OrderingLimits.FULL_QUEUE_RETRY_NANOS
+            : budgets.getReadyNanos(pending.queue.client);
     if (readyNanos <= nowNanos) {
       if (!pending.isCharged) {
         pending.isCharged = true;
@@ -305,7 +331,7 @@ public final class Ordering {
   }
 
   private void offerDirectVote(PendingRequest pending) {
-    if (schedule.isDirect(pending)) {
+    if (schedule.isDirect(pending) && !isQueueFull.getAsBoolean()) {
       directVoter.offerRequest(pending);
     }
   }
@@ -355,6 +381,7 @@ public final class Ordering {
   }
 
   private void handleVoid(long nowNanos) {
+    recordVoter.handleVoid();
     directVoter.handleVoid();
     proposalVoter.handleVoid();
     proposer.handleVoid(nowNanos);

@@ -1,6 +1,7 @@
 package io.gridcast.replica.ordering;
 
 import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Thresholds;
 
@@ -11,9 +12,15 @@ public final class OrderingLimits {
   /** Votes for one client's or proposer's uncommitted batches. It covers a session's window. */
   public static final int MAX_OPEN_BATCHES = Limits.SESSION_WINDOW;
 
-  /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
+  /** A member votes for at most one record of each kind. */
+  static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length;
+
+  /**
+   * What the proposers' shares and the records leave of the room that the wormhole's tally has for
+   * a voter.
+   */
   static final int MAX_OPEN_DIRECT_VOTES =
-      Budgets.MAX_OPEN_VOTES - Thresholds.SLOT_COUNT * MAX_OPEN_BATCHES;
+      Budgets.MAX_OPEN_VOTES - Thresholds.SLOT_COUNT * MAX_OPEN_BATCHES - MAX_OPEN_RECORDS;
 
   /** The part of {@code MAX_OPEN_DIRECT_VOTES} that only commands use: 8 consoles' windows. */
   static final int RESERVED_COMMAND_VOTES = 8 * MAX_OPEN_BATCHES;
@@ -96,6 +103,9 @@ public final class OrderingLimits {
 
   /** A request that waits this long is dropped. Its client sends it again. */
   static final long MAX_REQUEST_AGE_NANOS = 10_000 * MILLISECOND;
+
+  /** How often a request asks again while the queue of undecided calls is full. */
+  static final long FULL_QUEUE_RETRY_NANOS = 10 * MILLISECOND;
 
   private OrderingLimits() {}
 }

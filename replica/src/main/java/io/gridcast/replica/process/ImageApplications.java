@@ -28,7 +28,7 @@ final class ImageApplications implements Applications {
   }
 
   @Override
-  public StateMachine getApplication(Digest version) {
+  public StateMachine findDirectApplication(Digest version) {
     return startLoading(version).get();
   }
 

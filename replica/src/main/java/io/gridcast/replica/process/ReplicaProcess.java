@@ -123,7 +123,9 @@ public final class ReplicaProcess {
             assembly,
             config.createSettings(launch.slot()),
             ports,
-            version -> monitor.wrapApplication(version, applications.getApplication(version)));
+            version ->
+                monitor.wrapApplication(
+                    version, Objects.requireNonNull(applications.findDirectApplication(version))));
     handler = core;
     network.listen(addresses.get(addressIndex), core);
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);

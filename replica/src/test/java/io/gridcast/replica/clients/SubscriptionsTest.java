@@ -10,6 +10,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.replica.execution.ExecutorFixture;
 import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.replica.rounds.SubscriptionAccess;
 import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.util.ArrayList;
@@ -22,7 +23,11 @@ class SubscriptionsTest {
 
   private final ExecutorFixture fixture = new ExecutorFixture();
   private final Subscriptions subscriptions =
-      new Subscriptions(nanos -> {}, fixture.executor, () -> 0);
+      new Subscriptions(
+          nanos -> {},
+          fixture.executor.getStreams(),
+          (credential, stream) -> SubscriptionAccess.ALLOWED,
+          () -> 0);
   private final CountingLink link = new CountingLink();
 
   /** A link whose peer reads nothing. */
@@ -85,7 +90,11 @@ class SubscriptionsTest {
     commitUpdates(600, 1);
     // Each page of this store takes one read, of which the subscriber accepts one event.
     Subscriptions coldSubscriptions =
-        new Subscriptions(nanos -> {}, fixture.executor, new AtomicLong()::incrementAndGet);
+        new Subscriptions(
+            nanos -> {},
+            fixture.executor.getStreams(),
+            (credential, stream) -> SubscriptionAccess.ALLOWED,
+            new AtomicLong()::incrementAndGet);
     ClientLink clientLink = createClientLink();
     for (int count = 0; count < 400; count++) {
       coldSubscriptions.subscribe(

@@ -283,8 +283,8 @@ class ExecutorTest {
     assertThat(commit(createUpdate(1, 2)).get(0).status()).isEqualTo(Status.APPLIED);
     commit(createRequest(ADMINISTRATOR, 1, 1, Operation.Kind.REVOKE, payload));
     assertThat(findRefusal(createUpdate(1, 3)).status()).isEqualTo(Status.REVOKED);
-    assertThat(executor.maySubscribe(createUpdate(1, 1).request().credential(), StreamId.OUTBOX))
-        .isFalse();
+    assertThat(executor.getSessions().isRevoked(createUpdate(1, 1).request().credential()))
+        .isTrue();
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
-import io.gridcast.replica.execution.ActiveApplication;
 import io.gridcast.worker.budget.CallBudget;
 import io.gridcast.worker.budget.MeteredApplication;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -102,21 +101,6 @@ class CallMonitorTest {
     runFatalCall(startIncarnation());
     startIncarnation().wrapApplication(new Digest(1, 0, 0, 0), new ScriptedApplication(() -> {}));
     assertThat(reports).isEmpty();
-  }
-
-  @Test
-  void forwardsTheStepLimitAndCountOfTheActiveVersion() {
-    CallBudget budget = new CallBudget();
-    StateMachine metered =
-        new MeteredApplication(new ScriptedApplication(() -> budget.chargeSteps(1000)), budget);
-    ActiveApplication active =
-        new ActiveApplication(version -> startIncarnation().wrapApplication(version, metered));
-    active.activateVersion(Digest.ZERO);
-    active.setStepLimit(999, 0);
-    Message message = new Message(ClientId.ofSubstation(7), 42, 0, new byte[0]);
-
-    assertThatThrownBy(() -> active.applyUpdate(message, null)).hasMessageEndingWith("steps=999");
-    assertThat(active.getUsedSteps()).isEqualTo(999);
   }
 
   @Test

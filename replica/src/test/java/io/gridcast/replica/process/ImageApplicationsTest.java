@@ -36,9 +36,9 @@ class ImageApplicationsTest {
     ImageApplications applications = new ImageApplications(image);
 
     assertThat(INSTANCES.tryAcquire(2, 30, TimeUnit.SECONDS)).isTrue();
-    applications.getApplication(earlier);
+    applications.findDirectApplication(earlier);
     assertThat(INSTANCES.availablePermits()).isZero();
-    assertThatThrownBy(() -> applications.getApplication(missing))
+    assertThatThrownBy(() -> applications.findDirectApplication(missing))
         .rootCause()
         .hasMessageEndingWith("is not a file");
   }

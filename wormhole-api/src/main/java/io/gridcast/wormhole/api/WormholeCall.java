@@ -110,7 +110,7 @@ public sealed interface WormholeCall extends Encodable {
    * {@code diverged}, and otherwise an application call has not returned.
    */
   record FailureReport(boolean diverged, String location) implements WormholeCall {
-    private static final int MAX_LOCATION_BYTES = FRAME_BYTES - 2 - Integer.BYTES;
+    public static final int MAX_LOCATION_BYTES = FRAME_BYTES - 2 - Integer.BYTES;
 
     public FailureReport {
       location = location.replaceAll("[^a-z0-9=. -]", "?");

@@ -1,0 +1,185 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateMachine;
+import io.gridcast.api.StateReader;
+import io.gridcast.api.Transaction;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.Event;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.StreamId;
+import io.gridcast.storage.RowStore;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one call does: its outcome and, if that is a success, its changes. The encoding is
+ * canonical, and says nothing of the call's reads, steps or time.
+ */
+public final class Effects implements Encodable {
+  /** Marks a deletion in {@code writes}; compared by identity. */
+  static final byte[] DELETED = new byte[0];
+
+  private static final Outcome EMPTY_SUCCESS = new Outcome(true, new byte[0]);
+
+  /** The limit of a transaction, its topics and the outcome. */
+  static final int MAX_ENCODED_BYTES = BufferedTransaction.MAX_EFFECT_BYTES + (1 << 20);
+
+  /** An event, before it has a position. */
+  record Emission(StreamKey stream, String topic, byte[] payload, long expiryMicros)
+      implements Encodable {
+    static Emission readFrom(Decoder decoder) {
+      return new Emission(
+          StreamKey.readFrom(decoder),
+          new String(decoder.getBytes(Transaction.MAX_TOPIC_LENGTH), StandardCharsets.US_ASCII),
+          decoder.getBytes(Transaction.MAX_EVENT_BYTES),
+          decoder.getLong());
+    }
+
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.put(stream).putBytes(topic.getBytes(StandardCharsets.US_ASCII));
+      encoder.putBytes(payload).putLong(expiryMicros);
+    }
+
+    void appendTo(Streams streams, Origin origin) {
+      Event.Kind kind = stream.id() == StreamId.GROUP ? Event.Kind.UPDATE : Event.Kind.APPLICATION;
+      streams.append(stream, origin, kind, topic, payload, expiryMicros);
+    }
+  }
+
+  Outcome outcome = EMPTY_SUCCESS;
+
+  /** By the store's key. */
+  final TreeMap<byte[], byte[]> writes = new TreeMap<>(Arrays::compareUnsigned);
+
+  final ArrayList<Emission> emissions = new ArrayList<>();
+
+  /** What the writes add to the state. With it, applying them reads no row. */
+  long growthBytes;
+
+  boolean isEssential;
+  @Nullable Map<ClientId, Long> creditedBytes;
+  byte @Nullable [] streamPayload;
+
+  /** Returns the effects of a call that changes nothing. */
+  static Effects createReadOnly(Outcome outcome) {
+    Effects effects = new Effects();
+    effects.outcome = outcome;
+    return effects;
+  }
+
+  static Effects createRejection(@Nullable String reason) {
+    return createReadOnly(OperationRunner.createFailure(String.valueOf(reason)));
+  }
+
+  public static Outcome decodeOutcome(byte[] encodedEffects) {
+    return Outcome.readFrom(new Decoder(encodedEffects));
+  }
+
+  void addCredit(ClientId writer, long byteCount) {
+    creditedBytes = creditedBytes == null ? new LinkedHashMap<>() : creditedBytes;
+    creditedBytes.merge(writer, byteCount, Long::sum);
+  }
+
+  /**
+   * Charges {@code sender} for the state's growth, and returns these effects, which must then be
+   * applied. Returns a rejection instead, with nothing charged, if the growth does not fit.
+   */
+  Effects chargeQuota(StateQuota quota, @Nullable ClientId sender) {
+    try {
+      if (creditedBytes != null) {
+        quota.chargeGrowthWithCredits(sender, growthBytes, isEssential, creditedBytes);
+      } else {
+        quota.chargeGrowth(sender, growthBytes, isEssential);
+      }
+      return this;
+    } catch (RejectedMessageException e) {
+      return createRejection(e.getMessage());
+    }
+  }
+
+  void applyWrites(RowStore store) {
+    if (writes.isEmpty()) {
+      return;
+    }
+    for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+      if (write.getValue() == DELETED) {
+        store.delete(write.getKey());
+      } else {
+        store.put(write.getKey(), write.getValue());
+      }
+    }
+  }
+
+  /** The encoding cannot name a row outside the application's section. */
+  static Effects readFrom(Decoder decoder, Call.Kind kind) {
+    Effects effects = createReadOnly(Outcome.readFrom(decoder));
+    int resultLength = effects.outcome.value().length;
+    if (kind != Call.Kind.QUERY && resultLength > StateMachine.MAX_UPDATE_RESULT_BYTES) {
+      throw new MalformedDataException("resultLength=" + resultLength + " exceeds that of " + kind);
+    }
+    if (decoder.getRemaining() == 0) {
+      return effects;
+    }
+    if (!kind.canWrite() || !effects.outcome.succeeded()) {
+      throw new MalformedDataException("a read-only or rejected " + kind + " has changes");
+    }
+    for (int count = readCount(decoder); count > 0; count--) {
+      effects.writes.put(
+          StateKeys.getApplicationKey(decoder.getBytes(StateReader.MAX_KEY_BYTES)),
+          decoder.getBoolean() ? decoder.getBytes(StateReader.MAX_VALUE_BYTES) : DELETED);
+    }
+    for (int count = readCount(decoder); count > 0; count--) {
+      effects.emissions.add(Emission.readFrom(decoder));
+    }
+    for (int count = readCount(decoder); count > 0; count--) {
+      effects.addCredit(ClientIds.read(decoder), decoder.getCounter());
+    }
+    effects.growthBytes = decoder.getInt();
+    effects.isEssential = decoder.getBoolean();
+    effects.streamPayload =
+        decoder.getBoolean() ? decoder.getBytes(StateMachine.MAX_PAYLOAD_BYTES) : null;
+    return effects;
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.put(outcome);
+    if (writes.isEmpty() && emissions.isEmpty() && creditedBytes == null && streamPayload == null) {
+      return;
+    }
+    encoder.putInt(writes.size());
+    for (Map.Entry<byte[], byte[]> write : writes.entrySet()) {
+      encoder.putBytes(Arrays.copyOfRange(write.getKey(), 1, write.getKey().length));
+      encoder.putBoolean(write.getValue() != DELETED);
+      if (write.getValue() != DELETED) {
+        encoder.putBytes(write.getValue());
+      }
+    }
+    Map<ClientId, Long> credits = creditedBytes == null ? Map.of() : creditedBytes;
+    encoder.putList(emissions).putInt(credits.size());
+    for (Map.Entry<ClientId, Long> credit : credits.entrySet()) {
+      ClientIds.write(encoder, credit.getKey()).putLong(credit.getValue());
+    }
+    encoder.putInt(Math.toIntExact(growthBytes)).putBoolean(isEssential);
+    encoder.putBoolean(streamPayload != null);
+    if (streamPayload != null) {
+      encoder.putBytes(streamPayload);
+    }
+  }
+
+  private static int readCount(Decoder decoder) {
+    return decoder.getBoundedInt("count", decoder.getRemaining());
+  }
+}

@@ -1,0 +1,204 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Expiry;
+import io.gridcast.api.Role;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Interprets the queue: which of its operations need a call of the application, and what applying
+ * them does. Replies and events get the position of the entry at which they apply.
+ */
+final class QueueApplier {
+  private static final Outcome EXPIRED =
+      OperationRunner.createFailure("not applied: the message has expired during an outage");
+  private static final Outcome REVOKED =
+      OperationRunner.createFailure("not applied: the sender's credential has been revoked");
+  private static final Set<Operation.Kind> ROSTER_CHANGES =
+      EnumSet.of(Operation.Kind.REVOKE, Operation.Kind.PROVISION, Operation.Kind.UPDATE_ROSTER);
+
+  /** Supplies the effects of the next call, or null if that is not decided. */
+  interface EffectsSource {
+    @Nullable Effects takeEffects(Call call);
+  }
+
+  private final RequestQueue queue;
+  private final Throttles throttles;
+  private final Sessions sessions;
+  private final RequestRunner runner;
+  private final LongSupplier epochMicros;
+
+  QueueApplier(
+      RequestQueue queue,
+      Throttles throttles,
+      Sessions sessions,
+      RequestRunner runner,
+      LongSupplier epochMicros) {
+    this.queue = queue;
+    this.throttles = throttles;
+    this.sessions = sessions;
+    this.runner = runner;
+    this.epochMicros = epochMicros;
+  }
+
+  /**
+   * Returns the first calls below {@code endNumber} for which {@link #applyHead} would ask. They
+   * end before a change of the roster, which later calls must see and which may refuse them.
+   */
+  List<Call> listCalls(long endNumber, int maxCount) {
+    List<Call> calls = new ArrayList<>();
+    Set<ClientId> acknowledgers = new LinkedHashSet<>();
+    int firstIndex = queue.getHeadOutcomes().size();
+    for (RequestQueue.Item item : queue.getItems()) {
+      if (item.firstNumber() >= endNumber) {
+        break;
+      }
+      SignedRequest signed = item.signed();
+      for (int index = firstIndex; index < item.getOperationCount(); index++) {
+        Call call = findCall(item, index, acknowledgers);
+        if (call != null) {
+          calls.add(call);
+          acknowledgers.clear();
+          if (calls.size() == maxCount) {
+            return calls;
+          }
+        } else if (signed != null) {
+          ClientId sender = signed.request().getClient();
+          Operation.Kind kind = signed.request().operations().get(index).kind();
+          if (kind == Operation.Kind.ACKNOWLEDGE) {
+            acknowledgers.add(sender);
+          } else if (sender.role() == Role.ADMINISTRATOR && ROSTER_CHANGES.contains(kind)) {
+            return calls;
+          }
+        }
+      }
+      firstIndex = 0;
+    }
+    return calls;
+  }
+
+  /** Applies the queue's operations, up to the first call for which {@code source} has nothing. */
+  void applyHead(LogEntry entry, EffectsSource source, Executor.Listener listener) {
+    for (RequestQueue.Item item; (item = queue.findHead()) != null; queue.removeHead()) {
+      SignedRequest signed = item.signed();
+      Origin origin =
+          new Origin(
+              entry.index(),
+              entry.timestampMicros(),
+              epochMicros.getAsLong(),
+              signed == null ? null : signed.request().getClient());
+      if (signed == null) {
+        Call call = Objects.requireNonNull(findCall(item, 0, List.of()));
+        Effects effects = source.takeEffects(call);
+        if (effects == null) {
+          return;
+        }
+        runner.applyEffects(call, effects, origin);
+      } else if (!applyRequest(item, signed, origin, source, listener)) {
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the request is complete, and answered. */
+  private boolean applyRequest(
+      RequestQueue.Item item,
+      SignedRequest signed,
+      Origin origin,
+      EffectsSource source,
+      Executor.Listener listener) {
+    Request request = signed.request();
+    List<Outcome> outcomes = queue.getHeadOutcomes();
+    ReplicaFrame.Status status =
+        outcomes.isEmpty() ? getStatus(item, request) : ReplicaFrame.Status.APPLIED;
+    while (status == ReplicaFrame.Status.APPLIED && outcomes.size() < item.getOperationCount()) {
+      Operation operation = request.operations().get(outcomes.size());
+      Call call = findCall(item, outcomes.size(), List.of());
+      if (call != null) {
+        Effects effects = source.takeEffects(call);
+        if (effects == null) {
+          return false;
+        }
+        outcomes.add(runner.applyEffects(call, effects, origin));
+      } else if (Call.Kind.findFor(operation) == null) {
+        outcomes.add(runner.runBuiltIn(operation, origin, listener));
+      } else {
+        outcomes.add(Objects.requireNonNull(findRefusal(item, request, outcomes.size())));
+      }
+    }
+    byte[] reply =
+        status == ReplicaFrame.Status.REVOKED
+            ? Sessions.encodeRevocation(signed.getId())
+            : new ReplicaFrame.Reply(
+                    signed.getId(), origin.logIndex(), origin.timestampMicros(), status, outcomes)
+                .encode();
+    sessions.storeReply(request, reply);
+    listener.onReply(signed, reply);
+    return true;
+  }
+
+  /** Returns null if the operation is built in, or refused. */
+  private @Nullable Call findCall(
+      RequestQueue.Item item, int index, Collection<ClientId> acknowledgers) {
+    SignedRequest signed = item.signed();
+    Call.Kind kind = Call.Kind.VIEW;
+    byte[] payload = item.body();
+    ClientId sender = null;
+    if (signed != null) {
+      Operation operation = signed.request().operations().get(index);
+      kind = Call.Kind.findFor(operation);
+      if (kind == null || findRefusal(item, signed.request(), index) != null) {
+        return null;
+      }
+      payload = operation.payload();
+      sender = signed.request().getClient();
+    }
+    // A call that has waited through an outage runs as if it had committed at the outage's end.
+    long epoch = epochMicros.getAsLong();
+    return new Call(
+        item.firstNumber() + index,
+        kind,
+        new Origin(item.logIndex(), Math.max(item.timestampMicros(), epoch), epoch, sender),
+        payload,
+        acknowledgers.isEmpty() ? List.of() : List.copyOf(acknowledgers));
+  }
+
+  private @Nullable Outcome findRefusal(RequestQueue.Item item, Request request, int index) {
+    ReplicaFrame.Status status = getStatus(item, request);
+    if (status != ReplicaFrame.Status.APPLIED) {
+      return status == ReplicaFrame.Status.EXPIRED ? EXPIRED : REVOKED;
+    }
+    return throttles.refusesCall(
+            request.getClient(), item.firstNumber() + index, item.timestampMicros())
+        ? RequestRunner.OVER_BUDGET
+        : null;
+  }
+
+  /** The current epoch counts, so nothing that can expire applies after an outage. */
+  private ReplicaFrame.Status getStatus(RequestQueue.Item item, Request request) {
+    if (sessions.isRevoked(request.credential())) {
+      return ReplicaFrame.Status.REVOKED;
+    }
+    return Expiry.hasPassed(
+            request.epochMicros(),
+            request.expiryMicros(),
+            item.timestampMicros(),
+            epochMicros.getAsLong())
+        ? ReplicaFrame.Status.EXPIRED
+        : ReplicaFrame.Status.APPLIED;
+  }
+}

@@ -1,0 +1,161 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.Batch;
+import io.gridcast.protocol.Limits;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.storage.RowStore;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed requests and views that are not yet decided, as replicated state. Changes reach the
+ * store only at a checkpoint, so most items never do.
+ */
+final class RequestQueue {
+  /** Above this size, members vote for no request. */
+  static final int MAX_BYTES = 8 << 20;
+
+  // Counted besides the encoding, so that the limit also bounds the decoded items' memory.
+  private static final int ITEM_OVERHEAD_BYTES = 256;
+  private static final int OPERATION_OVERHEAD_BYTES = 32;
+
+  /**
+   * A request or a view.
+   *
+   * @param firstNumber the number of its first operation; the others have the following ones
+   * @param signed null for a view
+   * @param body the encoded request or view
+   */
+  record Item(
+      long firstNumber,
+      long logIndex,
+      long timestampMicros,
+      @Nullable SignedRequest signed,
+      byte[] body)
+      implements Encodable {
+    int getOperationCount() {
+      return signed == null ? 1 : signed.request().operations().size();
+    }
+
+    int getByteCount() {
+      return ITEM_OVERHEAD_BYTES + OPERATION_OVERHEAD_BYTES * getOperationCount() + body.length;
+    }
+
+    static Item readFrom(Decoder decoder) {
+      long firstNumber = decoder.getLong();
+      long logIndex = decoder.getLong();
+      long timestampMicros = decoder.getLong();
+      byte[] body = decoder.getBytes(Limits.MAX_REQUEST_BYTES);
+      SignedRequest signed =
+          decoder.getBoolean() ? Batch.decode(body, Digest.compute(body)).requests().get(0) : null;
+      return new Item(firstNumber, logIndex, timestampMicros, signed, body);
+    }
+
+    /** Omits the signature, which a member that has fetched a direct batch lacks. */
+    @Override
+    public void writeTo(Encoder encoder) {
+      encoder.putLong(firstNumber).putLong(logIndex).putLong(timestampMicros);
+      encoder.putBytes(body).putBoolean(signed != null);
+    }
+  }
+
+  private final RowStore store;
+  private final ArrayDeque<Item> items = new ArrayDeque<>();
+  private final List<byte[]> obsoleteKeys = new ArrayList<>();
+  private final List<Outcome> headOutcomes = new ArrayList<>();
+  private boolean hasStoredOutcomes;
+  private long byteCount;
+  private long nextNumber;
+
+  /** The items below this number have a row. */
+  private long storedEndNumber;
+
+  RequestQueue(RowStore store) {
+    this.store = store;
+  }
+
+  void addItem(LogEntry entry, @Nullable SignedRequest signed, byte[] body) {
+    Item item = new Item(nextNumber, entry.index(), entry.timestampMicros(), signed, body);
+    items.add(item);
+    byteCount += item.getByteCount();
+    nextNumber += Math.max(1, item.getOperationCount());
+  }
+
+  @Nullable Item findHead() {
+    return items.peek();
+  }
+
+  /** Returns the outcomes of the head's applied operations. The caller appends the next one. */
+  List<Outcome> getHeadOutcomes() {
+    return headOutcomes;
+  }
+
+  void removeHead() {
+    Item item = items.remove();
+    byteCount -= item.getByteCount();
+    headOutcomes.clear();
+    if (item.firstNumber < storedEndNumber) {
+      obsoleteKeys.add(StateKeys.getQueueKey(item.firstNumber));
+    }
+  }
+
+  Collection<Item> getItems() {
+    return items;
+  }
+
+  long getNextNumber() {
+    return nextNumber;
+  }
+
+  boolean isEmpty() {
+    return items.isEmpty();
+  }
+
+  boolean isFull() {
+    return byteCount > MAX_BYTES;
+  }
+
+  void flushChanges() {
+    obsoleteKeys.forEach(store::delete);
+    obsoleteKeys.clear();
+    for (Item item : items) {
+      if (item.firstNumber >= storedEndNumber) {
+        store.put(StateKeys.getQueueKey(item.firstNumber), item.encode());
+      }
+    }
+    storedEndNumber = nextNumber;
+    if (!headOutcomes.isEmpty()) {
+      store.put(StateKeys.HEAD_OUTCOMES, new Encoder(256).putList(headOutcomes).toBytes());
+    } else if (hasStoredOutcomes) {
+      store.delete(StateKeys.HEAD_OUTCOMES);
+    }
+    hasStoredOutcomes = !headOutcomes.isEmpty();
+  }
+
+  /** Loads the rows of a checkpoint at which {@link #getNextNumber} was {@code endNumber}. */
+  void restoreItems(long endNumber) {
+    nextNumber = endNumber;
+    storedEndNumber = endNumber;
+    for (Map.Entry<byte[], byte[]> row :
+        store.scan(StateKeys.getQueueKey(0), StateKeys.getQueueKey(endNumber), Integer.MAX_VALUE)) {
+      items.add(Decoder.decode(row.getValue(), Item::readFrom));
+      byteCount += items.getLast().getByteCount();
+    }
+    byte[] outcomes = store.get(StateKeys.HEAD_OUTCOMES);
+    if (outcomes != null) {
+      hasStoredOutcomes = true;
+      headOutcomes.addAll(
+          new Decoder(outcomes).getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
+    }
+  }
+}

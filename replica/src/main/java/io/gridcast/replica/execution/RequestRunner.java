@@ -1,0 +1,118 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.StateMachine;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.Request;
+import io.gridcast.storage.StateStore;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs operations on the ordering thread, within the replicated limits on their senders' work. */
+final class RequestRunner {
+  static final Outcome OVER_BUDGET =
+      OperationRunner.createFailure(
+          "not applied: the sender's earlier calls have used up its work budget; send it again later");
+
+  private static final Set<Operation.Kind> OUTBOX_SCANS =
+      EnumSet.of(
+          Operation.Kind.ACKNOWLEDGE, Operation.Kind.READ_CHECKSUMS, Operation.Kind.READ_SEQUENCES);
+
+  private final OperationRunner operationRunner;
+  private final CallRunner callRunner;
+  private final WorkMeter meter;
+  private final WorkLedger ledger;
+  private final StateStore store;
+  private long chargedNanos;
+
+  RequestRunner(
+      StateStore store,
+      Sessions sessions,
+      Streams streams,
+      StateQuota quota,
+      WorkMeter meter,
+      WorkLedger ledger) {
+    this.store = store;
+    this.meter = meter;
+    this.ledger = ledger;
+    operationRunner = new OperationRunner(store, sessions, streams, quota);
+    callRunner = new CallRunner(store, streams::makeRoom, sessions.getRoster(), meter, quota);
+  }
+
+  /** Runs and applies all operations of {@code request}, with a direct application. */
+  List<Outcome> runRequest(
+      StateMachine application, Request request, Origin origin, Executor.Listener listener) {
+    long startNanos = getWorkNanos();
+    List<Outcome> outcomes = new ArrayList<>(request.operations().size());
+    for (Operation operation : request.operations()) {
+      outcomes.add(runOperation(application, operation, origin));
+    }
+    reportWork(request.getClient(), startNanos, listener);
+    return outcomes;
+  }
+
+  /** Applies an operation that needs no call. */
+  Outcome runBuiltIn(Operation operation, Origin origin, Executor.Listener listener) {
+    long startNanos = getWorkNanos();
+    Outcome outcome = runOperation(null, operation, origin);
+    reportWork(Objects.requireNonNull(origin.sender()), startNanos, listener);
+    return outcome;
+  }
+
+  /** Makes a direct call that is charged to nobody, and does not apply its effects. */
+  Effects computeEffects(StateMachine application, Call call) {
+    meter.startOperation(WorkMeter.MAX_CALL_NANOS);
+    return callRunner.runCall(application, call);
+  }
+
+  /** See {@link OperationRunner#applyEffects}. */
+  Outcome applyEffects(Call call, Effects effects, Origin origin) {
+    return operationRunner.applyEffects(call, effects, origin);
+  }
+
+  private Outcome runOperation(
+      @Nullable StateMachine application, Operation operation, Origin origin) {
+    ClientId sender = Objects.requireNonNull(origin.sender());
+    Call.Kind kind = Call.Kind.findFor(operation);
+    long limitNanos = ledger.getLimitNanos(sender);
+    boolean scansOutbox = kind == null && OUTBOX_SCANS.contains(operation.kind());
+    if (limitNanos == 0
+        && (kind == Call.Kind.UPDATE
+            || kind == Call.Kind.QUERY
+            || (scansOutbox && ledger.hasExhaustedOutboxReserve(sender, operation.kind())))) {
+      return OVER_BUDGET;
+    }
+    meter.startOperation(limitNanos);
+    Outcome outcome;
+    if (kind == null) {
+      outcome = operationRunner.runBuiltIn(operation, sender, origin);
+    } else {
+      Call call = Call.createUnqueued(kind, origin, operation.payload());
+      Effects effects = callRunner.runCall(Objects.requireNonNull(application), call);
+      outcome = operationRunner.applyEffects(call, effects, origin);
+    }
+    meter.chargeReply(outcome.value().length);
+    long operationNanos = ledger.chargeOperation(sender, meter.getUsedNanos());
+    if (scansOutbox) {
+      ledger.chargeOutboxReserve(sender, operation.kind(), operationNanos);
+    }
+    chargedNanos += operationNanos;
+    return outcome;
+  }
+
+  private void reportWork(ClientId sender, long startNanos, Executor.Listener listener) {
+    long workNanos = getWorkNanos() - startNanos;
+    if (workNanos > 0) {
+      listener.onWorkCharged(sender, workNanos);
+    }
+  }
+
+  private long getWorkNanos() {
+    return chargedNanos + meter.getSendNanos() + WorkMeter.getStoreNanos(store);
+  }
+}

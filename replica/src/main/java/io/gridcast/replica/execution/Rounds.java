@@ -1,0 +1,272 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encoder;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.protocol.ClientIds;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.MemberRecord;
+import io.gridcast.protocol.RecordHeader;
+import io.gridcast.protocol.Request;
+import io.gridcast.protocol.SignedRequest;
+import io.gridcast.storage.RowStore;
+import io.gridcast.wormhole.api.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's queue and its open round, as replicated state. The first committed record that names
+ * the open round decides it. Nothing here calls a verified application.
+ */
+public final class Rounds {
+  private static final long NO_ROUND = 0;
+  private static final String TIMEOUT_REASON =
+      "not applied: the application did not compute the same result at 4 members within 2 s";
+
+  /** Observes the decisions on calls, while their entry is being applied. */
+  public interface DecisionListener {
+    /** A {@code RESULT} has decided the first calls of {@code round}. */
+    void onResultApplied(Round round, List<byte[]> encodedEffects);
+
+    /** A {@code TIMEOUT} has rejected {@code call}. */
+    void onCallTimedOut(Call call);
+  }
+
+  private final List<DecisionListener> decisionListeners = new ArrayList<>();
+  private final int group;
+  private final RowStore store;
+  private final Sessions sessions;
+  private final Supplier<GroupLimits> limits;
+  private final RequestQueue queue;
+  private final Throttles throttles = new Throttles();
+  private final QueueApplier applier;
+
+  /** Queued requests that open a session. The roster must not change while a round is open. */
+  private final List<Request> unregisteredRequests = new ArrayList<>();
+
+  private long roundIndex = NO_ROUND;
+
+  /** The queue's next number when the round opened. */
+  private long roundEndNumber;
+
+  private int roundLimit = Round.MAX_CALLS;
+  private long invalidationCount;
+  private @Nullable Round cachedRound;
+
+  Rounds(
+      int group,
+      RowStore store,
+      Sessions sessions,
+      RequestRunner runner,
+      Supplier<GroupLimits> limits,
+      LongSupplier epochMicros) {
+    this.group = group;
+    this.store = store;
+    this.sessions = sessions;
+    this.limits = limits;
+    queue = new RequestQueue(store);
+    applier = new QueueApplier(queue, throttles, sessions, runner, epochMicros);
+  }
+
+  public void addListener(DecisionListener listener) {
+    decisionListeners.add(listener);
+  }
+
+  public @Nullable Round findOpenRound() {
+    if (cachedRound == null && roundIndex != NO_ROUND) {
+      cachedRound =
+          new Round(
+              roundIndex,
+              getGeneration(),
+              applier.listCalls(roundEndNumber, roundLimit),
+              limits.get());
+    }
+    return cachedRound;
+  }
+
+  /** See {@link Round#generation}. */
+  public long getGeneration() {
+    return invalidationCount + sessions.getRoster().getChangeCount();
+  }
+
+  /** Returns whether the record names the open round. Any other needs no body. */
+  public boolean awaitsRecord(RecordHeader header) {
+    return header.group() == group && header.subject() == roundIndex && roundIndex != NO_ROUND;
+  }
+
+  boolean hasWork() {
+    return !queue.isEmpty() || !unregisteredRequests.isEmpty();
+  }
+
+  public boolean isQueueEmpty() {
+    return queue.isEmpty();
+  }
+
+  public boolean isQueueFull() {
+    return queue.isFull();
+  }
+
+  /**
+   * Returns whether throttling the sender of {@code call} is new, and would help another sender.
+   */
+  public boolean isThrottleUseful(Call call) {
+    ClientId sender = call.origin().sender();
+    return sender != null
+        && !throttles.isThrottled(sender, call.origin().timestampMicros())
+        && queue.getItems().stream()
+            .map(RequestQueue.Item::signed)
+            .anyMatch(signed -> signed != null && !signed.request().getClient().equals(sender));
+  }
+
+  void addRequest(SignedRequest signed, LogEntry entry) {
+    queue.addItem(entry, signed, signed.body());
+    noteSessionStart(signed);
+  }
+
+  void addView(LogEntry.ViewCommitted entry) {
+    queue.addItem(entry, null, entry.view().encode());
+  }
+
+  /** Closes the open round undecided, since the entry changes what its calls would compute. */
+  void invalidateRound() {
+    invalidationCount++;
+    closeRound();
+  }
+
+  /** Applies the record if it decides the open round. A malformed one decides nothing. */
+  void applyRecord(MemberRecord record, LogEntry entry, Executor.Listener listener) {
+    Round round = awaitsRecord(record.header()) ? findOpenRound() : null;
+    if (round == null) {
+      return;
+    }
+    Runnable decision;
+    try {
+      decision = decodeDecision(record, round, entry, listener);
+    } catch (MalformedDataException e) {
+      return; // The round stays open, until a valid record or its timeout commits.
+    }
+    closeRound();
+    decision.run();
+  }
+
+  /** Opens the next round, if none is open, after applying what needs no call. */
+  void openNextRound(LogEntry entry, Executor.Listener listener) {
+    if (roundIndex == NO_ROUND) {
+      applyQueue(entry, call -> null, listener);
+      roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
+      roundEndNumber = queue.getNextNumber();
+    }
+  }
+
+  /** Applies the queue as far as {@code source} has effects. No round may be open. */
+  void applyQueue(LogEntry entry, QueueApplier.EffectsSource source, Executor.Listener listener) {
+    for (Request request : unregisteredRequests) {
+      sessions.registerSender(request);
+    }
+    unregisteredRequests.clear();
+    applier.applyHead(entry, source, listener);
+  }
+
+  void flushChanges(long nowMicros) {
+    if (queue.getNextNumber() == 0) {
+      return; // A group that has only run direct versions has none of these rows.
+    }
+    RequestQueue.Item head = queue.findHead();
+    throttles.removeEndedBy(head == null ? nowMicros : head.timestampMicros());
+    queue.flushChanges();
+    store.put(
+        StateKeys.ROUND,
+        new Encoder(64)
+            .putLong(queue.getNextNumber())
+            .putLong(roundIndex)
+            .putLong(roundEndNumber)
+            .putInt(roundLimit)
+            .put(throttles)
+            .toBytes());
+  }
+
+  void restoreState() {
+    byte[] row = store.get(StateKeys.ROUND);
+    if (row != null) {
+      Decoder decoder = new Decoder(row);
+      queue.restoreItems(decoder.getLong());
+      roundIndex = decoder.getLong();
+      roundEndNumber = decoder.getLong();
+      roundLimit = decoder.getInt();
+      throttles.restoreFrom(decoder);
+      queue.getItems().forEach(item -> noteSessionStart(item.signed()));
+    }
+  }
+
+  /** Decodes all of the record before anything applies. */
+  private Runnable decodeDecision(
+      MemberRecord record, Round round, LogEntry entry, Executor.Listener listener) {
+    return switch (record.header().kind()) {
+      case RESULT -> {
+        List<byte[]> encodedEffects = round.decodeResult(record.getBody());
+        ArrayDeque<Effects> effects = new ArrayDeque<>(encodedEffects.size());
+        for (byte[] encoded : encodedEffects) {
+          Call.Kind kind = round.calls().get(effects.size()).kind();
+          effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
+        }
+        yield () -> {
+          roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
+          applier.applyHead(entry, call -> effects.poll(), listener);
+          for (DecisionListener observer : decisionListeners) {
+            observer.onResultApplied(round, encodedEffects);
+          }
+        };
+      }
+      case TIMEOUT -> () -> applyTimeout(round, entry, listener);
+      case THROTTLE -> {
+        ClientId sender = Decoder.decode(record.getBody(), ClientIds::read);
+        yield () -> applyThrottle(round, sender, entry);
+      }
+    };
+  }
+
+  private void applyTimeout(Round round, LogEntry entry, Executor.Listener listener) {
+    roundLimit = Math.max(1, round.calls().size() / 2);
+    if (round.calls().size() > 1) {
+      return;
+    }
+    Call rejected = round.calls().get(0);
+    invalidationCount++;
+    applier.applyHead(
+        entry,
+        call -> call.number() == rejected.number() ? Effects.createRejection(TIMEOUT_REASON) : null,
+        listener);
+    ClientId sender = rejected.origin().sender();
+    if (sender != null) {
+      throttles.chargeTimeout(sender, entry.timestampMicros());
+    }
+    decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));
+  }
+
+  private void applyThrottle(Round round, ClientId sender, LogEntry entry) {
+    long firstNumber =
+        round.calls().stream()
+            .filter(call -> sender.equals(call.origin().sender()))
+            .mapToLong(Call::number)
+            .findFirst()
+            .orElse(Call.NOT_QUEUED);
+    invalidationCount++;
+    throttles.throttleSender(sender, firstNumber, entry.timestampMicros());
+  }
+
+  private void closeRound() {
+    roundIndex = NO_ROUND;
+    cachedRound = null;
+  }
+
+  private void noteSessionStart(@Nullable SignedRequest signed) {
+    if (signed != null && signed.request().sequence() == 1) {
+      unregisteredRequests.add(signed.request());
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.gridcast.replica.execution;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Encodable;
+import io.gridcast.base.Encoder;
+import io.gridcast.protocol.ClientIds;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The senders whose calls the group refuses for a while, as replicated state. A call is judged by
+ * the time of its commit, so only a decision changes the answer for it.
+ */
+final class Throttles implements Encodable {
+  private static final long THROTTLE_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /** A rejection costs the group 2 s, and a sender may use a quarter of the group's time. */
+  private static final long TIMEOUT_DEBT_MICROS = TimeUnit.SECONDS.toMicros(8);
+
+  private static final Throttle NONE = new Throttle(0, Call.NOT_QUEUED, 0);
+
+  /**
+   * @param endMicros calls that commit before this time are refused
+   * @param exemptNumber the one call that runs regardless
+   * @param debtEndMicros when the debt for the sender's timeouts is repaid
+   */
+  private record Throttle(long endMicros, long exemptNumber, long debtEndMicros) {}
+
+  private final Map<ClientId, Throttle> throttles = new LinkedHashMap<>();
+
+  boolean isThrottled(ClientId sender, long commitMicros) {
+    return commitMicros < throttles.getOrDefault(sender, NONE).endMicros;
+  }
+
+  boolean refusesCall(ClientId sender, long callNumber, long commitMicros) {
+    Throttle throttle = throttles.getOrDefault(sender, NONE);
+    return commitMicros < throttle.endMicros && callNumber != throttle.exemptNumber;
+  }
+
+  void throttleSender(ClientId sender, long exemptNumber, long nowMicros) {
+    Throttle previous = throttles.getOrDefault(sender, NONE);
+    long endMicros = Math.max(previous.endMicros, nowMicros + THROTTLE_MICROS);
+    throttles.put(sender, new Throttle(endMicros, exemptNumber, previous.debtEndMicros));
+  }
+
+  /** One timeout refuses nothing, so a single faulty message costs its sender no other. */
+  void chargeTimeout(ClientId sender, long nowMicros) {
+    Throttle previous = throttles.getOrDefault(sender, NONE);
+    long debtStartMicros = Math.max(previous.debtEndMicros, nowMicros);
+    long endMicros =
+        Math.max(previous.endMicros, debtStartMicros > nowMicros ? debtStartMicros : 0);
+    throttles.put(
+        sender, new Throttle(endMicros, Call.NOT_QUEUED, debtStartMicros + TIMEOUT_DEBT_MICROS));
+  }
+
+  /** Forgets what cannot affect a call that has committed at or after {@code oldestMicros}. */
+  void removeEndedBy(long oldestMicros) {
+    throttles
+        .values()
+        .removeIf(each -> Math.max(each.endMicros, each.debtEndMicros) <= oldestMicros);
+  }
+
+  void restoreFrom(Decoder decoder) {
+    for (int count = decoder.getInt(); count > 0; count--) {
+      throttles.put(
+          ClientIds.read(decoder),
+          new Throttle(decoder.getLong(), decoder.getLong(), decoder.getLong()));
+    }
+  }
+
+  @Override
+  public void writeTo(Encoder encoder) {
+    encoder.putInt(throttles.size());
+    throttles.forEach(
+        (sender, throttle) ->
+            ClientIds.write(encoder, sender)
+                .putLong(throttle.endMicros)
+                .putLong(throttle.exemptNumber)
+                .putLong(throttle.debtEndMicros));
+  }
+}

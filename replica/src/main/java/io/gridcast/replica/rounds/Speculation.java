@@ -1,0 +1,251 @@
+package io.gridcast.replica.rounds;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.replica.execution.Call;
+import io.gridcast.replica.execution.Round;
+import io.gridcast.replica.execution.RowServer;
+import io.gridcast.replica.execution.WorkerMessages;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The results that this member's worker has computed for the first calls of the queue. They survive
+ * the split of a round and the worker's end, but only while each decision agrees with them.
+ */
+final class Speculation implements WorkerSupervisor.RunListener {
+  /** A run ends with the call whose payload passes this size. Another continues it. */
+  private static final int MAX_RUN_PAYLOAD_BYTES = 1 << 20;
+
+  /** Bounds the writes that the worker must keep while one run continues another. */
+  private static final int MAX_CONTINUED_BYTES = 2 << 20;
+
+  /** A prediction may have ended the worker, and would end its successor too. */
+  private static final long PREDICTION_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /**
+   * One call delays its sender's next requests by at most 8 s, so they are not dropped as too old.
+   */
+  private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** Receives what the calls cost. */
+  interface Listener {
+    void onWorkMeasured(ClientId sender, long workNanos);
+
+    /** The worker has certainly ended during {@code call}. */
+    void onCallFailed(Call call, String cause);
+  }
+
+  private final WorkerSupervisor supervisor;
+  private final RowServer rowServer;
+  private final RunningClock clock;
+  private final Listener listener;
+
+  /** The encoded effects of the queue's first calls. */
+  private final List<byte[]> results = new ArrayList<>();
+
+  /** The calls of the worker's current run that have no result yet. */
+  private final ArrayDeque<Call> runningCalls = new ArrayDeque<>();
+
+  private WorkerMessages.Status lastStatus = WorkerMessages.Status.READY;
+  private long generation;
+
+  /** The worker of the last run. */
+  private long workerNumber = -1;
+
+  private long maxSentCallNumber;
+  private boolean isRunning;
+
+  /** Whether the overlay of the last run differs from the decided state plus {@code results}. */
+  private boolean isOverlayStale;
+
+  /** Whether the decided state has advanced under the overlay's undecided writes. */
+  private boolean isPartlyDecided;
+
+  private boolean isFirstRunningCallStarted;
+  private long continuedBytes;
+  private long predictionResumeNanos;
+
+  Speculation(
+      WorkerSupervisor supervisor, RowServer rowServer, RunningClock clock, Listener listener) {
+    this.supervisor = supervisor;
+    this.rowServer = rowServer;
+    this.clock = clock;
+    this.listener = listener;
+  }
+
+  /** See {@link io.gridcast.replica.execution.Round#generation}. */
+  void setGeneration(long newGeneration) {
+    if (generation != newGeneration) {
+      generation = newGeneration;
+      discardResults();
+    }
+  }
+
+  /** Removes the results of the decided calls, or all results if the decision differs. */
+  void handleDecision(List<byte[]> decidedEffects) {
+    for (int index = 0; index < decidedEffects.size(); index++) {
+      if (index == results.size()
+          || !Arrays.equals(results.get(index), decidedEffects.get(index))) {
+        discardResults();
+        return;
+      }
+    }
+    results.subList(0, decidedEffects.size()).clear();
+    isPartlyDecided = true;
+  }
+
+  /** Returns the effects that make up the round's result, or null if some are missing. */
+  @Nullable List<byte[]> findResult(Round round) {
+    long byteCount = 0;
+    for (int count = 1; count <= results.size(); count++) {
+      byteCount += results.get(count - 1).length;
+      if (count == round.calls().size() || byteCount > Round.MAX_RESULT_BYTES) {
+        return results.subList(0, count);
+      }
+    }
+    // An acknowledgement of an earlier round would not block a member that started with this one.
+    boolean endsRound =
+        lastStatus == WorkerMessages.Status.DAMAGED
+            || (lastStatus == WorkerMessages.Status.BLOCKED && !isPartlyDecided);
+    return endsRound && !results.isEmpty() ? results : null;
+  }
+
+  /** Returns whether the worker is computing results that are still needed. */
+  boolean isComputing() {
+    return isRunning && hasValidOverlay();
+  }
+
+  /** Returns whether the current worker may have made {@code call}. */
+  boolean hasSent(Call call) {
+    return workerNumber == supervisor.getWorkerNumber() && maxSentCallNumber >= call.number();
+  }
+
+  /** Has the idle worker compute what {@link #findResult} lacks. */
+  void startRun(Round round) {
+    boolean canContinue =
+        lastStatus == WorkerMessages.Status.READY && continuedBytes < MAX_CONTINUED_BYTES;
+    WorkerMessages.Overlay overlay;
+    if (!hasValidOverlay() || (!results.isEmpty() && !canContinue)) {
+      overlay = WorkerMessages.Overlay.DISCARDED;
+    } else {
+      overlay =
+          results.isEmpty() ? WorkerMessages.Overlay.DECIDED : WorkerMessages.Overlay.CONTINUED;
+    }
+    if (overlay != WorkerMessages.Overlay.CONTINUED) {
+      results.clear();
+      isPartlyDecided = false;
+      continuedBytes = 0;
+    }
+    List<Call> calls = selectCalls(round);
+    runningCalls.clear();
+    runningCalls.addAll(calls);
+    long lastNumber = runningCalls.getLast().number();
+    maxSentCallNumber = hasSent(runningCalls.getLast()) ? maxSentCallNumber : lastNumber;
+    workerNumber = supervisor.getWorkerNumber();
+    lastStatus = WorkerMessages.Status.READY;
+    isRunning = true;
+    isOverlayStale = false;
+    isFirstRunningCallStarted = calls.size() == 1;
+    int maxResultBytes = Round.MAX_RESULT_BYTES;
+    for (byte[] effects : results) {
+      maxResultBytes -= effects.length;
+    }
+    boolean mayPredict = clock.getNanos() >= predictionResumeNanos;
+    supervisor.startRun(
+        new WorkerMessages.Run(overlay, mayPredict, round.limits(), maxResultBytes, calls), this);
+  }
+
+  @Override
+  public WorkerMessages.@Nullable Rows onReport(WorkerMessages.Report report) {
+    if (report.results().size() > runningCalls.size()) {
+      throw new MalformedDataException(
+          "resultCount=" + report.results().size() + " exceeds callCount=" + runningCalls.size());
+    }
+    for (WorkerMessages.Result result : report.results()) {
+      isFirstRunningCallStarted = false;
+      chargeWork(runningCalls.remove(), result.workNanos());
+      addResult(result.effects());
+    }
+    lastStatus = report.status();
+    switch (lastStatus) {
+      case READING -> {
+        return answerRead(report.read());
+      }
+      case CALLING -> isFirstRunningCallStarted = true;
+      case PREDICTING, DAMAGED -> {}
+      case DAMAGED_WITHOUT_RESULT -> pausePredictions();
+      case READY, BLOCKED -> isRunning = false;
+    }
+    return null;
+  }
+
+  @Override
+  public void onWorkerLost(String cause) {
+    Call call = runningCalls.peek();
+    if (call != null && isFirstRunningCallStarted) {
+      listener.onCallFailed(call, cause);
+    } else {
+      pausePredictions();
+    }
+  }
+
+  private void addResult(byte[] effects) {
+    if (continuedBytes > MAX_CONTINUED_BYTES + Round.MAX_RESULT_BYTES) {
+      throw new MalformedDataException(
+          "resultBytes=" + continuedBytes + " exceeds the run's limit");
+    }
+    continuedBytes += effects.length;
+    if (!isOverlayStale) {
+      results.add(effects);
+    }
+  }
+
+  private WorkerMessages.Rows answerRead(WorkerMessages.Read read) {
+    if (isPartlyDecided && read.namesEvents()) {
+      discardResults(); // The stored events may no longer match the overlay's count of them.
+    }
+    if (isOverlayStale) {
+      return WorkerMessages.Rows.CANCELLATION;
+    }
+    long startNanos = rowServer.getWorkNanos();
+    WorkerMessages.Rows answer = rowServer.answerRead(read);
+    if (!read.isPrefetch()) {
+      chargeWork(runningCalls.peek(), rowServer.getWorkNanos() - startNanos);
+    }
+    return answer;
+  }
+
+  private List<Call> selectCalls(Round round) {
+    int endIndex = results.size();
+    for (int byteCount = 0;
+        endIndex < round.calls().size() && byteCount < MAX_RUN_PAYLOAD_BYTES; ) {
+      byteCount += round.calls().get(endIndex++).payload().length;
+    }
+    return round.calls().subList(results.size(), endIndex);
+  }
+
+  private void chargeWork(@Nullable Call call, long workNanos) {
+    ClientId sender = call == null ? null : call.origin().sender();
+    if (sender != null && workNanos > 0) {
+      listener.onWorkMeasured(sender, Math.min(workNanos, MAX_CHARGED_NANOS));
+    }
+  }
+
+  private boolean hasValidOverlay() {
+    return !isOverlayStale && workerNumber == supervisor.getWorkerNumber();
+  }
+
+  private void discardResults() {
+    results.clear();
+    isOverlayStale = true;
+  }
+
+  private void pausePredictions() {
+    predictionResumeNanos = clock.getNanos() + PREDICTION_PAUSE_NANOS;
+  }
+}

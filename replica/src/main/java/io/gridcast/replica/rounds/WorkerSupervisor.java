@@ -1,0 +1,151 @@
+package io.gridcast.replica.rounds;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.execution.WorkerMessages;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a worker of the active version running, gives it one run at a time, and replaces it. */
+final class WorkerSupervisor implements Worker.Listener {
+  static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final String TIMEOUT_CAUSE = "timeout";
+  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Delays the successor of a worker that has ended before its first run. */
+  private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Receives the events of one run. */
+  interface RunListener {
+    /** Returns the answer if the report's status is {@code READING}, and otherwise null. */
+    WorkerMessages.@Nullable Rows onReport(WorkerMessages.Report report);
+
+    /** The worker has ended, or was ended, before the run did. */
+    void onWorkerLost(String cause);
+  }
+
+  private final Applications applications;
+  private final RunningClock clock;
+
+  /** Null while the active version is direct. */
+  private @Nullable Digest version;
+
+  private @Nullable Worker worker;
+  private @Nullable RunListener runListener;
+  private boolean isLoaded;
+  private boolean hasRun;
+  private long workerNumber;
+  private long restartNanos;
+  private long loadStartNanos;
+
+  private long callStartNanos;
+  private boolean hasNewResult;
+
+  WorkerSupervisor(Applications applications, RunningClock clock) {
+    this.applications = applications;
+    this.clock = clock;
+  }
+
+  /** Sets the verified version, or null for a direct one. */
+  void setVersion(@Nullable Digest newVersion) {
+    version = newVersion;
+    replaceWorker();
+    loadStartNanos = clock.getNanos();
+    restartNanos = 0;
+  }
+
+  /** Ends the worker, with no fault of its current run. */
+  void replaceWorker() {
+    if (worker != null) {
+      worker.close();
+    }
+    loadStartNanos = hasRun ? clock.getNanos() : loadStartNanos;
+    worker = null;
+    runListener = null;
+    isLoaded = false;
+    hasRun = false;
+    workerNumber++;
+  }
+
+  /** Ends a worker whose call has timed out, and starts one if none runs. */
+  void maintainWorker() {
+    if (hasNewResult) {
+      hasNewResult = false;
+      callStartNanos = clock.getNanos();
+    }
+    if (runListener != null && clock.isDue(callStartNanos + CALL_TIMEOUT_NANOS)) {
+      onExit(TIMEOUT_CAUSE);
+    }
+    if (worker == null && version != null && clock.isDue(restartNanos)) {
+      worker = applications.startWorker(version, this);
+    }
+  }
+
+  /** Changes whenever a worker ends, and with it its overlay. */
+  long getWorkerNumber() {
+    return workerNumber;
+  }
+
+  boolean isLoaded() {
+    return isLoaded;
+  }
+
+  boolean isIdle() {
+    return isLoaded && runListener == null;
+  }
+
+  boolean isLoadOverdue() {
+    return !isLoaded && clock.isDue(loadStartNanos + LOAD_TIMEOUT_NANOS);
+  }
+
+  /** The worker must be idle. */
+  void startRun(WorkerMessages.Run run, RunListener listener) {
+    runListener = listener;
+    hasRun = true;
+    callStartNanos = clock.getNanos();
+    clock.isDue(callStartNanos + CALL_TIMEOUT_NANOS);
+    Objects.requireNonNull(worker).send(run.encode());
+  }
+
+  @Override
+  public byte @Nullable [] onMessage(byte[] message) {
+    try {
+      return handleReport(Decoder.decode(message, WorkerMessages.Report::readFrom));
+    } catch (MalformedDataException e) {
+      onExit("protocol"); // The application can write to its worker's pipe.
+      return null;
+    }
+  }
+
+  @Override
+  public void onExit(String cause) {
+    RunListener interrupted = runListener;
+    restartNanos = clock.getNanos() + (hasRun ? 0 : RESTART_DELAY_NANOS);
+    replaceWorker();
+    if (interrupted != null) {
+      interrupted.onWorkerLost(cause);
+    }
+  }
+
+  private byte @Nullable [] handleReport(WorkerMessages.Report report) {
+    if (runListener == null) {
+      if (isLoaded || report.status() != WorkerMessages.Status.READY) {
+        throw new MalformedDataException("an idle worker reported status=" + report.status());
+      }
+      isLoaded = true;
+      return null;
+    }
+    hasNewResult |= !report.results().isEmpty();
+    WorkerMessages.Rows answer = runListener.onReport(report);
+    switch (report.status()) {
+      case READY, BLOCKED -> runListener = null;
+      case DAMAGED, DAMAGED_WITHOUT_RESULT -> replaceWorker();
+      case READING, CALLING, PREDICTING -> {}
+    }
+    return answer == null ? null : answer.encode();
+  }
+}
