@@ -28,4 +28,9 @@ host's file is gone, as in new containers. So does one that discards an uncommit
 An epoch in both would give up that the agreed time runs on through a pause, and while one machine has not rebooted. The runbook excludes both restores.
 
 **Tests.** `AgreedTimeTest.rollbackOfSnapshotsWithoutRebootBeginsAnEpoch`, `rollbackBeginsAnEpochAlthoughOneHostLostNothing` and `rollbackOfOneHostBeginsNoEpoch`, and `SyncMarkerTest`.
-`rollbackThatRebootsAllHostsButAStoppedOneBeginsAnEpoch` is expected to fail, for the second pair.
+
+**The second pair, decided.** It now gets an epoch in both executions: a cold start needs 4 sync markers to go without one, and any 4 include one of the 4 hosts that synced a commit.
+The objection above was wrong: an epoch need not step the clock, so the agreed time still runs on while one machine has not rebooted. The cost is that pending commands expire when 4 to 6 hosts reboot in an outage of the whole cell.
+Counting markers alone would fail, because a rebooted host syncs its promise before the cold start, which wrote a marker for the rolled-back log. So would catching up on old records
+from a coordinator that dies before its epoch is stored. A host therefore writes a marker only for a record of its current term that it did not start with.
+`restartWithoutRebootCountsTheOutage` now reboots 3 hosts, and `rebootOfAQuorumBeginsAnEpochAndStillCountsTheOutage` keeps its check of the clock for 4 to 6.
