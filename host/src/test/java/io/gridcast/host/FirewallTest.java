@@ -120,6 +120,74 @@ class FirewallTest {
     assertThat(runProgram(program.formatted(prefix))).containsExactly(prefix + "2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"192.0.2.1, 192.0.2.99, 127.0.0.1", "2001:db8::1, 2001:db8::99, ::1"})
+  void leavesTheConnectionsOfOtherProgramsAlone(String host, String stranger, String loopback)
+      throws IOException {
+    String program =
+        """
+        host, stranger, loopback = "%s", "%s", "%s"
+        load_rules("ordinary", "lo", host, stranger)
+        listener = open_listener(0, stranger, 443)
+        for source_port in 7400, 7401, 15400, 16400:
+            print(open_socket(0, host, source_port).connect_ex(listener.getsockname()) == 0)
+        print(can_connect(0, loopback, open_listener(0, loopback, 8080)))
+        """;
+    assertThat(runProgram(program.formatted(host, stranger, loopback)))
+        .hasSize(5)
+        .containsOnly("True");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"198.51.100.", "2001:db8:2::"})
+  void controlFrameCrossesARouterWithASmallerMtu(String prefix) throws IOException {
+    String program =
+        """
+        first, second, router = ("%s" + suffix for suffix in ("1", "2", "99"))
+        router_namespace = os.open("/proc/self/ns/net", os.O_RDONLY)
+        libc, CLONE_NEWNET = ctypes.CDLL(None), 0x40000000
+        for setting, value in ("ipv4/ip_forward", 1), ("ipv6/conf/all/forwarding", 1), ("ipv6/conf/default/accept_dad", 0):
+            with open(f"/proc/sys/net/{setting}", "w") as file:
+                file.write(str(value))
+        sockets = []
+        for address, peer, mtu in (first, second, 1500), (second, first, 1280):
+            assert libc.unshare(CLONE_NEWNET) == 0
+            run_command(f"ip link add name eth mtu {mtu} type veth peer name port{mtu} mtu {mtu} netns /proc/{os.getpid()}/fd/{router_namespace}")
+            load_rules("control", "eth", address)
+            run_command(f"ip route add {peer} via {router}")
+            sockets.append(open_socket(0, address, 7400, socket.SOCK_DGRAM))
+            assert libc.setns(router_namespace, CLONE_NEWNET) == 0
+            run_command(f"ip link set port{mtu} up")
+            run_command(f"ip address add {router} dev port{mtu}")
+            run_command(f"ip route add {address} dev port{mtu}")
+        for attempt in range(15):
+            sockets[0].sendto(bytes(1420), (second, 7400))
+            try:
+                print(len(sockets[1].recv(2000)))
+                break
+            except TimeoutError:
+                pass # The router drops the first frame, and reports its MTU.
+        """;
+    assertThat(runProgram(program.formatted(prefix))).containsExactly("1420");
+  }
+
+  @Test
+  void controlInterfaceReportsItsMulticastGroupsToTheSwitch() throws IOException {
+    String program =
+        """
+        run_command("nft --file ../packaging/nftables/control.nft")
+        run_command("ip link add switch up type bridge mcast_snooping 1")
+        run_command("ip link add port up master switch type veth peer name eth")
+        load_rules("control", "eth", "2001:db8:2::1")
+        for attempt in range(100):
+            if b"ff02::1:ff00:1 " in subprocess.check_output(["bridge", "mdb"]):
+                print("reported")
+                break
+            time.sleep(0.1)
+        """;
+    assertThat(runProgram(program)).containsExactly("reported");
+  }
+
   private static List<String> runProgram(String program) throws IOException {
     assumeTrue(
         ChildProcesses.findFailure(List.of("unshare", "--net", "true")).isEmpty(),
