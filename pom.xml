@@ -39,6 +39,7 @@
   <properties>
     <quick>false</quick>
     <integration.forks>1</integration.forks>
+    <test.hosts.option>"-Djdk.net.hosts.file=${maven.multiModuleProjectDirectory}/config/test-hosts"</test.hosts.option>
     <junit.version>6.1.3</junit.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -11,6 +11,10 @@
   <name>Gridcast monitoring</name>
   <description>Prometheus metrics, the audit log reader and the dashboard.</description>
 
+  <properties>
+    <argLine>${test.hosts.option}</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.gridcast</groupId>

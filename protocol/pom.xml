@@ -38,7 +38,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- RecordForger reads a socket's write key. -->
-          <argLine>--add-opens=java.base/sun.security.ssl=ALL-UNNAMED</argLine>
+          <argLine>--add-opens=java.base/sun.security.ssl=ALL-UNNAMED ${test.hosts.option}</argLine>
         </configuration>
       </plugin>
     </plugins>

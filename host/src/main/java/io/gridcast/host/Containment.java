@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.monitoring.status.HostAlarms;
+import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.RecoveryPlan;
@@ -10,6 +11,7 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.config.ReplicaEndpoint;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -128,12 +130,14 @@ final class Containment implements AutoCloseable {
     HostSpec host = bundle.host();
     try {
       List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
+      List<InetAddress> addresses = HostAddresses.listLocal(host.address());
       int groupCount = bundle.getGroups().size();
       for (int index = 0; index < endpoints.size(); index++) {
         for (int port : host.listEndpointPorts(index % groupCount, endpoints.get(index).index())) {
-          ports.reservePort(
-              new InetSocketAddress(host.address(), port),
-              Isolation.getFirstUserId(bundle) + index);
+          for (InetAddress address : addresses) {
+            ports.reservePort(
+                new InetSocketAddress(address, port), Isolation.getFirstUserId(bundle) + index);
+          }
         }
       }
     } catch (IOException e) {

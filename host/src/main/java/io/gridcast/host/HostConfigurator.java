@@ -13,7 +13,6 @@ import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.ConfigWriter;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,9 +48,7 @@ final class HostConfigurator {
         new WormholeConfig(
             inventory.getCoreSettings(bundle.host()),
             bundle.getCellId(),
-            inventory.getCellHosts(bundle.host().cell()).stream()
-                .map(host -> new InetSocketAddress(host.controlAddress(), host.basePort()))
-                .toList(),
+            ControlAddresses.resolveAddresses(inventory.getCellHosts(bundle.host().cell())),
             bundle.getKeyFile(),
             bundle.getWormholeDataDirectory(),
             bundle.getReplicasDirectory(),

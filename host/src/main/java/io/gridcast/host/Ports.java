@@ -1,6 +1,7 @@
 package io.gridcast.host;
 
 import io.gridcast.protocol.GroupDescriptor;
+import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
@@ -67,9 +68,15 @@ public final class Ports {
     HostSpec host = bundle.host();
     checkReachable(bundle, "address", HostSpec::address);
     checkReachable(bundle, "control_address", HostSpec::controlAddress);
-    checkPorts(host, host.address(), host.listReplicaPorts(bundle.getGroups().size()), true);
+    for (InetAddress address : HostAddresses.listLocal(host.address())) {
+      checkPorts(host, address, host.listReplicaPorts(bundle.getGroups().size()), true);
+    }
+    InetAddress controlAddress =
+        ControlAddresses.resolveAddresses(bundle.inventory().getCellHosts(host.cell()))
+            .get(bundle.getSlot())
+            .getAddress();
     if (includeControlPort) {
-      checkPorts(host, host.controlAddress(), List.of(host.basePort()), false);
+      checkPorts(host, controlAddress, List.of(host.basePort()), false);
     }
   }
 
@@ -77,8 +84,8 @@ public final class Ports {
   private static void checkReachable(
       HostBundle bundle, String key, Function<HostSpec, String> getAddress) throws IOException {
     HostSpec host = bundle.host();
-    InetAddress address = InetAddress.getByName(getAddress.apply(host));
-    if (!address.isLoopbackAddress()) {
+    List<InetAddress> addresses = HostAddresses.listAll(getAddress.apply(host));
+    if (!addresses.stream().allMatch(InetAddress::isLoopbackAddress)) {
       return;
     }
     for (HostSpec peer : bundle.inventory().getCellHosts(host.cell())) {
@@ -92,7 +99,7 @@ public final class Ports {
                     key,
                     getAddress.apply(host),
                     host.name(),
-                    address.getHostAddress(),
+                    addresses.get(0).getHostAddress(),
                     peer.name(),
                     peerAddress.getHostAddress()));
       }
@@ -100,8 +107,7 @@ public final class Ports {
   }
 
   private static void checkPorts(
-      HostSpec host, String addressText, List<Integer> ports, boolean tcp) throws IOException {
-    InetAddress address = InetAddress.getByName(addressText);
+      HostSpec host, InetAddress address, List<Integer> ports, boolean tcp) throws IOException {
     ChildProcesses.waitUntil(() -> findBindFailure(address, ports, tcp).isEmpty(), RELEASE_TIMEOUT);
     Optional<String> failure = findBindFailure(address, ports, tcp);
     if (failure.isPresent()) {

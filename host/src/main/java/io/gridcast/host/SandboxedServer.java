@@ -1,5 +1,6 @@
 package io.gridcast.host;
 
+import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
 import io.gridcast.monitoring.http.ReadOnlyServer.BodySource;
 import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
@@ -155,13 +156,15 @@ public final class SandboxedServer implements AutoCloseable {
     List<Runnable> handlers = new ArrayList<>();
     output.writeInt(endpoints.size());
     for (Endpoint endpoint : endpoints) {
-      // The firewall denies the sandbox's users DNS queries.
-      String host = endpoint.address().getHostString();
-      InetAddress resolved = new InetSocketAddress(host, 0).getAddress();
-      output.writeUTF(resolved == null ? host : resolved.getHostAddress());
+      output.writeUTF(endpoint.address().getHostString());
       output.writeInt(endpoint.address().getPort());
-      output.writeInt(1 + endpoint.hostNames().size());
-      output.writeUTF(host);
+      // The firewall denies the sandbox's users DNS queries.
+      List<InetAddress> localAddresses = ListenAddress.listLocalAddresses(endpoint.address());
+      output.writeInt(localAddresses.size());
+      for (InetAddress address : localAddresses) {
+        output.writeUTF(address.getHostAddress());
+      }
+      output.writeInt(endpoint.hostNames().size());
       for (String name : endpoint.hostNames()) {
         output.writeUTF(name);
       }

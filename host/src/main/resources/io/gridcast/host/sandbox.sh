@@ -50,7 +50,8 @@ for path in /dev/null /dev/random /dev/urandom; do
 done
 # The JVM uses no huge pages unless it can read the kernel's setting.
 for path in /usr /bin /lib /lib64 /sys/devices/system/cpu /sys/kernel/mm/transparent_hugepage \
-  /etc/hosts /etc/resolv.conf /etc/nsswitch.conf /etc/ld.so.cache /etc/java* /etc/crypto-policies; do
+  /etc/hosts /etc/host.conf /etc/gai.conf /etc/resolv.conf /etc/nsswitch.conf \
+  /etc/ld.so.cache /etc/java* /etc/crypto-policies; do
   [ ! -e "$path" ] || bind_path ro,nodev "$path"
 done
 while [ "$1" != -- ]; do

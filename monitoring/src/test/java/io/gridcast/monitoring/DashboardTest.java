@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DashboardTest {
   @TempDir Path directory;
@@ -94,9 +96,10 @@ class DashboardTest {
     assertThat(overview.at("/groups/0/p99_us").asLong()).isEqualTo(4000);
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.1", "second-is-localhost.test"})
   @Timeout(120)
-  void readsRemoteHostAndRejectsAnswerOfAnotherHost() throws Exception {
+  void readsRemoteHostAndRejectsAnswerOfAnotherHost(String hostName) throws Exception {
     Inventory inventory = StatusFixtures.createInventory(3, 1);
     HostBundle host = StatusFixtures.createBundle(inventory, 4, directory);
     try (HostMonitor monitor = new HostMonitor(host, () -> StatusFixtures.createStatus(host, 0));
@@ -105,7 +108,7 @@ class DashboardTest {
       inventory
           .hosts()
           .forEach(
-              spec -> endpoints.put(spec.name(), "127.0.0.1:" + server.getAddress().getPort()));
+              spec -> endpoints.put(spec.name(), hostName + ":" + server.getAddress().getPort()));
       try (RemoteHosts remoteHosts = RemoteHosts.start(inventory, endpoints)) {
         while (remoteHosts.get().hosts().stream()
             .anyMatch(report -> report.error().equals("no recent answer"))) {

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,6 +45,17 @@ class ReadOnlyServerTest {
       String response = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       assertThat(response).startsWith("HTTP/1.1 " + expectedCode).contains("default-src 'none'");
       assertThat(response.endsWith("content")).isEqualTo(expectedCode == 200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.2", "127.0.0.3"})
+  void listensOnEveryLocalAddressOfAName(String address) throws IOException {
+    try (ReadOnlyServer server =
+            ReadOnlyServer.start(
+                ListenAddress.parseAddress("partly-local.test", 0), List.of(), Map.of());
+        Socket socket = new Socket(InetAddress.getByName(address), server.getAddress().getPort())) {
+      assertThat(socket.isConnected()).isTrue();
     }
   }
 

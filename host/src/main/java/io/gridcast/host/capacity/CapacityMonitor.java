@@ -1,6 +1,7 @@
 package io.gridcast.host.capacity;
 
 import io.gridcast.base.BootClock;
+import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
@@ -10,8 +11,11 @@ import io.gridcast.wormhole.admin.CellStatus;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.tools.AdminClient;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,19 +54,27 @@ public final class CapacityMonitor implements AutoCloseable {
     this.bundle = bundle;
     this.log = log;
     capacity = new TransferCapacity(bundle.inventory().recovery().getLinkBytesPerSecond());
-    InetSocketAddress address = getProbeAddress(bundle.host());
+    List<InetAddress> addresses = HostAddresses.listLocal(bundle.host().address());
+    List<InetAddress> linkAddresses =
+        addresses.stream().filter(address -> !address.isLoopbackAddress()).toList();
     writtenBytes =
         DeviceCounter.openDisk(FileTrees.createPrivateDirectory(bundle.getReplicasDirectory()));
-    receivedBytes = DeviceCounter.openLink(address.getAddress());
+    receivedBytes =
+        DeviceCounter.openLink((linkAddresses.isEmpty() ? addresses : linkAddresses).get(0));
     probeDisk();
-    if (!address.getAddress().isLoopbackAddress()) {
+    if (!linkAddresses.isEmpty()) {
       try {
         linkProbe =
             new LinkProbe(
-                address,
+                linkAddresses,
+                bundle.host().getProbePort(),
                 bundle.inventory().getCellHosts(bundle.host().cell()).stream()
-                    .map(CapacityMonitor::getProbeAddress)
-                    .filter(peer -> !address.getAddress().equals(peer.getAddress()))
+                    .map(CapacityMonitor::listProbeAddresses)
+                    .filter(
+                        peer ->
+                            peer.stream()
+                                .map(InetSocketAddress::getAddress)
+                                .noneMatch(addresses::contains))
                     .toList());
       } catch (IOException e) {
         logWarning("cannot measure its link: " + e.getMessage());
@@ -162,7 +174,13 @@ public final class CapacityMonitor implements AutoCloseable {
         bundle.inventory().recovery(), bundle.getGroups().size(), bytesPerSecond);
   }
 
-  private static InetSocketAddress getProbeAddress(HostSpec host) {
-    return new InetSocketAddress(host.address(), host.getProbePort());
+  private static List<InetSocketAddress> listProbeAddresses(HostSpec host) {
+    try {
+      return HostAddresses.listAll(host.address()).stream()
+          .map(address -> new InetSocketAddress(address, host.getProbePort()))
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of(); // The other peers suffice for a measurement.
+    }
   }
 }

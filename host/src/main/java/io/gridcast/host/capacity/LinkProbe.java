@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,38 +24,46 @@ final class LinkProbe implements AutoCloseable {
   private static final Duration ACCEPT_INTERVAL = Duration.ofMillis(1);
   private static final int BUFFER_BYTES = 128 << 10;
 
-  /** Bounds the traffic that one host's address can cause to 1% of the link. */
+  /** Bounds the traffic that one host can cause to 1% of the link. */
   static final Duration MIN_INTERVAL = Duration.ofSeconds(30);
 
-  private final ServerSocket server = new ServerSocket();
-  private final List<InetSocketAddress> peers;
-  private final Map<InetAddress, Long> nextProbeNanos = new HashMap<>();
+  private final List<ServerSocket> servers = new ArrayList<>();
+  private final List<List<InetSocketAddress>> peers;
+  private final Map<List<InetSocketAddress>, Long> nextProbeNanos = new HashMap<>();
 
   /** {@code peerCount} is the number of hosts that sent data. */
   record Result(long bytesPerSecond, int peerCount) {}
 
-  /** Answers the probes of {@code peers} until {@link #close}. */
-  LinkProbe(InetSocketAddress address, List<InetSocketAddress> peers) throws IOException {
+  /** Answers the probes of {@code peers}, each given by all its addresses, until {@link #close}. */
+  LinkProbe(List<InetAddress> addresses, int port, List<List<InetSocketAddress>> peers)
+      throws IOException {
     this.peers = peers;
-    peers.forEach(peer -> nextProbeNanos.put(peer.getAddress(), Long.MIN_VALUE));
-    try {
-      server.bind(address);
-    } catch (IOException e) {
-      server.close();
-      throw new IOException("cannot listen on address=" + address + ": " + e.getMessage(), e);
+    for (InetAddress address : addresses) {
+      ServerSocket server = new ServerSocket();
+      servers.add(server);
+      try {
+        server.bind(new InetSocketAddress(address, port));
+      } catch (IOException e) {
+        close();
+        throw new IOException(
+            "cannot listen on address=" + address + ":" + port + ": " + e.getMessage(), e);
+      }
     }
-    startThread(this::serveProbes);
+    servers.forEach(server -> startThread(() -> serveProbes(server)));
   }
 
   /** Receives from all peers at once, as a joiner does. The result is a lower bound. */
   Result measureReceiveRate() {
     long startNanos = BootClock.getNanos();
-    List<CompletableFuture<Long>> transfers =
-        peers.stream()
-            .map(
-                peer ->
-                    CompletableFuture.supplyAsync(() -> receiveZeros(peer), LinkProbe::startThread))
-            .toList();
+    List<CompletableFuture<Long>> transfers = new ArrayList<>();
+    // A peer serves only the first connection, so all pairs of addresses can be tried at once.
+    for (InetSocketAddress peer : peers.stream().flatMap(List::stream).toList()) {
+      for (ServerSocket server : servers) {
+        transfers.add(
+            CompletableFuture.supplyAsync(
+                () -> receiveZeros(server.getInetAddress(), peer), LinkProbe::startThread));
+      }
+    }
     var byteCounts =
         transfers.stream()
             .mapToLong(CompletableFuture::join)
@@ -67,25 +76,37 @@ final class LinkProbe implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    for (ServerSocket server : servers) {
+      server.close();
+    }
   }
 
-  private void serveProbes() {
+  private void serveProbes(ServerSocket server) {
     while (!server.isClosed()) {
       try {
         Socket socket = server.accept();
-        long nowNanos = BootClock.getNanos();
-        if (nowNanos < nextProbeNanos.getOrDefault(socket.getInetAddress(), Long.MAX_VALUE)) {
-          socket.close();
-        } else {
-          nextProbeNanos.put(socket.getInetAddress(), nowNanos + MIN_INTERVAL.toNanos());
+        if (tryAdmitProbe(socket.getInetAddress())) {
           startThread(() -> sendZeros(socket));
+        } else {
+          socket.close();
         }
       } catch (IOException ignored) {
         // The server was closed, or the process has no free descriptor.
       }
       LockSupport.parkNanos(ACCEPT_INTERVAL.toNanos());
     }
+  }
+
+  private synchronized boolean tryAdmitProbe(InetAddress source) {
+    long nowNanos = BootClock.getNanos();
+    for (List<InetSocketAddress> peer : peers) {
+      if (peer.stream().map(InetSocketAddress::getAddress).anyMatch(source::equals)
+          && nowNanos >= nextProbeNanos.getOrDefault(peer, Long.MIN_VALUE)) {
+        nextProbeNanos.put(peer, nowNanos + MIN_INTERVAL.toNanos());
+        return true;
+      }
+    }
+    return false;
   }
 
   private static void startThread(Runnable task) {
@@ -106,12 +127,12 @@ final class LinkProbe implements AutoCloseable {
     }
   }
 
-  private long receiveZeros(InetSocketAddress peer) {
+  private static long receiveZeros(InetAddress source, InetSocketAddress peer) {
     byte[] buffer = new byte[BUFFER_BYTES];
     long byteCount = 0;
     try (Socket socket = new Socket()) {
       scheduleClose(socket);
-      socket.bind(new InetSocketAddress(server.getInetAddress(), 0));
+      socket.bind(new InetSocketAddress(source, 0));
       socket.connect(peer);
       for (int count = 0; count >= 0; count = socket.getInputStream().read(buffer)) {
         byteCount += count;

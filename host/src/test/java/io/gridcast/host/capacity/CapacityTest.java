@@ -12,6 +12,7 @@ import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.wormhole.api.VerificationKey;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,12 +76,19 @@ class CapacityTest {
     int port = Ports.findFreeRange(1);
     InetSocketAddress first = new InetSocketAddress("127.0.0.4", port);
     InetSocketAddress second = new InetSocketAddress("127.0.0.2", port);
-    try (LinkProbe peer = new LinkProbe(first, List.of(second));
-        LinkProbe listed = new LinkProbe(second, List.of(first));
+    InetSocketAddress alias = new InetSocketAddress("127.0.0.5", port);
+    List<List<InetSocketAddress>> peers =
+        List.of(List.of(new InetSocketAddress("127.0.0.6", port), first, alias));
+    try (LinkProbe peer =
+            new LinkProbe(
+                List.of(first.getAddress(), alias.getAddress()), port, List.of(List.of(second)));
+        LinkProbe listed = new LinkProbe(List.of(second.getAddress()), port, peers);
         LinkProbe unlisted =
-            new LinkProbe(new InetSocketAddress("127.0.0.3", port), List.of(first))) {
+            new LinkProbe(List.of(InetAddress.getByName("127.0.0.3")), port, peers)) {
       assertThat(unlisted.measureReceiveRate().peerCount()).isZero();
-      assertThat(listed.measureReceiveRate().bytesPerSecond()).isPositive();
+      LinkProbe.Result result = listed.measureReceiveRate();
+      assertThat(result.bytesPerSecond()).isPositive();
+      assertThat(result.peerCount()).isOne();
       assertThat(listed.measureReceiveRate().peerCount()).isZero();
     }
   }

@@ -1,8 +1,12 @@
 package io.gridcast.monitoring.http;
 
+import io.gridcast.protocol.transport.HostAddresses;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.UnknownHostException;
+import java.util.List;
 
 /** Parses the {@code HOST[:PORT]} form of an option. An IPv6 address is in brackets. */
 public final class ListenAddress {
@@ -20,6 +24,15 @@ public final class ListenAddress {
     } catch (URISyntaxException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
           "address=" + text + ": expected HOST or HOST:PORT with a port of 0 to 65535", e);
+    }
+  }
+
+  /** Returns the addresses to listen on, or none if the host is unknown. */
+  public static List<InetAddress> listLocalAddresses(InetSocketAddress address) {
+    try {
+      return HostAddresses.listLocal(address.getHostString());
+    } catch (UnknownHostException e) {
+      return List.of();
     }
   }
 

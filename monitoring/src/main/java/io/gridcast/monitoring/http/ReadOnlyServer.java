@@ -5,9 +5,11 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.BindException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +38,7 @@ public final class ReadOnlyServer implements AutoCloseable {
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "128");
   }
 
-  private final HttpServer server;
+  private final List<HttpServer> servers = new ArrayList<>();
   private final ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT);
   private final Set<String> allowedHosts = new HashSet<>();
   private final Map<String, Resource> resources;
@@ -49,13 +51,12 @@ public final class ReadOnlyServer implements AutoCloseable {
   /** The response to one path. */
   public record Resource(String contentType, BodySource source) {}
 
-  private ReadOnlyServer(HttpServer server, Map<String, Resource> resources) {
-    this.server = server;
+  private ReadOnlyServer(Map<String, Resource> resources) {
     this.resources = Map.copyOf(resources);
   }
 
   /**
-   * Starts a server.
+   * Starts a server on every local address of the host in {@code address}.
    *
    * @param hostNames names that a Host header may hold, besides IP addresses, {@code localhost} and
    *     the name in {@code address}
@@ -63,34 +64,48 @@ public final class ReadOnlyServer implements AutoCloseable {
   public static ReadOnlyServer start(
       InetSocketAddress address, List<String> hostNames, Map<String, Resource> resources)
       throws IOException {
+    return start(address, ListenAddress.listLocalAddresses(address), hostNames, resources);
+  }
+
+  static ReadOnlyServer start(
+      InetSocketAddress address,
+      List<InetAddress> localAddresses,
+      List<String> hostNames,
+      Map<String, Resource> resources)
+      throws IOException {
     String description =
         "cannot listen on address=" + address.getHostString() + ":" + address.getPort();
-    InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
-    if (resolved.isUnresolved()) {
+    if (localAddresses.isEmpty()) {
       throw new UnknownHostException(description + ": unknown host");
     }
-    ReadOnlyServer result;
-    try {
-      result = new ReadOnlyServer(HttpServer.create(resolved, 0), resources);
-    } catch (BindException e) {
-      throw new IOException(description + ": " + e.getMessage(), e);
-    }
+    ReadOnlyServer result = new ReadOnlyServer(resources);
     result.allowedHosts.add("localhost");
     result.allowedHosts.add(address.getHostString().toLowerCase(Locale.ROOT));
     hostNames.forEach(name -> result.allowedHosts.add(name.toLowerCase(Locale.ROOT)));
-    result.server.setExecutor(result.executor);
-    result.server.createContext("/", result::handleExchange);
-    result.server.start();
+    try {
+      int port = address.getPort();
+      for (InetAddress localAddress : localAddresses) {
+        HttpServer server = HttpServer.create(new InetSocketAddress(localAddress, port), 0);
+        result.servers.add(server);
+        server.setExecutor(result.executor);
+        server.createContext("/", result::handleExchange);
+        server.start();
+        port = server.getAddress().getPort();
+      }
+    } catch (BindException e) {
+      result.close();
+      throw new IOException(description + ": " + e.getMessage(), e);
+    }
     return result;
   }
 
   public InetSocketAddress getAddress() {
-    return server.getAddress();
+    return servers.get(0).getAddress();
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    servers.forEach(server -> server.stop(0));
     executor.shutdownNow();
   }
 

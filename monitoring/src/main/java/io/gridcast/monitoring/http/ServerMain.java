@@ -4,6 +4,7 @@ import io.gridcast.monitoring.http.ReadOnlyServer.Resource;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -52,6 +53,10 @@ public final class ServerMain {
   private String startEndpoint() throws IOException {
     InetSocketAddress address =
         InetSocketAddress.createUnresolved(input.readUTF(), input.readInt());
+    List<InetAddress> localAddresses = new ArrayList<>();
+    for (int count = input.readInt(); count > 0; count--) {
+      localAddresses.add(InetAddress.getByName(input.readUTF()));
+    }
     List<String> hostNames = new ArrayList<>();
     for (int count = input.readInt(); count > 0; count--) {
       hostNames.add(input.readUTF());
@@ -62,7 +67,7 @@ public final class ServerMain {
       resources.put(input.readUTF(), new Resource(input.readUTF(), () -> fetchBody(resourceIndex)));
     }
     try {
-      ReadOnlyServer.start(address, hostNames, resources);
+      ReadOnlyServer.start(address, localAddresses, hostNames, resources);
       return "";
     } catch (IOException e) {
       return String.valueOf(e.getMessage());

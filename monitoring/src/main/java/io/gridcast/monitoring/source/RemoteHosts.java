@@ -5,6 +5,7 @@ import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
+import io.gridcast.protocol.transport.HostAddresses;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.config.Inventory;
@@ -16,11 +17,13 @@ import io.gridcast.wormhole.api.VerificationKey;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +43,7 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
 
   private final List<HostBundle> hosts = new ArrayList<>();
   private final Map<String, Sample> samples = new ConcurrentHashMap<>();
+  private final Map<URI, InetAddress> lastAddresses = new ConcurrentHashMap<>();
   private final ScheduledExecutorService pollers;
 
   private record Sample(HostReport report, long receivedNanos) {}
@@ -97,13 +101,34 @@ public final class RemoteHosts implements Supplier<DeploymentStatus>, AutoClosea
   private void pollHost(HostBundle host, URI uri) {
     HostReport report;
     try {
-      WormholeStatus status = fetchStatus(uri);
+      WormholeStatus status = fetchStatusFromAnyAddress(uri);
       checkStatus(host, status);
       report = new HostReport(host, status.pid(), status, "");
     } catch (IOException e) {
       report = new HostReport(host, null, null, uri + ": " + e.getMessage());
     }
     samples.put(host.host().name(), new Sample(report, System.nanoTime()));
+  }
+
+  /** Begins with the address that answered last, so that a silent one delays only one poll. */
+  private WormholeStatus fetchStatusFromAnyAddress(URI uri) throws IOException {
+    List<InetAddress> addresses = new ArrayList<>(HostAddresses.listAll(uri.getHost()));
+    Collections.rotate(addresses, -Math.max(0, addresses.indexOf(lastAddresses.get(uri))));
+    for (int index = 0; ; index++) {
+      InetAddress address = addresses.get(index);
+      try {
+        WormholeStatus status =
+            fetchStatus(
+                ListenAddress.toUri(
+                    new InetSocketAddress(address.getHostAddress(), uri.getPort()), STATUS_PATH));
+        lastAddresses.put(uri, address);
+        return status;
+      } catch (IOException e) {
+        if (index == addresses.size() - 1) {
+          throw e;
+        }
+      }
+    }
   }
 
   private static WormholeStatus fetchStatus(URI uri) throws IOException {

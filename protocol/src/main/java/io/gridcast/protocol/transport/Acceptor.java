@@ -88,8 +88,7 @@ final class Acceptor implements ChannelHandler {
                 handshaker
                     .getResolver()
                     .resolveHost(
-                        host,
-                        resolved -> resolved.ifPresent(source -> budgets.put(source, budget)));
+                        host, resolved -> resolved.forEach(source -> budgets.put(source, budget)));
               }
             });
   }

@@ -6,10 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.StandardSocketOptions;
 import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
-import java.nio.channels.UnsupportedAddressTypeException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -113,6 +110,10 @@ final class Handshaker {
     transferSocket(channel.getSocket(), linkLoop, () -> receiver.accept(channel, remoteKey));
   }
 
+  void reportFailure(Dial dial) {
+    linkLoop.execute(dial.onFailure());
+  }
+
   /** Ends the thread and waits until its sockets are closed. */
   void close() {
     loop.close();
@@ -122,86 +123,8 @@ final class Handshaker {
   private long startDials(long nowNanos) {
     for (int count = 0; count < MAX_DIALS_PER_ROUND && !queuedDials.isEmpty(); count++) {
       dialCount.decrementAndGet();
-      new OutgoingConnection(queuedDials.remove()).start(nowNanos);
+      new OutgoingConnection(this, queuedDials.remove()).start();
     }
     return queuedDials.isEmpty() ? Long.MAX_VALUE : nowNanos;
-  }
-
-  private final class OutgoingConnection implements ChannelHandler {
-    private final Dial dial;
-    private final CoreHandle timer = loop.createHandle();
-    private @Nullable SocketChannel socket;
-    private @Nullable Handshake handshake;
-    private boolean failed;
-
-    OutgoingConnection(Dial dial) {
-      this.dial = dial;
-    }
-
-    void start(long startNanos) {
-      long deadlineNanos = startNanos + dial.timeout().toNanos();
-      timer.start(
-          nowNanos -> {
-            if (nowNanos >= deadlineNanos) {
-              fail();
-            }
-            return deadlineNanos;
-          });
-      resolver.resolveHost(dial.address(), host -> host.ifPresentOrElse(this::connect, this::fail));
-    }
-
-    @Override
-    public void onReady(SelectionKey key) {
-      SocketChannel connected = (SocketChannel) key.channel();
-      try {
-        if (handshake == null) {
-          if (!connected.finishConnect()) {
-            return;
-          }
-          // TCP connects a socket to itself when its ephemeral port is the unused target port.
-          if (connected.getLocalAddress().equals(connected.getRemoteAddress())) {
-            connected.setOption(StandardSocketOptions.SO_LINGER, 0);
-            fail();
-            return;
-          }
-          handshake = new Handshake(connected, dial.tls().createEngine(true));
-        }
-        if (handshake.advance(key, scratch)) {
-          handOver(key, handshake.getChannel(), dial.onSuccess());
-          timer.close();
-        }
-      } catch (IOException e) {
-        fail();
-      }
-    }
-
-    private void connect(InetAddress host) {
-      if (failed) {
-        return;
-      }
-      try {
-        socket = SocketChannel.open();
-        Sockets.configure(socket);
-        if (dial.source() != null && host.isLoopbackAddress()) {
-          socket.bind(new InetSocketAddress(dial.source(), 0));
-        }
-        boolean connected = socket.connect(new InetSocketAddress(host, dial.address().getPort()));
-        loop.register(socket, connected ? SelectionKey.OP_WRITE : SelectionKey.OP_CONNECT, this);
-      } catch (IOException | UnsupportedAddressTypeException e) {
-        fail();
-      }
-    }
-
-    private void fail() {
-      if (failed) {
-        return;
-      }
-      failed = true;
-      timer.close();
-      if (socket != null) {
-        Sockets.closeQuietly(socket);
-      }
-      linkLoop.execute(dial.onFailure());
-    }
   }
 }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -21,35 +20,27 @@ final class NameResolver {
           "(1?\\d?\\d|2[0-4]\\d|25[0-5])(\\.(1?\\d?\\d|2[0-4]\\d|25[0-5])){3}|[\\[\\p{XDigit}]*:.*");
 
   private final EventLoop loop;
-  private final Map<String, List<Consumer<Optional<InetAddress>>>> callbacksByHost =
-      new HashMap<>();
+  private final Map<String, List<Consumer<List<InetAddress>>>> callbacksByHost = new HashMap<>();
 
   NameResolver(EventLoop loop) {
     this.loop = loop;
   }
 
-  /** Resolves {@code address} on the calling thread. */
-  static InetSocketAddress resolve(InetSocketAddress address) throws UnknownHostException {
-    return address.isUnresolved()
-        ? new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort())
-        : address;
-  }
-
-  /** Passes the host's address, or nothing if it is unknown, to {@code callback} on the loop. */
-  void resolveHost(InetSocketAddress address, Consumer<Optional<InetAddress>> callback) {
+  /** Passes the host's addresses, or none if it is unknown, to {@code callback} on the loop. */
+  void resolveHost(InetSocketAddress address, Consumer<List<InetAddress>> callback) {
     String host = address.getHostString();
     if (!address.isUnresolved() || ADDRESS_LITERAL.matcher(host).matches()) {
-      callback.accept(findAddress(address));
+      callback.accept(listAddresses(address));
       return;
     }
-    List<Consumer<Optional<InetAddress>>> callbacks =
+    List<Consumer<List<InetAddress>>> callbacks =
         callbacksByHost.computeIfAbsent(host, unused -> new ArrayList<>());
     callbacks.add(callback);
     if (callbacks.size() == 1) {
       Thread thread =
           new Thread(
               () -> {
-                Optional<InetAddress> result = findAddress(address);
+                List<InetAddress> result = listAddresses(address);
                 loop.execute(
                     () -> {
                       callbacksByHost.remove(host);
@@ -62,11 +53,13 @@ final class NameResolver {
     }
   }
 
-  private static Optional<InetAddress> findAddress(InetSocketAddress address) {
+  private static List<InetAddress> listAddresses(InetSocketAddress address) {
     try {
-      return Optional.of(resolve(address).getAddress());
+      return address.isUnresolved()
+          ? HostAddresses.listAll(address.getHostString())
+          : List.of(address.getAddress());
     } catch (UnknownHostException e) {
-      return Optional.empty();
+      return List.of();
     }
   }
 }

@@ -73,21 +73,27 @@ public final class TlsNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Accepts links for {@code listener}. Resolving {@code address} may block.
+   * Accepts links for {@code listener} on every local address of the host. Resolving it may block.
    *
-   * @return the bound address
+   * @return the first bound address
    */
   public InetSocketAddress listen(InetSocketAddress address, LinkListener listener)
       throws IOException {
-    ServerSocketChannel server = ServerSocketChannel.open();
+    List<ServerSocketChannel> servers = new ArrayList<>();
     try {
-      server.setOption(StandardSocketOptions.SO_REUSEADDR, true);
-      // The host reserves a replica's port with a socket of the same user.
-      server.setOption(StandardSocketOptions.SO_REUSEPORT, address.getPort() != 0);
-      server.bind(NameResolver.resolve(address), LISTEN_BACKLOG);
-      server.configureBlocking(false);
+      int port = address.getPort();
+      for (InetAddress host : HostAddresses.listLocal(address.getHostString())) {
+        ServerSocketChannel server = ServerSocketChannel.open();
+        servers.add(server);
+        server.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+        // The host reserves a replica's port with a socket of the same user.
+        server.setOption(StandardSocketOptions.SO_REUSEPORT, address.getPort() != 0);
+        server.bind(new InetSocketAddress(host, port), LISTEN_BACKLOG);
+        server.configureBlocking(false);
+        port = server.socket().getLocalPort();
+      }
     } catch (IOException e) {
-      server.close();
+      servers.forEach(Sockets::closeQuietly);
       throw new IOException(
           "cannot listen on "
               + address.getHostString()
@@ -97,11 +103,16 @@ public final class TlsNetwork implements Network, AutoCloseable {
               + e.getMessage(),
           e);
     }
-    InetSocketAddress boundAddress = (InetSocketAddress) server.getLocalAddress();
+    InetSocketAddress boundAddress = (InetSocketAddress) servers.get(0).getLocalAddress();
     if (boundAddress.getAddress().isLoopbackAddress()) {
-      sourceAddress =
-          boundAddress.getAddress(); // Otherwise all hosts on loopback dial from one address.
+      // Otherwise all hosts on loopback dial from one address.
+      sourceAddress = boundAddress.getAddress();
     }
+    servers.forEach(server -> startAcceptor(server, listener));
+    return boundAddress;
+  }
+
+  private void startAcceptor(ServerSocketChannel server, LinkListener listener) {
     Acceptor acceptor =
         new Acceptor(
             scheduler.getHandshaker(),
@@ -111,7 +122,6 @@ public final class TlsNetwork implements Network, AutoCloseable {
             (channel, key) -> acceptLink(channel, key, listener));
     acceptors.add(acceptor);
     acceptor.start();
-    return boundAddress;
   }
 
   @Override

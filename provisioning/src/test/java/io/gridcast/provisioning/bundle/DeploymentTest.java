@@ -333,7 +333,7 @@ class DeploymentTest {
 
   @Test
   void additionSpendsItsWholeOfflineTimeOnTheFirstConnection() throws IOException {
-    int basePort = 900; // No cell runs there.
+    int basePort = 1030; // Below the ranges in which tests start cells.
     Provisioner provisioner =
         Provisioner.open(Deployment.create(directory, Inventory.createLocal(1, basePort), null));
     Duration offlineTime = Duration.ofSeconds(5);
