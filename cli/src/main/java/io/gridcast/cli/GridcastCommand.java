@@ -22,6 +22,7 @@ import io.gridcast.cli.operations.StartCommand;
 import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.cli.operations.UpgradeCommand;
 import io.gridcast.host.ToolCommand;
+import io.gridcast.protocol.log.NonBlockingLog;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -53,6 +54,7 @@ public final class GridcastCommand {
   private GridcastCommand() {}
 
   public static void main(String[] arguments) {
+    NonBlockingLog.replaceStandardError();
     CommandLine commandLine = createCommandLine(arguments);
     CommandLine watch = commandLine.getSubcommands().get("watch");
     if (watch != null) {

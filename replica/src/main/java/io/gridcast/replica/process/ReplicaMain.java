@@ -1,17 +1,22 @@
 package io.gridcast.replica.process;
 
 import io.gridcast.protocol.crypto.CryptoProvider;
+import io.gridcast.protocol.log.NonBlockingLog;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.worker.budget.CallBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The main class of a replica. The wormhole starts it; {@link ReplicaLaunch} has its arguments. */
 public final class ReplicaMain {
   private static final int EXIT_FAILURE = 1;
+
+  private static volatile @Nullable NonBlockingLog log;
 
   private ReplicaMain() {}
 
@@ -25,6 +30,8 @@ public final class ReplicaMain {
    */
   public static void startReplica(
       String[] arguments, Function<ReplicaProcess, ReplicaAssembly> assemblyFactory) {
+    log = NonBlockingLog.replaceStandardError();
+    System.setOut(System.err); // Both lead to the same rate-limited pipe.
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
     // Only this thread gets a large stack, since each stack counts against the sandbox's
     // RLIMIT_DATA.
@@ -77,6 +84,7 @@ public final class ReplicaMain {
   static synchronized void halt(Throwable failure) {
     try {
       System.err.println("replica: " + describeFailure(failure));
+      Optional.ofNullable(log).ifPresent(NonBlockingLog::drainForExit);
     } finally {
       Runtime.getRuntime().halt(EXIT_FAILURE);
     }
