@@ -3,6 +3,7 @@ package io.gridcast.cli;
 import io.gridcast.cli.grid.ControlCommand;
 import io.gridcast.cli.grid.DecimalConverter;
 import io.gridcast.cli.grid.GatewayCommand;
+import io.gridcast.cli.grid.OutstationCommand;
 import io.gridcast.cli.grid.PublishCommand;
 import io.gridcast.cli.grid.ReadCommand;
 import io.gridcast.cli.grid.StandardOutput;
@@ -96,6 +97,7 @@ public final class GridcastCommand {
     subcommands.add(ControlCommand.class);
     subcommands.add(WatchCommand.class);
     subcommands.add(GatewayCommand.class);
+    subcommands.add(OutstationCommand.class);
 
     // Operations.
     subcommands.add(StatusCommand.class);

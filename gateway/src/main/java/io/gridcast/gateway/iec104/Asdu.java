@@ -29,7 +29,7 @@ public record Asdu(
   public static final int CAUSE_LOCAL_COMMAND = 12;
 
   public static final int MAX_OBJECT_ADDRESS = 0xffffff;
-  static final int ADDRESS_BYTES = 3;
+  public static final int ADDRESS_BYTES = 3;
   private static final int HEADER_BYTES = 6;
   private static final int FIRST_TIME_TAGGED_COMMAND = 58;
   private static final byte STATION_INTERROGATION = 20;
@@ -121,7 +121,7 @@ public record Asdu(
     return (structure & 0x80) != 0;
   }
 
-  static Asdu decode(byte[] bytes) throws MalformedAsduException {
+  public static Asdu decode(byte[] bytes) throws MalformedAsduException {
     if (bytes.length < HEADER_BYTES) {
       throw new MalformedAsduException(
           "asduBytes=" + bytes.length + " is less than " + HEADER_BYTES);
@@ -135,7 +135,7 @@ public record Asdu(
         Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length));
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     ByteBuffer buffer =
         ByteBuffer.allocate(HEADER_BYTES + objects.length).order(ByteOrder.LITTLE_ENDIAN);
     buffer.put((byte) typeId).put((byte) structure).put((byte) causeOctet);

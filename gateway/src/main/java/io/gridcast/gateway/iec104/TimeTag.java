@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The CP56Time2a format: a local time from 1969 to 2068, in milliseconds. */
 public final class TimeTag {
-  static final int BYTES = 7;
+  public static final int BYTES = 7;
 
   /** CP24Time2a, which has no hour or date and thus gives no source time. */
   static final int SHORT_BYTES = 3;
@@ -139,7 +139,7 @@ public final class TimeTag {
     return update.withSourceTime(Math.max(0, ChronoUnit.MICROS.between(Instant.EPOCH, instant)));
   }
 
-  static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {
+  public static void writeTime(ByteBuffer output, Instant instant, ZoneId zone) {
     ZonedDateTime time = instant.atZone(zone);
     int summerTime = zone.getRules().isDaylightSavings(instant) ? SUMMER_TIME_BIT : 0;
     output.putShort((short) (instant.toEpochMilli() % 60_000));
