@@ -3,13 +3,13 @@ package io.gridcast.fuzz;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.iec104.LinkLayer;
 import io.gridcast.gateway.iec104.LinkParameters;
-import io.gridcast.gateway.iec104.MonitorObject;
 import io.gridcast.gateway.iec104.MonitorType;
 import io.gridcast.grid.message.GridUpdate;
 import io.gridcast.grid.message.PointUpdate;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -18,6 +18,7 @@ import java.util.List;
 /** The bytes that an outstation sends after it confirms STARTDT. */
 final class Iec104Target {
   private static final ZoneId ZONE = ZoneId.of("Europe/Prague");
+  private static final Instant NOW = Instant.parse("2027-07-01T00:00:00Z");
 
   private Iec104Target() {}
 
@@ -38,18 +39,18 @@ final class Iec104Target {
   }
 
   private static void receiveFrames(byte[] input) throws IOException {
-    LinkLayer link = new LinkLayer(LinkParameters.DEFAULT, frame -> {});
+    LinkLayer link = new LinkLayer(LinkParameters.DEFAULT, (frame, deadlineNanos) -> true);
     link.startDataTransfer(0);
     link.receiveAsdu(ByteBuffer.wrap(HexFormat.of().parseHex("68040b000000")), 0);
     ByteBuffer buffer = ByteBuffer.wrap(input);
     for (Asdu asdu; (asdu = link.receiveAsdu(buffer, 0)) != null; ) {
       MonitorType type = MonitorType.findType(asdu.typeId());
-      for (MonitorObject object :
-          type == null ? List.<MonitorObject>of() : type.decodeObjects(asdu, ZONE)) {
-        PointUpdate update = object.update();
+      for (PointUpdate update :
+          type == null ? List.<PointUpdate>of() : type.decodeObjects(asdu, ZONE, NOW)) {
         FuzzTarget.checkCanonical(update.encode(), GridUpdate.decode(update.encode()).encode());
       }
       link.releaseFrame();
+      link.sendAcknowledgement(0);
       link.advanceTime(0);
     }
   }

@@ -1,417 +1,220 @@
 package io.gridcast.gateway;
 
-import io.gridcast.base.BootClock;
 import io.gridcast.gateway.iec104.Asdu;
-import io.gridcast.gateway.iec104.InterrogationSchedule;
-import io.gridcast.gateway.iec104.LinkLayer;
 import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import io.gridcast.grid.message.GridEvent;
-import java.io.IOException;
-import java.net.SocketTimeoutException;
-import java.time.Instant;
+import io.gridcast.grid.message.PointId;
+import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One claimed command on its way to the outstation, and the outstation's responses to it. */
+/** One claimed command, and the result that the outstation's responses give it. */
 final class CommandExchange {
-  /** The wait of a response that may be a copy of an earlier one for a contradiction. */
-  private static final long REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final String AMBIGUITY_DETAIL =
+      ", but that may be the response to an earlier equal command";
 
-  /** The wait for a contradiction while another command is queued. */
-  private static final long QUEUED_REPEAT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** What the command waits for. */
+  private enum Phase {
+    WRITE,
+    CONFIRMATION,
+    TERMINATION,
+    FEEDBACK
+  }
 
-  /** Bounds a select's wait under a full receive window, since its selection expires. */
-  private static final long MAX_REPEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** The lease must be exclusive for this long after the write, to verify the frame's delivery. */
-  private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final long MAX_SHUTDOWN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private static final long MAX_BLOCKED_NANOS = InterrogationSchedule.MAX_DURATION_NANOS;
-
-  private static final String CONTRADICTION_DETAIL =
-      "the outstation both confirmed and refused the command";
-
-  private static final String BACKLOG_DETAIL =
-      "no response during a backlog, and further commands are waiting";
-
-  private static final String IGNORED_CONFIRMATION_DETAIL =
-      "the only confirmation may be that of an earlier equal command";
-
-  private static final String DEFERRED_COMMAND_DETAIL =
-      "not sent: the confirmation of an earlier equal command may still arrive";
-
+  private final GatewayContext context;
+  private final CommandSettings settings;
   private final GridEvent.CommandIssued issued;
-  private final long expiryNanos;
-  private final GatewaySettings settings;
-  private final BooleanSupplier hasQueuedCommand;
-  private final BooleanSupplier isNextCommandOverdue;
-  private final CompletableFuture<CommandResult> result = new CompletableFuture<>();
-  private @Nullable Asdu sentRequest;
-  private long frameNumber;
+  private final Command command;
+  private final long latestExpiryNanos;
+  private long earliestExpiryNanos;
+  private Phase phase = Phase.WRITE;
+  private @Nullable Asdu request;
   private long sendNanos;
-  private boolean confirmed;
-  private @Nullable Asdu lastConfirmation;
-  private @Nullable Asdu repeatedConfirmation;
-  private long repeatDeadlineNanos;
-  private long repeatReceivedNanos;
+  private boolean hasUniqueTimeTag;
 
-  /** Whether a termination, which may be a copy too, has followed {@code repeatedConfirmation}. */
-  private boolean isRepeatTerminated;
+  /** Whether any matching confirmation can only answer this write. */
+  private boolean isUnambiguous;
 
-  private @Nullable Asdu lastTermination;
+  private boolean hasSelected;
+  private @Nullable CommandResult result;
 
-  /** Whether a confirmation that answers this command was taken for an earlier one's. */
-  private boolean hasIgnoredConfirmation;
-
-  /** Whether this command waits until its confirmation can be told from an earlier one's. */
-  private boolean isDeferred;
-
-  private long polledAtNanos;
-
-  /** The time since the write in which unacknowledged frames may have held back a response. */
-  private long blockedNanos;
-
-  /** The start of the confirmation timeout, less the {@code blockedNanos} of that time. */
-  private long timeoutStartNanos;
-
-  /**
-   * {@code expiryNanos} is on {@link BootClock#getNanos}, and no later than the agreed expiry.
-   *
-   * @param isNextCommandOverdue whether a further wait could make a queued command expire
-   */
   CommandExchange(
+      GatewayContext context,
       GridEvent.CommandIssued issued,
-      long expiryNanos,
-      GatewaySettings settings,
-      BooleanSupplier hasQueuedCommand,
-      BooleanSupplier isNextCommandOverdue) {
-    this.hasQueuedCommand = hasQueuedCommand;
-    this.isNextCommandOverdue = isNextCommandOverdue;
+      GroupCall<CommandClaim.Receipt> claim) {
+    this.context = context;
     this.issued = issued;
-    this.expiryNanos = expiryNanos;
-    this.settings = settings;
+    settings = context.settings().commands();
+    command = issued.command();
+    // The claim was timestamped between its submission and now.
+    long remainingNanos =
+        TimeUnit.MICROSECONDS.toNanos(issued.expiryMicros() - claim.getValue().timestampMicros());
+    earliestExpiryNanos = claim.getSubmittedAtNanos() + remainingNanos;
+    latestExpiryNanos = context.getNanos() + remainingNanos;
+  }
+
+  /** {@code detail} may quote a system message, of any length and in any character set. */
+  static CommandResult createResult(GridEvent.CommandIssued issued, Status status, String detail) {
+    String printable = detail.replaceAll("[^ -~]", "?");
+    int length = Math.min(printable.length(), CommandResult.MAX_DETAIL_BYTES);
+    return new CommandResult(issued, status, printable.substring(0, length));
   }
 
   GridEvent.CommandIssued getIssued() {
     return issued;
   }
 
-  boolean isSent() {
-    return sentRequest != null;
+  Asdu getRequest() {
+    return Objects.requireNonNull(request);
   }
 
-  boolean isDeferred() {
-    return isDeferred;
-  }
-
-  Asdu getSentRequest() {
-    return Objects.requireNonNull(sentRequest);
-  }
-
-  Command getCommand() {
-    return issued.command();
-  }
-
-  CompletableFuture<CommandResult> getResult() {
+  @Nullable CommandResult getResult() {
     return result;
   }
 
-  /** Adds the last confirmation of a completed command to {@code history}, or the missing one. */
-  void recordConfirmation(ConfirmationHistory history) {
-    if (sentRequest != null && lastConfirmation == null) {
-      Asdu expected = sentRequest.withCause(getConfirmationCause());
-      if (hasIgnoredConfirmation) {
-        history.addIgnoredConfirmation(expected, polledAtNanos - blockedNanos - timeoutStartNanos);
-      } else {
-        history.addMissingConfirmation(expected);
-      }
-    } else if (lastConfirmation != null) {
-      history.addConfirmation(
-          lastConfirmation, getSentRequest(), result.join().status() == Status.UNKNOWN);
+  boolean isSent() {
+    return phase != Phase.WRITE;
+  }
+
+  /** Returns whether this is a select with a positive confirmation, ambiguous or not. */
+  boolean hasSelected() {
+    return hasSelected;
+  }
+
+  boolean isTimedOut() {
+    return context.getNanos() - sendNanos >= settings.confirmationTimeout().toNanos();
+  }
+
+  /** Returns a time that is no later than the expiry. Each answer of the group can improve it. */
+  long getEarliestExpiryNanos() {
+    earliestExpiryNanos =
+        Math.max(earliestExpiryNanos, context.clock().computeEarliestNanos(issued.expiryMicros()));
+    return Math.min(earliestExpiryNanos, latestExpiryNanos);
+  }
+
+  /** Completes an unsent command that has certainly expired, and returns whether it has. */
+  boolean completeIfExpired() {
+    if (context.getNanos() >= latestExpiryNanos
+        || context.clock().getMinAgreedMicros() >= issued.expiryMicros()) {
+      completeWith(Status.EXPIRED, "");
     }
-    if (lastTermination != null) {
-      history.recordTermination(lastTermination);
+    return result != null;
+  }
+
+  /** {@code ledger} does not have this write yet. */
+  void markSent(Asdu sentRequest, CommandLedger ledger) {
+    phase = Phase.CONFIRMATION;
+    request = sentRequest;
+    sendNanos = context.getNanos();
+    hasUniqueTimeTag = context.settings().encoder().timeTagged() && ledger.isUnique(sentRequest);
+    isUnambiguous = settings.hasSingleConfirmations() && !ledger.isUnanswered(sentRequest);
+  }
+
+  void markUnsent() {
+    phase = Phase.WRITE;
+  }
+
+  void failUnsent(String reason) {
+    completeWith(Status.FAILED, "not sent: " + reason);
+  }
+
+  void handleDisconnect(String reason) {
+    if (isSent()) {
+      completeWith(Status.UNKNOWN, "sent, then the connection ended: " + reason);
+    } else {
+      failUnsent(reason);
     }
   }
 
-  /**
-   * Sends the command if it can, and throws when only a reset of the connection is safe.
-   *
-   * @param outputShutdown makes the link's writes fail, also one that another thread has begun
-   */
-  void advanceTime(
-      LinkLayer link, LeaseHolder lease, ConfirmationHistory history, Runnable outputShutdown)
-      throws IOException {
-    if (sentRequest == null) {
-      sendCommand(link, lease, history, outputShutdown);
-      return;
-    }
-    long nowNanos = BootClock.getNanos();
-    if (link.isReceiveWindowFull()) {
-      blockedNanos = Math.min(MAX_BLOCKED_NANOS, blockedNanos + nowNanos - polledAtNanos);
-    }
-    polledAtNanos = nowNanos;
-    if (repeatedConfirmation != null) {
-      awaitContradiction(nowNanos, repeatedConfirmation);
-      return;
-    }
-    if (!link.isDelivered(frameNumber) && !lease.isExclusiveUntil(nowNanos)) {
-      // The reset stops TCP from retransmitting the command after a successor's commands.
-      throw new SocketTimeoutException(
-          "the outstation did not receive a command while the lease was exclusive");
-    }
-    if (nowNanos - expiryNanos >= 0 && !link.isAcknowledged(frameNumber)) {
-      // The reset stops TCP from retransmitting the command after its expiry.
-      throw new SocketTimeoutException(
-          "the outstation did not acknowledge a command before its expiry");
-    }
-    boolean isTimedOut =
-        nowNanos - blockedNanos - timeoutStartNanos >= settings.confirmationTimeout().toNanos();
-    if (hasIgnoredConfirmation
-        && lastConfirmation == null
-        && (isTimedOut || isNextCommandOverdue.getAsBoolean())) {
-      // The outstation responds, so the connection needs no reset.
-      completeWith(Status.UNKNOWN, IGNORED_CONFIRMATION_DETAIL);
-      return;
-    }
-    if (isTimedOut) {
-      // The reset keeps a late response from being taken for that of the next command.
-      throw new SocketTimeoutException(
-          "no "
-              + (confirmed ? "termination" : "confirmation")
-              + " of a command within "
-              + settings.confirmationTimeout().toMillis()
-              + " ms");
-    }
-    if (nowNanos - sendNanos >= settings.confirmationTimeout().toNanos()
-        && link.isAcknowledged(frameNumber)
-        && isNextCommandOverdue.getAsBoolean()) {
-      // A reset would restart the interrogation that may be the cause of the backlog.
-      completeWith(Status.UNKNOWN, BACKLOG_DETAIL);
+  /** Advances a sent command. */
+  void advanceTime(FeedbackReader feedback) {
+    PointId feedbackPoint = phase == Phase.FEEDBACK ? findFeedbackPoint() : null;
+    if (feedbackPoint != null && feedback.pollPosition(feedbackPoint, command)) {
+      completeWith(Status.SUCCEEDED, "");
+    } else if (isTimedOut()) {
+      String finding =
+          feedbackPoint != null
+              ? "confirmed, but point=" + feedbackPoint + " did not read good in that position"
+              : "no " + phase.name().toLowerCase(Locale.ROOT) + " of the command";
+      completeWith(
+          Status.UNKNOWN, finding + " within " + settings.confirmationTimeout().toMillis() + " ms");
     }
   }
 
-  /**
-   * Returns whether {@code response} answers this command. One whose frame does not acknowledge the
-   * command's frame was sent before the outstation had the command.
-   */
-  boolean isAnsweredBy(Asdu response, LinkLayer link) {
-    if (sentRequest == null
-        || !link.isAcknowledged(frameNumber)
-        || !response.isResponseTo(sentRequest)) {
+  boolean isAnsweredBy(Asdu response, CommandLedger ledger) {
+    if (!isSent() || !response.isResponseTo(getRequest())) {
       return false;
     }
-    return response.getCause() == getConfirmationCause()
+    if (!response.hasSameObjects(getRequest()) && ledger.mirrorsRequest(response)) {
+      return false; // It has the time tag of an earlier command.
+    }
+    int confirmationCause =
+        command.action() == Command.Action.CANCEL
+            ? Asdu.CAUSE_DEACTIVATION_CONFIRMATION
+            : Asdu.CAUSE_ACTIVATION_CONFIRMATION;
+    return response.getCause() == confirmationCause
         || response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION
         || response.hasUnknownFieldCause();
   }
 
-  /**
-   * Restarts a retry's timeout, which causes no reset: an outstation that processes commands
-   * sequentially begins the retry only after the earlier commands.
-   *
-   * @param answersCommand whether the confirmation could also answer this command
-   */
-  void recordIgnoredConfirmation(boolean answersCommand) {
-    hasIgnoredConfirmation |= answersCommand;
-    if (hasIgnoredConfirmation) {
-      timeoutStartNanos = polledAtNanos - blockedNanos;
-    }
-  }
-
   /** Handles a response that answers this command. */
-  void handleResponse(Asdu response, ConfirmationHistory history) {
-    ConfirmationHistory.Match match = history.findMatch(response, getSentRequest());
-    if (match == ConfirmationHistory.Match.COPY) {
-      return;
-    }
-    if (response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION) {
-      handleTermination(response, match);
-      return;
-    }
-    lastConfirmation = response;
-
-    if (repeatedConfirmation != null) {
-      if (response.causeOctet() != repeatedConfirmation.causeOctet()) {
-        completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
+  void handleResponse(Asdu response) {
+    boolean isTermination = response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION;
+    if (phase == Phase.CONFIRMATION) {
+      // A termination before the confirmation belongs to an earlier command to the same point.
+      if (!isTermination) {
+        handleConfirmation(response);
       }
-    } else if (match != ConfirmationHistory.Match.NONE && !confirmed) {
-      repeatedConfirmation = response;
-      repeatReceivedNanos = BootClock.getNanos();
-      repeatDeadlineNanos =
-          Math.max(
-              repeatReceivedNanos - blockedNanos + REPEAT_TIMEOUT_NANOS,
-              sendNanos + (isSelect() ? 0 : settings.confirmationTimeout().toNanos()));
-    } else {
-      handleConfirmation(response);
-    }
-  }
-
-  void handleDisconnect(String cause) {
-    if (sentRequest == null) {
-      completeWith(Status.FAILED, "not sent: " + cause);
-    } else {
-      completeWith(Status.UNKNOWN, "sent, then the connection ended: " + cause);
-    }
-  }
-
-  void completeWith(Status status, String detail) {
-    // A detail may quote a system message, of any length and in any character set.
-    String printable = detail.replaceAll("[^ -~]", "?");
-    int length = Math.min(printable.length(), CommandResult.MAX_DETAIL_BYTES);
-    result.complete(new CommandResult(issued, status, printable.substring(0, length)));
-  }
-
-  private int getConfirmationCause() {
-    return getCommand().action() == Command.Action.CANCEL
-        ? Asdu.CAUSE_DEACTIVATION_CONFIRMATION
-        : Asdu.CAUSE_ACTIVATION_CONFIRMATION;
-  }
-
-  private boolean isSelect() {
-    return getCommand().action() == Command.Action.SELECT;
-  }
-
-  /** The genuine response may follow a copy until the confirmation timeout. */
-  private void awaitContradiction(long nowNanos, Asdu confirmation) {
-    long waitNanos = nowNanos - repeatReceivedNanos;
-    // Each repeated command at a conforming outstation gets here, and must not delay the next.
-    if (isRepeatTerminated) {
-      if (waitNanos >= REPEAT_TIMEOUT_NANOS || hasQueuedCommand.getAsBoolean()) {
-        completeWith(Status.SUCCEEDED, "");
-      }
-    } else if (nowNanos - blockedNanos - repeatDeadlineNanos >= 0
-        || (isSelect() && waitNanos >= MAX_REPEAT_TIMEOUT_NANOS)) {
-      acceptRepeatedConfirmation();
-    } else if (awaitsTermination() && confirmation.describeRefusal() == null) {
-      if (nowNanos - sendNanos >= settings.confirmationTimeout().toNanos()
-          && isNextCommandOverdue.getAsBoolean()) {
-        completeWith(Status.UNKNOWN, BACKLOG_DETAIL);
-      }
-    } else if (waitNanos >= QUEUED_REPEAT_TIMEOUT_NANOS && hasQueuedCommand.getAsBoolean()) {
-      acceptRepeatedConfirmation();
-    }
-  }
-
-  private void acceptRepeatedConfirmation() {
-    if (repeatedConfirmation != null) {
-      handleConfirmation(repeatedConfirmation);
-      repeatedConfirmation = null;
+    } else if (response.describeRefusal() != null) {
+      completeWith(
+          Status.UNKNOWN,
+          isTermination
+              ? "the outstation accepted the command, then terminated it negatively"
+              : "the outstation both confirmed and refused the command");
+    } else if (isTermination && findFeedbackPoint() != null) {
+      phase = Phase.FEEDBACK;
+    } else if (isTermination) {
+      completeWith(Status.SUCCEEDED, "");
     }
   }
 
   private void handleConfirmation(Asdu response) {
+    boolean isAttributed =
+        isUnambiguous || (hasUniqueTimeTag && response.hasSameObjects(getRequest()));
     String refusal = response.describeRefusal();
-    if (refusal != null && confirmed) {
-      completeWith(Status.UNKNOWN, CONTRADICTION_DETAIL);
-    } else if (refusal != null) {
-      completeWith(Status.FAILED, "the outstation refused the command: " + refusal);
-    } else if (awaitsTermination()) {
-      confirmed = true;
+    if (refusal != null) {
+      String detail = "the outstation refused the command: " + refusal;
+      completeWith(
+          isAttributed ? Status.FAILED : Status.UNKNOWN,
+          isAttributed ? detail : detail + AMBIGUITY_DETAIL);
+      return;
+    }
+    hasSelected = command.action() == Command.Action.SELECT;
+    boolean isExecute = response.isAcceptedExecute();
+    boolean hasFeedback = isExecute && findFeedbackPoint() != null;
+    if (!isAttributed && !hasFeedback) {
+      CommandResult unknown =
+          createResult(
+              issued, Status.UNKNOWN, "the outstation confirmed the command" + AMBIGUITY_DETAIL);
+      result = hasSelected ? unknown.withKeptSelection() : unknown;
+    } else if (isExecute && settings.awaitTermination()) {
+      phase = Phase.TERMINATION;
+    } else if (hasFeedback) {
+      phase = Phase.FEEDBACK;
     } else {
       completeWith(Status.SUCCEEDED, "");
     }
   }
 
-  /** A termination before the confirmation belongs to an earlier command to the same point. */
-  private void handleTermination(Asdu response, ConfirmationHistory.Match match) {
-    if (repeatedConfirmation != null) {
-      lastTermination = response;
-    }
-    boolean mayBeAccepted =
-        repeatedConfirmation != null && repeatedConfirmation.describeRefusal() == null;
-    boolean isNegative = response.describeRefusal() != null;
-    if (!isNegative && mayBeAccepted) {
-      isRepeatTerminated |= match == ConfirmationHistory.Match.POSSIBLE_COPY_OF_TERMINATED;
-    } else if (!isNegative && awaitsTermination()) {
-      acceptRepeatedConfirmation();
-    }
-    if (isNegative && (confirmed || mayBeAccepted)) {
-      completeWith(
-          Status.UNKNOWN, "the outstation accepted the command, then terminated it negatively");
-    } else if (confirmed) {
-      completeWith(Status.SUCCEEDED, "");
-    }
+  private @Nullable PointId findFeedbackPoint() {
+    return settings.feedbackPoints().get(command.point().number());
   }
 
-  private boolean awaitsTermination() {
-    Command.Action action = getCommand().action();
-    return settings.awaitTermination()
-        && (action == Command.Action.OPERATE || action == Command.Action.DIRECT_OPERATE);
-  }
-
-  private void sendCommand(
-      LinkLayer link, LeaseHolder lease, ConfirmationHistory history, Runnable outputShutdown)
-      throws IOException {
-    Asdu request;
-    try {
-      request = settings.encoder().encodeCommand(getCommand(), Instant.now());
-    } catch (IllegalArgumentException e) {
-      completeWith(Status.FAILED, "not sent: " + e.getMessage());
-      return;
-    }
-    // This command would be unknown, and would make the next equal one unknown. An unknown select
-    // is useless, but an unknown execute takes effect, so only a long chain defers it. No deferral
-    // begins under a full receive window, which stops the earlier command's timeout.
-    long minChainNanos = isSelect() ? 0 : 2 * settings.confirmationTimeout().toNanos();
-    isDeferred =
-        (isDeferred || !link.isReceiveWindowFull())
-            && history.expectsRetryConfirmation(
-                request.withCause(getConfirmationCause()), minChainNanos);
-    long exclusionEndNanos = lease.getExclusionEndNanos();
-    long nowNanos = BootClock.getNanos();
-    if (nowNanos - expiryNanos >= 0) {
-      completeWith(Status.EXPIRED, "");
-    } else if (isDeferred) {
-      if (isNextCommandOverdue.getAsBoolean()) {
-        completeWith(Status.FAILED, DEFERRED_COMMAND_DETAIL);
-      }
-    } else if (link.canSendAsdu() && exclusionEndNanos - nowNanos > DELIVERY_TIMEOUT_NANOS) {
-      long deadlineNanos = Math.min(expiryNanos, exclusionEndNanos);
-      CompletableFuture<Boolean> isLate =
-          scheduleShutdown(deadlineNanos - nowNanos, outputShutdown);
-      try {
-        writeRequest(link, request, nowNanos);
-      } finally {
-        isLate.complete(false);
-      }
-    }
-  }
-
-  /**
-   * Writes nothing if this thread has stalled since {@code scheduledAtNanos}, which delays the
-   * shutdown.
-   */
-  private void writeRequest(LinkLayer link, Asdu request, long scheduledAtNanos)
-      throws IOException {
-    sendNanos = BootClock.getNanos(); // Nothing queues between this check and the socket.
-    if (sendNanos - expiryNanos < 0 && sendNanos - scheduledAtNanos < MAX_SHUTDOWN_DELAY_NANOS) {
-      polledAtNanos = sendNanos;
-      timeoutStartNanos = sendNanos;
-      sentRequest = request; // Set first: a write that fails may still have reached the outstation.
-      frameNumber = link.sendAsdu(request, sendNanos);
-      link.verifyDelivery();
-    }
-  }
-
-  /** This thread can stall between its check and its write, which the kernel then refuses. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Neither stage fails.
-  private static CompletableFuture<Boolean> scheduleShutdown(
-      long timeoutNanos, Runnable outputShutdown) {
-    CompletableFuture<Boolean> isLate = new CompletableFuture<>();
-    isLate.thenAccept(
-        late -> {
-          if (late) {
-            outputShutdown.run();
-          }
-        });
-    return isLate.completeOnTimeout(true, timeoutNanos, TimeUnit.NANOSECONDS);
+  private void completeWith(Status status, String detail) {
+    result = createResult(issued, status, detail);
   }
 }

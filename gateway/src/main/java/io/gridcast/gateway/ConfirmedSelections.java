@@ -8,14 +8,14 @@ import io.gridcast.grid.message.PointId;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** The selects that the outstation has confirmed on one connection. It is thread-safe. */
+/** The selects that the outstation has confirmed on one connection. */
 final class ConfirmedSelections {
   private record Selection(GridEvent.CommandIssued select, Asdu request) {}
 
   /** The oldest is first. */
   private final Map<PointId, Selection> selects = new LinkedHashMap<>();
 
-  synchronized void addSelect(GridEvent.CommandIssued select, Asdu request) {
+  void addSelect(GridEvent.CommandIssued select, Asdu request) {
     selects.put(select.command().point(), new Selection(select, request));
     if (selects.size() > Quotas.MAX_SELECTIONS_PER_SUBSTATION) {
       selects.remove(selects.keySet().iterator().next());
@@ -26,7 +26,7 @@ final class ConfirmedSelections {
    * Removes the selection of the command's point, and returns whether it is the one for which the
    * group accepted {@code issued}. A later select may have left the outbox unseen.
    */
-  synchronized boolean takeSelect(GridEvent.CommandIssued issued) {
+  boolean takeSelect(GridEvent.CommandIssued issued) {
     Command command = issued.command();
     Selection selection = selects.remove(command.point());
     if (selection == null) {
@@ -40,14 +40,20 @@ final class ConfirmedSelections {
   }
 
   /** Removes the selection that {@code response} refuses: its confirmation was a copy. */
-  synchronized void removeRefusedSelect(Asdu response) {
+  void removeRefusedSelect(Asdu response) {
     if (response.describeRefusal() != null
         && response.getCause() != Asdu.CAUSE_DEACTIVATION_CONFIRMATION) {
       selects.values().removeIf(selection -> response.isResponseTo(selection.request()));
     }
   }
 
-  synchronized void clearSelections() {
+  /** Returns whether a selection may still be valid at the agreed time {@code nowMicros}. */
+  boolean hasSelection(long nowMicros) {
+    return selects.values().stream()
+        .anyMatch(selection -> selection.select().expiryMicros() > nowMicros);
+  }
+
+  void clearSelections() {
     selects.clear();
   }
 }

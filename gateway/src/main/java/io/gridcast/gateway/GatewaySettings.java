@@ -12,9 +12,7 @@ import java.util.BitSet;
  * @param outstation resolved again for each connection attempt
  * @param encoder the outstation's common address, time zone and command types
  * @param alarmAddresses the information object addresses whose changes raise an alarm
- * @param interrogationInterval between station interrogations; zero for only one per connection
- * @param confirmationTimeout how long the outstation may take to complete a command
- * @param awaitTermination whether an execute succeeds at its termination, not its confirmation
+ * @param interrogationInterval between station interrogations; zero disables the periodic ones
  */
 public record GatewaySettings(
     InetSocketAddress outstation,
@@ -22,5 +20,8 @@ public record GatewaySettings(
     CommandEncoder encoder,
     BitSet alarmAddresses,
     Duration interrogationInterval,
-    Duration confirmationTimeout,
-    boolean awaitTermination) {}
+    CommandSettings commands) {
+  String formatAddress() {
+    return outstation.getHostString() + ":" + outstation.getPort();
+  }
+}

@@ -2,20 +2,10 @@ package io.gridcast.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.gateway.ClientGroupPort;
-import io.gridcast.gateway.Gateway;
-import io.gridcast.gateway.GatewaySettings;
-import io.gridcast.gateway.iec104.CommandEncoder;
-import io.gridcast.gateway.iec104.LinkParameters;
+import io.gridcast.gateway.process.ClientGroupPort;
 import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Operation;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.time.Duration;
-import java.time.ZoneOffset;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +33,7 @@ class ClientGroupPortTest extends LoopbackFixture {
     GroupClient client = runtime.connect(bundle, 0);
     deliveries = client.getOutboxObserver(DeliveryCounter.class, DeliveryCounter::new).deliveries;
     port = new ClientGroupPort(client, SendOptions.DEFAULT);
-    port.forwardCommands(createClosedGateway(), line -> {});
+    port.forwardCommands((sequence, event) -> {}, line -> {});
   }
 
   /** A replay executes the logged acknowledgement again, on the new version's events. */
@@ -97,28 +87,5 @@ class ClientGroupPortTest extends LoopbackFixture {
   private void deliverEvents(int eventCount) throws InterruptedException {
     runInGroup(() -> group.emitEvents(eventCount));
     deliveries.acquire(eventCount);
-  }
-
-  /** Returns a gateway that queues events, and sends nothing to the group. */
-  private Gateway createClosedGateway() throws IOException {
-    GroupClient client = runtime.connect(bundle, 0);
-    client.close();
-    try (ServerSocket outstation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      GatewaySettings settings =
-          new GatewaySettings(
-              (InetSocketAddress) outstation.getLocalSocketAddress(),
-              LinkParameters.DEFAULT,
-              new CommandEncoder(1, CommandEncoder.SetPointFormat.FLOAT, false, ZoneOffset.UTC),
-              new BitSet(),
-              Duration.ZERO,
-              Duration.ofSeconds(30),
-              false);
-      Gateway gateway =
-          Gateway.start(settings, new ClientGroupPort(client, SendOptions.DEFAULT), line -> {});
-      Thread.currentThread().interrupt(); // An interrupted close skips the orderly shutdown.
-      gateway.close();
-      Thread.interrupted();
-      return gateway;
-    }
   }
 }

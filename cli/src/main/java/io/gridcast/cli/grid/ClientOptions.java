@@ -81,6 +81,10 @@ final class ClientOptions {
     return substation != null ? substation : client.index();
   }
 
+  @Nullable Path getDirectory() {
+    return directory;
+  }
+
   private ClientId getConsole() {
     return ClientId.ofConsole(console == null ? 0 : console);
   }

@@ -4,26 +4,30 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
 import io.gridcast.client.HistoryChangedException;
 import io.gridcast.client.Subscription;
-import io.gridcast.gateway.ClientGroupPort;
-import io.gridcast.gateway.Gateway;
 import io.gridcast.gateway.GatewaySettings;
 import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.iec104.CommandEncoder;
 import io.gridcast.gateway.iec104.LinkParameters;
+import io.gridcast.gateway.process.ClientGroupPort;
+import io.gridcast.gateway.process.DirectorySpool;
+import io.gridcast.gateway.process.Gateway;
 import io.gridcast.provisioning.config.Inventory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
@@ -71,28 +75,21 @@ public final class GatewayCommand extends GridSubcommand {
       description = "float, scaled or normalized. Default: ${DEFAULT-VALUE}.")
   private String setPointFormat = "float";
 
-  @Option(
-      names = "--time-tagged-commands",
-      description = "Send commands with a time tag (types 58 to 63).")
-  private boolean timeTaggedCommands;
+  @CommandLine.Mixin
+  private final GatewayCommandOptions commandOptions = new GatewayCommandOptions();
 
   @Option(
-      names = "--await-termination",
-      description = "Report success at an execute's termination, not at its confirmation.")
-  private boolean awaitTermination;
-
-  @Option(
-      names = "--confirmation-timeout",
-      paramLabel = "SECONDS",
+      names = "--spool",
+      paramLabel = "DIRECTORY",
       description =
-          "How long the outstation may take to answer a command. Default: ${DEFAULT-VALUE}.")
-  private double confirmationSeconds = 10;
+          "Where uncommitted frames and sent commands are kept. Default: D/spool with --dir, or else ~/.local/state/gridcast/spool.")
+  private @Nullable Path spoolDirectory;
 
   @Option(
       names = "--interrogation-interval",
       paramLabel = "SECONDS",
       description =
-          "Between station interrogations; 0 for one per connection. Default: ${DEFAULT-VALUE}.")
+          "Between station interrogations; 0 for no periodic ones. Default: ${DEFAULT-VALUE}.")
   private double interrogationSeconds = 900;
 
   @Option(
@@ -110,7 +107,7 @@ public final class GatewayCommand extends GridSubcommand {
   @Option(
       names = "--t2",
       paramLabel = "SECONDS",
-      description = "Longest delay of an acknowledgement. Default: ${DEFAULT-VALUE}.")
+      description = "Delay of an acknowledgement that is logged. Default: ${DEFAULT-VALUE}.")
   private double t2Seconds = (double) LinkParameters.DEFAULT.acknowledgementDelay().toSeconds();
 
   @Option(
@@ -128,7 +125,8 @@ public final class GatewayCommand extends GridSubcommand {
   @Option(
       names = {"-w", "--w"},
       paramLabel = "N",
-      description = "Received frames per acknowledgement. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Unacknowledged frames that count as a full window; at most 2/3 of the outstation's k. Default: ${DEFAULT-VALUE}.")
   private int receiveWindow = LinkParameters.DEFAULT.receiveWindow();
 
   @Override
@@ -143,9 +141,10 @@ public final class GatewayCommand extends GridSubcommand {
           line -> spec.commandLine().getErr().println(Instant.now() + " " + line);
       ClientGroupPort port =
           new ClientGroupPort(connection.getGroupClient(), connection.getSendOptions());
+      DirectorySpool spool = openSpool(connection, log);
       while (true) {
         try {
-          runGateway(settings, port, log);
+          runGateway(settings, port, spool, log);
           return 0;
         } catch (ExecutionException e) {
           if (!(e.getCause() instanceof HistoryChangedException change)) {
@@ -160,12 +159,40 @@ public final class GatewayCommand extends GridSubcommand {
   }
 
   private static void runGateway(
-      GatewaySettings settings, ClientGroupPort port, Consumer<String> log)
-      throws ExecutionException, InterruptedException {
-    try (Gateway gateway = Gateway.start(settings, port, log);
-        Subscription subscription = port.forwardCommands(gateway, log)) {
+      GatewaySettings settings, ClientGroupPort port, DirectorySpool spool, Consumer<String> log)
+      throws ExecutionException, InterruptedException, IOException {
+    try (Gateway gateway = Gateway.start(settings, port, spool, log);
+        Subscription subscription = port.forwardCommands(gateway::enqueueEvent, log)) {
       Runtime.getRuntime().addShutdownHook(new Thread(gateway::close, "gateway-shutdown"));
       CompletableFuture.anyOf(gateway.getTermination(), subscription.getTermination()).get();
+    }
+  }
+
+  /**
+   * Each substation of each deployment has a subdirectory, so that no record reaches another's
+   * group.
+   */
+  private DirectorySpool openSpool(Connection connection, Consumer<String> log) throws IOException {
+    Path stateDirectory =
+        Objects.requireNonNullElse(
+            client.getDirectory(),
+            Path.of(System.getProperty("user.home"), ".local/state/gridcast"));
+    Path directory =
+        Objects.requireNonNullElse(spoolDirectory, stateDirectory.resolve("spool"))
+            .resolve(
+                connection.getAccess().getDeploymentId()
+                    + "-"
+                    + connection.getGroupClient().getClientId());
+    try {
+      return new DirectorySpool(directory, log);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot create the spool in directory="
+              + directory
+              + " ("
+              + e
+              + "); choose another with --spool",
+          e);
     }
   }
 
@@ -182,13 +209,12 @@ public final class GatewayCommand extends GridSubcommand {
             parseTimer("--t3", t3Seconds),
             sendWindow,
             receiveWindow),
-        new CommandEncoder(commonAddress, format, timeTaggedCommands, zone),
+        new CommandEncoder(commonAddress, format, commandOptions.hasTimeTags(), zone),
         parseAlarmAddresses(),
         interrogationSeconds == 0
             ? Duration.ZERO
             : parseTimer("--interrogation-interval", interrogationSeconds),
-        parseTimer("--confirmation-timeout", confirmationSeconds),
-        awaitTermination);
+        commandOptions.parseSettings());
   }
 
   private InetSocketAddress parseEndpoint() {
@@ -223,7 +249,7 @@ public final class GatewayCommand extends GridSubcommand {
     return addresses;
   }
 
-  private static Duration parseTimer(String option, double seconds) {
+  static Duration parseTimer(String option, double seconds) {
     return Values.parseSeconds(option, seconds, MAX_TIMER_SECONDS);
   }
 }

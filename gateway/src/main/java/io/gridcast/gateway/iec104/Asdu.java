@@ -3,6 +3,8 @@ package io.gridcast.gateway.iec104;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,13 +100,40 @@ public record Asdu(
    * has the select bit. A time tag may differ, since some outstations substitute their own.
    */
   public boolean isResponseTo(Asdu command) {
-    int length = objects.length - (typeId >= FIRST_TIME_TAGGED_COMMAND ? TimeTag.BYTES : 0);
-    return typeId == command.typeId
-        && getObjectCount() == command.getObjectCount()
-        && originator == command.originator
-        && commonAddress == command.commonAddress
-        && objects.length == command.objects.length
-        && Arrays.equals(objects, 0, length, command.objects, 0, length);
+    return getCommandKey().equals(command.getCommandKey());
+  }
+
+  /** Returns what a command shares with its responses and with equal commands. */
+  public String getCommandKey() {
+    return formatKey(getUntaggedLength());
+  }
+
+  /** Returns {@link #getCommandKey} with the time tag. */
+  public String getContentKey() {
+    return formatKey(objects.length);
+  }
+
+  /** Returns whether it is the positive or negative confirmation of a request. */
+  public boolean isConfirmation() {
+    return getCause() == CAUSE_ACTIVATION_CONFIRMATION
+        || getCause() == CAUSE_DEACTIVATION_CONFIRMATION
+        || hasUnknownFieldCause();
+  }
+
+  /** Returns whether it confirms a command positively, and its qualifier lacks the select bit. */
+  public boolean isAcceptedExecute() {
+    return causeOctet == CAUSE_ACTIVATION_CONFIRMATION
+        && getUntaggedLength() > 0
+        && (objects[getUntaggedLength() - 1] & CommandEncoder.SELECT_BIT) == 0;
+  }
+
+  private int getUntaggedLength() {
+    return Math.max(0, objects.length - (typeId >= FIRST_TIME_TAGGED_COMMAND ? TimeTag.BYTES : 0));
+  }
+
+  private String formatKey(int length) {
+    return List.of(typeId, getObjectCount(), originator, commonAddress, objects.length)
+        + HexFormat.of().formatHex(objects, 0, length);
   }
 
   /** Returns whether this has the type and the objects of {@code other}, time tags included. */

@@ -17,7 +17,7 @@ public record CommandEncoder(
   private static final int TYPE_SINGLE_COMMAND = 45;
   private static final int TYPE_DOUBLE_COMMAND = 46;
   private static final int TIME_TAGGED_TYPE_OFFSET = 13;
-  private static final int SELECT_BIT = 0x80;
+  static final int SELECT_BIT = 0x80;
   private static final int MAX_OBJECT_BYTES = Asdu.ADDRESS_BYTES + 5 + TimeTag.BYTES;
 
   /** The representation of a set point's value. */
@@ -44,7 +44,7 @@ public record CommandEncoder(
    *
    * @throws IllegalArgumentException if IEC 104 cannot represent its point or value
    */
-  public Asdu encodeCommand(Command command, Instant now) {
+  public Asdu encodeCommand(Command command, Instant timeTag) {
     int address = command.point().number();
     if (address < 1 || address > Asdu.MAX_OBJECT_ADDRESS) {
       throw new IllegalArgumentException(
@@ -71,12 +71,20 @@ public record CommandEncoder(
         };
     object.put((byte) qualifier);
     if (timeTagged) {
-      TimeTag.writeTime(object, now, zone);
+      TimeTag.writeTime(object, timeTag, zone);
       typeId += TIME_TAGGED_TYPE_OFFSET;
     }
     int cause = cancel ? Asdu.CAUSE_DEACTIVATION : Asdu.CAUSE_ACTIVATION;
     return new Asdu(
         typeId, 1, cause, commonAddress, Arrays.copyOf(object.array(), object.position()));
+  }
+
+  /** Returns the value that the outstation receives for the set point {@code value}. */
+  public float roundSetPoint(double value) {
+    return (float)
+        (setPointFormat == SetPointFormat.NORMALIZED
+            ? Math.rint(value * MonitorType.NORMALIZED_SCALE) / MonitorType.NORMALIZED_SCALE
+            : value);
   }
 
   private void writeSetPoint(ByteBuffer object, double value) {

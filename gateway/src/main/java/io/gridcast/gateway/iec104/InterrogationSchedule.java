@@ -8,18 +8,12 @@ public final class InterrogationSchedule {
   private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MAX_RECOVERY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(15);
-  private static final long MAX_STALE_VALUE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(8);
-
-  /** An interrogation overtakes the outstation's buffered events, so it waits for them to end. */
-  public static final long BACKLOG_END_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
-  private static final long MAX_POSTPONEMENT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A running interrogation has ended after this long without data. It is the default t1. */
   private static final long DATA_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** The longest interrogation, of 65,536 points at 64 kbit/s, takes less. */
-  public static final long MAX_DURATION_NANOS = TimeUnit.MINUTES.toNanos(10);
+  private static final long MAX_DURATION_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final long intervalNanos;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
@@ -35,9 +29,6 @@ public final class InterrogationSchedule {
 
   private long polledAtNanos;
   private boolean dataLost;
-  private boolean isFirst = true;
-  private long backlogEndNanos = Long.MIN_VALUE;
-  private long postponedAtNanos = Long.MAX_VALUE;
 
   /** An {@code interval} of zero disables periodic interrogations. */
   public InterrogationSchedule(Duration interval, long firstDueNanos) {
@@ -52,15 +43,6 @@ public final class InterrogationSchedule {
     if (nowNanos < dueNanos && !(dataLost && nowNanos - sendNanos >= recoveryDelayNanos)) {
       return false;
     }
-    postponedAtNanos = Math.min(postponedAtNanos, nowNanos);
-    boolean mayWait = isFirst || nowNanos < dueNanos; // A retry keeps its deadline.
-    if (mayWait
-        && nowNanos < backlogEndNanos
-        && nowNanos - postponedAtNanos < MAX_POSTPONEMENT_NANOS) {
-      return false;
-    }
-    postponedAtNanos = Long.MAX_VALUE;
-    isFirst = false;
     // The malformed ASDU may be part of every response, so recoveries in a row back off.
     recoveryDelayNanos =
         dataLost
@@ -111,20 +93,9 @@ public final class InterrogationSchedule {
     retryDelayNanos = Math.min(2 * retryDelayNanos, RESPONSE_TIMEOUT_NANOS);
   }
 
-  /** Records that the outstation's window is full. */
-  public void recordBacklog(long nowNanos) {
-    backlogEndNanos = nowNanos + BACKLOG_END_TIMEOUT_NANOS;
-  }
-
   /** Records that an ASDU was skipped, so that some point may have an old value. */
   public void recordDataLoss() {
     dataLost = true;
-  }
-
-  /** Records that a report may have been out of order, so that its point may have an old value. */
-  public void recordStaleValue() {
-    dataLost = true;
-    recoveryDelayNanos = Math.min(recoveryDelayNanos, MAX_STALE_VALUE_DELAY_NANOS);
   }
 
   /** Makes an interrogation due at {@code atNanos} or earlier. */

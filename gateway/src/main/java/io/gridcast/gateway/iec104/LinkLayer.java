@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LinkLayer {
   public static final int MAX_FRAME_BYTES = 255;
+
+  /** In place of a frame number. It counts as acknowledged. */
+  public static final long NOT_SENT = -1;
+
   private static final int START_BYTE = 0x68;
   private static final int HEADER_BYTES = 2;
   private static final int CONTROL_BYTES = 4;
@@ -32,7 +36,8 @@ public final class LinkLayer {
 
   /** Writes whole frames without queueing them. */
   public interface FrameWriter {
-    void writeFrame(ByteBuffer frame) throws IOException;
+    /** Returns false, having written nothing, if {@code deadlineNanos} has passed. */
+    boolean writeFrame(ByteBuffer frame, long deadlineNanos) throws IOException;
   }
 
   private final LinkParameters parameters;
@@ -44,30 +49,20 @@ public final class LinkLayer {
   private long releasedCount;
   private long acknowledgedReceivedCount;
   private long lastReceiveNanos;
-  private long firstUnacknowledgedReceiveNanos;
+
+  /** The last acknowledgement, or the arrival of the first frame after it. */
+  private long acknowledgementWaitStartNanos;
 
   /** The U frame that confirms the outstanding activation, or 0 if there is none. */
   private int awaitedConfirmation;
 
   private long activationSendNanos;
 
-  // Counts of received frames: to acknowledge at once, to verify, acknowledged before the
-  // outstanding test frame, and acknowledged before the last confirmed one.
-  private long expeditedCount;
-  private long verificationTargetCount;
-  private long testedCount;
-  private long verifiedCount;
-
   // Counts of sent frames: to verify, sent before the outstanding test frame, and sent before the
   // last confirmed one.
   private long deliveryTargetCount;
   private long testedSentCount;
   private long deliveredCount;
-
-  // Counts of activations: sent, confirmed, and to be confirmed for a verification.
-  private long activationCount;
-  private long confirmedActivationCount;
-  private long activationTargetCount;
 
   public LinkLayer(LinkParameters parameters, FrameWriter writer) {
     this.parameters = parameters;
@@ -90,13 +85,17 @@ public final class LinkLayer {
 
   /** Writes an I frame and returns its number. Requires {@link #canSendAsdu}. */
   public long sendAsdu(Asdu asdu, long nowNanos) throws IOException {
-    if (!canSendAsdu()) {
-      throw new IllegalStateException("data transfer is stopped or the send window is full");
-    }
-    writeFrame((int) sentCount << 1, (int) releasedCount << 1, asdu.encode());
-    acknowledgedReceivedCount = releasedCount;
-    unacknowledgedSendTimes.add(nowNanos);
-    return sentCount++;
+    return writeInformationFrame(asdu, nowNanos, Long.MAX_VALUE);
+  }
+
+  /**
+   * Like {@link #sendAsdu}, but returns {@link #NOT_SENT} after {@code deadlineNanos}. A test frame
+   * follows, whose confirmation proves the delivery without the delay of the outstation's t2.
+   */
+  public long sendCommand(Asdu asdu, long nowNanos, long deadlineNanos) throws IOException {
+    long frameNumber = writeInformationFrame(asdu, nowNanos, deadlineNanos);
+    deliveryTargetCount = sentCount;
+    return frameNumber;
   }
 
   /** Returns whether the outstation has acknowledged the I frame {@code frameNumber}. */
@@ -109,18 +108,24 @@ public final class LinkLayer {
     return frameNumber < deliveredCount || isAcknowledged(frameNumber);
   }
 
-  /** Follows the sent I frames with a test frame, which is confirmed without the delay of t2. */
-  public void verifyDelivery() {
-    deliveryTargetCount = sentCount;
+  public long getReceivedCount() {
+    return receivedCount;
   }
 
-  /**
-   * Returns whether the outstation may be unable to send until frames are released. Its k is at
-   * least 1.5 times w, so over half of w are then unreleased.
-   */
-  public boolean isReceiveWindowFull() {
-    return receivedCount - acknowledgedReceivedCount >= parameters.receiveWindow()
-        && receivedCount - releasedCount > parameters.receiveWindow() / 2;
+  /** Returns the number of received I frames whose acknowledgement has been written. */
+  public long getAcknowledgedCount() {
+    return acknowledgedReceivedCount;
+  }
+
+  /** Returns whether STARTDT or a test frame is unconfirmed. */
+  public boolean isTestPending() {
+    return awaitedConfirmation != 0;
+  }
+
+  /** Requires that {@link #isTestPending} is false, since confirmations have no number. */
+  public void sendTestFrame(long nowNanos) throws IOException {
+    testedSentCount = sentCount;
+    sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos);
   }
 
   /**
@@ -166,31 +171,22 @@ public final class LinkLayer {
     releasedCount++;
   }
 
-  /** Has the next {@link #advanceTime} acknowledge the released frames, regardless of w and t2. */
-  public void expediteAcknowledgement() {
-    expeditedCount = releasedCount;
+  /** Acknowledges the released frames at once, so that the outstation's window stays open. */
+  public void sendAcknowledgement(long nowNanos) throws IOException {
+    if (releasedCount > acknowledgedReceivedCount) {
+      writeFrame(S_FORMAT, (int) releasedCount << 1, NO_ASDU, Long.MAX_VALUE);
+      acknowledgedReceivedCount = releasedCount;
+      acknowledgementWaitStartNanos = nowNanos;
+    }
   }
 
-  /**
-   * Expedites the acknowledgement and follows it with a test frame, whose confirmation proves that
-   * the outstation has received it.
-   */
-  public void verifyAcknowledgement() {
-    expediteAcknowledgement();
-    verificationTargetCount = releasedCount;
+  /** Returns whether received frames have waited for t2 without any acknowledgement. */
+  public boolean isAcknowledgementOverdue(long nowNanos) {
+    return receivedCount > acknowledgedReceivedCount
+        && nowNanos - acknowledgementWaitStartNanos >= parameters.acknowledgementDelay().toNanos();
   }
 
-  /** Starts a verification that needs a new test frame, even if no frame is unverified. */
-  public void verifyConnection() {
-    activationTargetCount = activationCount + 1;
-  }
-
-  public boolean isVerificationPending() {
-    return verifiedCount < verificationTargetCount
-        || confirmedActivationCount < activationTargetCount;
-  }
-
-  /** Enforces t1, and sends the acknowledgement or test frame that is due. */
+  /** Enforces t1, and sends the test frame that a command or t3 makes due. */
   public void advanceTime(long nowNanos) throws IOException {
     long timeoutNanos = parameters.acknowledgementTimeout().toNanos();
     Long oldestSendNanos = unacknowledgedSendTimes.peek();
@@ -199,23 +195,24 @@ public final class LinkLayer {
       throw new SocketTimeoutException(
           "no acknowledgement within t1=" + parameters.acknowledgementTimeout().toMillis() + " ms");
     }
-    boolean acknowledgementDue =
-        expeditedCount > acknowledgedReceivedCount
-            || releasedCount - acknowledgedReceivedCount >= parameters.receiveWindow()
-            || nowNanos - firstUnacknowledgedReceiveNanos
-                >= parameters.acknowledgementDelay().toNanos();
-    if (releasedCount > acknowledgedReceivedCount && acknowledgementDue) {
-      writeFrame(S_FORMAT, (int) releasedCount << 1, NO_ASDU);
-      acknowledgedReceivedCount = releasedCount;
-    }
-    if (awaitedConfirmation == 0
-        && (isVerificationPending()
-            || !isDelivered(deliveryTargetCount - 1)
+    if (!isTestPending()
+        && (!isDelivered(deliveryTargetCount - 1)
             || nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos())) {
-      testedCount = acknowledgedReceivedCount;
-      testedSentCount = sentCount;
-      sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos);
+      sendTestFrame(nowNanos);
     }
+  }
+
+  private long writeInformationFrame(Asdu asdu, long nowNanos, long deadlineNanos)
+      throws IOException {
+    if (!canSendAsdu()) {
+      throw new IllegalStateException("data transfer is stopped or the send window is full");
+    }
+    if (!writeFrame((int) sentCount << 1, (int) releasedCount << 1, asdu.encode(), deadlineNanos)) {
+      return NOT_SENT;
+    }
+    acknowledgedReceivedCount = releasedCount;
+    unacknowledgedSendTimes.add(nowNanos);
+    return sentCount++;
   }
 
   private void acceptSendSequence(int sendSequence, long nowNanos) throws ProtocolException {
@@ -227,7 +224,7 @@ public final class LinkLayer {
           "sendSequence=" + sendSequence + ", expected " + (receivedCount & SEQUENCE_MASK));
     }
     if (receivedCount++ == acknowledgedReceivedCount) {
-      firstUnacknowledgedReceiveNanos = nowNanos;
+      acknowledgementWaitStartNanos = nowNanos;
     }
   }
 
@@ -244,12 +241,10 @@ public final class LinkLayer {
 
   private void handleUnnumberedFrame(int control) throws IOException {
     if (control == TESTFR_ACT) {
-      writeFrame(TESTFR_CON, 0, NO_ASDU);
+      writeFrame(TESTFR_CON, 0, NO_ASDU, Long.MAX_VALUE);
     } else if (control == awaitedConfirmation) {
       started = true;
-      verifiedCount = testedCount;
       deliveredCount = testedSentCount;
-      confirmedActivationCount = activationCount;
       awaitedConfirmation = 0;
     } else if (control != TESTFR_CON) {
       throw new ProtocolException("unexpected U frame: control=0x" + Integer.toHexString(control));
@@ -258,18 +253,19 @@ public final class LinkLayer {
 
   private void sendActivation(int activation, int confirmation, long nowNanos) throws IOException {
     awaitedConfirmation = confirmation;
-    activationCount++;
     activationSendNanos = nowNanos;
-    writeFrame(activation, 0, NO_ASDU);
+    writeFrame(activation, 0, NO_ASDU, Long.MAX_VALUE);
   }
 
   /** The narrowing to 16 bits reduces a shifted sequence number modulo 2^15. */
-  private void writeFrame(int firstField, int secondField, byte[] asdu) throws IOException {
+  private boolean writeFrame(int firstField, int secondField, byte[] asdu, long deadlineNanos)
+      throws IOException {
     ByteBuffer frame =
         ByteBuffer.allocate(HEADER_BYTES + CONTROL_BYTES + asdu.length)
             .order(ByteOrder.LITTLE_ENDIAN);
     frame.put((byte) START_BYTE).put((byte) (CONTROL_BYTES + asdu.length));
-    writer.writeFrame(
-        frame.putShort((short) firstField).putShort((short) secondField).put(asdu).flip());
+    return writer.writeFrame(
+        frame.putShort((short) firstField).putShort((short) secondField).put(asdu).flip(),
+        deadlineNanos);
   }
 }

@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param connectTimeout t0
  * @param acknowledgementTimeout t1: how long a sent I or U frame may stay unacknowledged
- * @param acknowledgementDelay t2: how long the acknowledgement of a received I frame may be delayed
+ * @param acknowledgementDelay t2: the delay after which the acknowledgement of a received I frame
+ *     is overdue
  * @param idleTimeout t3: the time without a received frame after which a test frame is sent
  * @param sendWindow k: sent I frames that may be unacknowledged
  * @param receiveWindow w: received I frames after which an acknowledgement is sent

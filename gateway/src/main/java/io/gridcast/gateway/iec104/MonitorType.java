@@ -1,16 +1,14 @@
 package io.gridcast.gateway.iec104;
 
-import io.gridcast.base.Digest;
-import io.gridcast.base.Encoder;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +61,19 @@ public enum MonitorType {
     return null;
   }
 
-  /** Decodes all objects of {@code asdu}, or none: after a wrong length, no offset is certain. */
-  public List<MonitorObject> decodeObjects(Asdu asdu, ZoneId zone) throws MalformedAsduException {
+  /** Returns whether {@code asdu}, which has this type, has time tags of 24 or 56 bits. */
+  public boolean hasTimeTag(Asdu asdu) {
+    return asdu.typeId() != plainTypeId;
+  }
+
+  /**
+   * Decodes all objects of {@code asdu}, or none: after a wrong length, no offset is certain. A
+   * point's number is the information object address.
+   *
+   * @param now helps to resolve a time tag without the summer-time bit
+   */
+  public List<PointUpdate> decodeObjects(Asdu asdu, ZoneId zone, Instant now)
+      throws MalformedAsduException {
     boolean timeTagged = asdu.typeId() == timeTaggedTypeId;
     int contentBytes =
         elementBytes
@@ -82,7 +91,7 @@ public enum MonitorType {
       throw createException(asdu, "causeOctet=" + asdu.causeOctet() + ", which is a refusal");
     }
     ByteBuffer input = ByteBuffer.wrap(asdu.objects()).order(ByteOrder.LITTLE_ENDIAN);
-    List<MonitorObject> objects = new ArrayList<>(count);
+    List<PointUpdate> objects = new ArrayList<>(count);
     int address = 0;
     for (int index = 0; index < count; index++) {
       address =
@@ -96,21 +105,11 @@ public enum MonitorType {
       input.get(content.array());
       PointUpdate update = readElement(PointId.ofNumber(address), content).withType(pointType);
       if (timeTagged) {
-        update = TimeTag.readSourceTime(content.position(elementBytes), zone, update);
+        update = TimeTag.readSourceTime(content.position(elementBytes), zone, now, update);
       }
-      objects.add(
-          new MonitorObject(
-              update,
-              computeDigest(asdu.typeId(), address, content.array()),
-              computeDigest(plainTypeId, address, Arrays.copyOf(content.array(), elementBytes)),
-              update.sourceTimeMicros() != 0 && TimeTag.hasSummerTimeBit(content, elementBytes)));
+      objects.add(update);
     }
     return objects;
-  }
-
-  private static long computeDigest(int typeId, int address, byte[] content) {
-    Encoder identity = new Encoder(32).putByte(typeId).putInt(address).putFixedBytes(content);
-    return Digest.compute(identity.toBytes()).word0();
   }
 
   private static MalformedAsduException createException(Asdu asdu, String defect) {

@@ -41,7 +41,8 @@ public final class TimeTag {
    * Returns {@code update} with its source time, or without one if that is flagged invalid,
    * impossible or before the Unix epoch.
    */
-  static PointUpdate readSourceTime(ByteBuffer input, ZoneId zone, PointUpdate update) {
+  static PointUpdate readSourceTime(
+      ByteBuffer input, ZoneId zone, Instant now, PointUpdate update) {
     int millis = Short.toUnsignedInt(input.getShort());
     int minute = input.get();
     int hour = input.get();
@@ -63,14 +64,10 @@ public final class TimeTag {
               millis % 1000 * 1_000_000);
       return (hour & SUMMER_TIME_BIT) != 0
           ? setSourceTime(update, resolveSummerTime(time, zone))
-          : resolveStandardTime(time, zone, update);
+          : resolveStandardTime(time, zone, now, update);
     } catch (DateTimeException e) {
       return update;
     }
-  }
-
-  static boolean hasSummerTimeBit(ByteBuffer input, int tagOffset) {
-    return (input.get(tagOffset + SHORT_BYTES) & SUMMER_TIME_BIT) != 0;
   }
 
   /** The bit decides, since an outstation may change its offset later than {@code zone} does. */
@@ -92,36 +89,16 @@ public final class TimeTag {
    * would be in the future. Standard time is the likelier one only shortly after a transition.
    */
   private static PointUpdate resolveStandardTime(
-      LocalDateTime time, ZoneId zone, PointUpdate update) {
+      LocalDateTime time, ZoneId zone, Instant now, PointUpdate update) {
     Instant zoned = time.atZone(zone).withEarlierOffsetAtOverlap().toInstant();
     Instant standard = time.toInstant(zone.getRules().getStandardOffset(zoned));
-    boolean isUnambiguous =
-        standard.equals(zoned) || standard.isAfter(Instant.now().plus(MAX_CLOCK_LEAD));
-    // impliesSummerTimeBit needs the flag on each clear bit of a repeated hour.
+    boolean isUnambiguous = standard.equals(zoned) || standard.isAfter(now.plus(MAX_CLOCK_LEAD));
     if (isUnambiguous && !isInRepeatedHour(zoned, zone)) {
       return setSourceTime(update, zoned);
     }
     boolean followsTransition = !isUnambiguous && findRecentTransition(standard, zone) != null;
     return setSourceTime(update, followsTransition ? standard : zoned)
         .withQuality(update.quality().withFlag(Quality.Flag.AMBIGUOUS_TIME));
-  }
-
-  /** Returns whether only a time tag with the summer-time bit can have given {@code update}. */
-  public static boolean impliesSummerTimeBit(PointUpdate update, ZoneId zone) {
-    return !update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
-        && isInRepeatedHour(Instant.EPOCH.plus(update.sourceTimeMicros(), ChronoUnit.MICROS), zone);
-  }
-
-  /** Returns the source time of {@code update}, or the earlier reading of an ambiguous one. */
-  public static long computeEarliestMicros(PointUpdate update, ZoneId zone) {
-    long timeMicros = update.sourceTimeMicros();
-    ZoneOffsetTransition transition =
-        update.quality().hasFlag(Quality.Flag.AMBIGUOUS_TIME)
-            ? findRecentTransition(Instant.EPOCH.plus(timeMicros, ChronoUnit.MICROS), zone)
-            : null;
-    return transition == null
-        ? timeMicros
-        : timeMicros - transition.getDuration().abs().toMillis() * 1000;
   }
 
   private static boolean isInRepeatedHour(Instant instant, ZoneId zone) {

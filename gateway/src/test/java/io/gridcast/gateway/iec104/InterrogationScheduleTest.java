@@ -54,22 +54,6 @@ class InterrogationScheduleTest {
     assertThat(listSendSeconds(200, outstation)).containsExactly(0, 2, 6, 14, 30, 62, 126);
   }
 
-  @Test
-  void boundsDelayOfInterrogationForStaleValue() {
-    LongConsumer outstation =
-        nowNanos -> {
-          schedule.recordResponse();
-          schedule.recordStaleValue();
-        };
-    assertThat(listSendSeconds(40, outstation)).containsExactly(0, 2, 6, 14, 22, 30, 38);
-  }
-
-  @Test
-  void backlogPostponesFirstInterrogationForBoundedTimeButNoRetry() {
-    schedule.recordBacklog(TimeUnit.SECONDS.toNanos(100));
-    assertThat(listSendSeconds(80, nowNanos -> {})).containsExactly(10, 40, 70);
-  }
-
   /** The outstation ignores a request while the first interrogation sends its data. */
   @ParameterizedTest
   @CsvSource({"6, 32", "100, 115"})

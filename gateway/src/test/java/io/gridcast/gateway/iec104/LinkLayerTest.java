@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class LinkLayerTest {
   private static final long SECOND_NANOS = 1_000_000_000;
+  private static final long PAST_DEADLINE_NANOS = -1;
   private static final Asdu INTERROGATION = Asdu.createInterrogation(1);
 
   private final List<String> sentFrames = new ArrayList<>();
@@ -41,21 +42,45 @@ class LinkLayerTest {
   }
 
   @Test
-  void acknowledgesOnlyReleasedFramesAtReceiveWindowOrT2() throws IOException {
+  void acknowledgesOnlyReleasedFramesEvenAfterT2() throws IOException {
     for (int sequence = 0; sequence < 9; sequence++) {
       receiveInformation(sequence, 0);
     }
-    for (int index = 0; index < 8; index++) {
-      link.advanceTime(0);
-      assertThat(sentFrames).isEmpty();
-      link.releaseFrame();
-    }
-    link.advanceTime(0);
-    link.releaseFrame();
-    link.advanceTime(10 * SECOND_NANOS - 1);
-    assertThat(sentFrames).containsExactly("680401001000");
+    link.sendAcknowledgement(10 * SECOND_NANOS);
     link.advanceTime(10 * SECOND_NANOS);
-    assertThat(sentFrames).containsExactly("680401001000", "680401001200");
+    assertThat(sentFrames).isEmpty();
+    assertThat(link.isAcknowledgementOverdue(10 * SECOND_NANOS - 1)).isFalse();
+    assertThat(link.isAcknowledgementOverdue(10 * SECOND_NANOS)).isTrue();
+
+    link.releaseFrame();
+    link.sendAcknowledgement(10 * SECOND_NANOS);
+    link.sendAcknowledgement(10 * SECOND_NANOS);
+    link.sendAsdu(INTERROGATION, 10 * SECOND_NANOS);
+    assertThat(sentFrames).containsExactly("680401000200", "680e0000020064010600010000000014");
+    assertThat(link.isAcknowledgementOverdue(10 * SECOND_NANOS)).isFalse();
+  }
+
+  @Test
+  void commandPastItsDeadlineUsesNoSequenceNumber() throws IOException {
+    assertThat(link.sendCommand(INTERROGATION, 0, PAST_DEADLINE_NANOS))
+        .isEqualTo(LinkLayer.NOT_SENT);
+    link.advanceTime(0);
+    assertThat(sentFrames).isEmpty();
+    assertThat(link.sendCommand(INTERROGATION, 0, SECOND_NANOS)).isZero();
+  }
+
+  @Test
+  void onlyTestFrameAfterCommandProvesItsDelivery() throws IOException {
+    link.sendTestFrame(0);
+    long frameNumber = link.sendCommand(INTERROGATION, 0, SECOND_NANOS);
+    receiveFrame("680483000000", 0);
+    assertThat(link.isDelivered(frameNumber)).isFalse();
+
+    link.advanceTime(0);
+    assertThat(link.isTestPending()).isTrue();
+    receiveFrame("680483000000", 0);
+    assertThat(link.isDelivered(frameNumber)).isTrue();
+    assertThat(link.isAcknowledged(frameNumber)).isFalse();
   }
 
   @Test
@@ -108,10 +133,14 @@ class LinkLayerTest {
     }
   }
 
-  private void recordFrame(ByteBuffer frame) {
+  private boolean recordFrame(ByteBuffer frame, long deadlineNanos) {
+    if (deadlineNanos == PAST_DEADLINE_NANOS) {
+      return false;
+    }
     byte[] bytes = new byte[frame.remaining()];
     frame.get(bytes);
     sentFrames.add(HexFormat.of().formatHex(bytes));
+    return true;
   }
 
   private void receiveInformation(int sendSequence, int receiveSequence) throws IOException {

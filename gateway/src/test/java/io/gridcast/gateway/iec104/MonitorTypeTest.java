@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MonitorTypeTest {
   private static final ZoneId ZONE = ZoneId.of("Europe/Vienna");
+  private static final Instant NOW = Instant.parse("2027-01-09T08:00:00Z");
 
   @Test
   void summerTimeBitSelectsOccurrenceOfRepeatedHour() throws IOException {
@@ -50,7 +51,7 @@ class MonitorTypeTest {
       TimeTag.writeTime(tag, instant, zone);
       tag.put(3, (byte) (tag.get(3) & 0x7f)).flip();
       PointUpdate update =
-          TimeTag.readSourceTime(tag, zone, new PointUpdate(PointId.ofNumber(1), 0));
+          TimeTag.readSourceTime(tag, zone, instant, new PointUpdate(PointId.ofNumber(1), 0));
       // A repeated hour has two readings.
       boolean isRepeated =
           zone.getRules().getValidOffsets(instant.atZone(zone).toLocalDateTime()).size() == 2;
@@ -77,7 +78,7 @@ class MonitorTypeTest {
   @Test
   void ignoresReservedBitsOfQualityOctet() throws IOException {
     Asdu asdu = new Asdu(11, 1, 3, 1, HexFormat.of().parseHex("01000000000e"));
-    assertThat(MonitorType.SCALED_VALUE.decodeObjects(asdu, ZONE).get(0).update().quality())
+    assertThat(MonitorType.SCALED_VALUE.decodeObjects(asdu, ZONE, NOW).get(0).quality())
         .isEqualTo(Quality.GOOD);
   }
 
@@ -98,7 +99,7 @@ class MonitorTypeTest {
   @Test
   void refusesObjectsOfWrongLength() {
     Asdu asdu = new Asdu(13, 2, 3, 1, new byte[8]);
-    assertThatThrownBy(() -> MonitorType.FLOAT_VALUE.decodeObjects(asdu, ZONE))
+    assertThatThrownBy(() -> MonitorType.FLOAT_VALUE.decodeObjects(asdu, ZONE, NOW))
         .isInstanceOf(ProtocolException.class)
         .hasMessageContaining("expected 16");
   }
@@ -109,6 +110,6 @@ class MonitorTypeTest {
 
   private static PointUpdate decodeUpdate(String timeHex) throws IOException {
     Asdu asdu = new Asdu(30, 1, 3, 1, HexFormat.of().parseHex("01000001" + timeHex));
-    return MonitorType.SINGLE_POINT.decodeObjects(asdu, ZONE).get(0).update();
+    return MonitorType.SINGLE_POINT.decodeObjects(asdu, ZONE, NOW).get(0);
   }
 }

@@ -1,0 +1,141 @@
+package io.gridcast.gateway;
+
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.PointUpdate;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The logs of ended connections, from their write to the spool to their commit. A gateway connects
+ * only while there is none, which keeps alarms in order and bounds the spool.
+ */
+final class EndedLogs {
+  private static final long WRITE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final GatewayContext context;
+  private final StalePointPublisher stalePoints;
+  private final Deque<LogUploader> uploaders = new ArrayDeque<>();
+  private @Nullable ConnectionLog unwrittenLog;
+  private long writeAtNanos;
+  private boolean hasSentRelease;
+
+  EndedLogs(GatewayContext context, StalePointPublisher stalePoints) {
+    this.context = context;
+    this.stalePoints = stalePoints;
+  }
+
+  boolean isEmpty() {
+    return uploaders.isEmpty();
+  }
+
+  /** Adds the logs that an earlier process, or another with the same spool, has left. */
+  void loadLogs() throws IOException {
+    List<SpooledLog> logs = new ArrayList<>(context.spool().readLogs());
+    logs.sort(Comparator.comparingLong(SpooledLog::connectionId));
+    for (SpooledLog log : logs) {
+      context
+          .log()
+          .writeLine(
+              "submitting recordCount="
+                  + log.records().size()
+                  + " of connectionId="
+                  + log.connectionId()
+                  + " from the spool");
+      uploaders.add(new LogUploader(context, new ConnectionLog(log), stalePoints));
+    }
+  }
+
+  void addLog(LogUploader uploader) {
+    uploaders.add(uploader);
+    uploader.submitRecords(); // First, so that a slow disk does not delay the takeover.
+    unwrittenLog = uploader.getRecords();
+    writeLog();
+  }
+
+  void submitLogs() {
+    if (context.getNanos() >= writeAtNanos) {
+      writeLog();
+    }
+    while (!uploaders.isEmpty()) {
+      LogUploader uploader = uploaders.element();
+      uploader.handleReceipts();
+      if (!uploader.getRecords().isCommitted()) {
+        uploader.submitRecords();
+        return;
+      }
+      try {
+        context.spool().deleteLog(uploader.getRecords().getLeaseId());
+      } catch (IOException e) {
+        context.log().reportSpoolFailure(e);
+        return;
+      }
+      uploaders.remove();
+    }
+  }
+
+  /**
+   * Releases the lease ahead of an {@code End} record that a backlog holds up, whose alarms are
+   * then late.
+   */
+  void releaseLease() {
+    LogUploader last = uploaders.peekLast();
+    if (!hasSentRelease && last != null && last.hasUnsubmittedRecords()) {
+      hasSentRelease = true;
+      context
+          .group()
+          .submitUpdate(
+              new GatewayLeaseUpdate(
+                  GatewayLeaseUpdate.Action.RELEASE, last.getRecords().getLeaseId()));
+    }
+  }
+
+  /** Reports the values that the process leaves uncommitted. */
+  void reportRemainder() {
+    writeLog();
+    for (LogUploader uploader : uploaders) {
+      List<PointUpdate> values = uploader.getRecords().listUncommittedValues();
+      if (uploader.getRecords().equals(unwrittenLog)) {
+        List<String> alarms =
+            values.stream()
+                .filter(PointUpdate::alarm)
+                .map(update -> "point=" + update.point() + " value=" + update.value())
+                .toList();
+        context
+            .log()
+            .writeLine(
+                "the spool is unusable, so valueCount="
+                    + values.size()
+                    + " unacknowledged values are lost unless the outstation sends them again; these alarms may not be committed: "
+                    + alarms);
+      } else if (!values.isEmpty()) {
+        context
+            .log()
+            .writeLine(
+                "valueCount="
+                    + values.size()
+                    + " uncommitted values stay in the spool until the next start");
+      }
+    }
+  }
+
+  /**
+   * A log without values is not worth a sync: the group ends its connection when the lease expires.
+   */
+  private void writeLog() {
+    try {
+      if (unwrittenLog != null && !unwrittenLog.listUncommittedValues().isEmpty()) {
+        context.spool().writeLog(unwrittenLog.createSpooledLog());
+      }
+      unwrittenLog = null;
+    } catch (IOException e) {
+      context.log().reportSpoolFailure(e);
+      writeAtNanos = context.getNanos() + WRITE_RETRY_NANOS;
+    }
+  }
+}

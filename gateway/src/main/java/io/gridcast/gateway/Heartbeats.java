@@ -1,0 +1,120 @@
+package io.gridcast.gateway;
+
+import io.gridcast.gateway.iec104.LinkLayer;
+import io.gridcast.grid.message.ConnectionRecord;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that the outstation has nothing queued: it confirms a test frame while its window is open.
+ * Every change from before that frame's write is then in the log.
+ */
+final class Heartbeats {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The time that an outstation gets to refill a window that has just opened. */
+  private static final long MIN_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long SATURATION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record TestFrame(long sendNanos, long agreedMicros, long acknowledgedCount) {}
+
+  private final GatewayContext context;
+  private final LinkLayer link;
+  private final ConnectionLog records;
+  private final long settlingCount;
+  private @Nullable TestFrame test;
+  private long fullAtNanos;
+  private long dueNanos;
+  private long heartbeatCount;
+  private long lastSendNanos = Long.MIN_VALUE;
+  private long lastIndex;
+
+  /** The connection is settled after {@code settlingCount} heartbeats. */
+  Heartbeats(GatewayContext context, LinkLayer link, ConnectionLog records, long settlingCount) {
+    this.context = context;
+    this.link = link;
+    this.records = records;
+    this.settlingCount = settlingCount;
+  }
+
+  /** Records the confirmation of STARTDT, which opens the window. */
+  void recordStart() {
+    fullAtNanos = context.getNanos();
+    dueNanos = fullAtNanos;
+  }
+
+  boolean isSettled() {
+    return heartbeatCount >= settlingCount;
+  }
+
+  /** Returns whether the last heartbeat was the first, or has settled the connection. */
+  boolean isInterrogationDue() {
+    return heartbeatCount == 1 || heartbeatCount == settlingCount;
+  }
+
+  /** Returns when the test frame of the last heartbeat was sent. */
+  long getLastSendNanos() {
+    return lastSendNanos;
+  }
+
+  long getLastIndex() {
+    return lastIndex;
+  }
+
+  /** Makes a heartbeat due now, unless their count still measures the time to settle. */
+  void expediteHeartbeat() {
+    if (isSettled()) {
+      dueNanos = Math.min(dueNanos, context.getNanos());
+    }
+  }
+
+  /**
+   * Call it after receiving frames and before acknowledging any. Returns whether it has appended a
+   * heartbeat.
+   */
+  boolean appendHeartbeat() {
+    int window = context.settings().link().receiveWindow();
+    if (link.getReceivedCount() - link.getAcknowledgedCount() >= window) {
+      fullAtNanos = context.getNanos();
+    }
+    TestFrame confirmed = test;
+    if (confirmed == null || link.isTestPending()) {
+      return false;
+    }
+    test = null;
+    // The outstation saw no later acknowledgement before it confirmed, and its k is at least 1.5 w.
+    boolean mayHaveBeenFull =
+        2 * (link.getReceivedCount() - confirmed.acknowledgedCount()) >= 3L * window;
+    if (fullAtNanos >= confirmed.sendNanos() || mayHaveBeenFull) {
+      return false;
+    }
+    heartbeatCount++;
+    lastSendNanos = confirmed.sendNanos();
+    lastIndex = records.getNextIndex();
+    dueNanos = lastSendNanos + INTERVAL_NANOS;
+    records.appendRecord(new ConnectionRecord.Heartbeat(confirmed.agreedMicros()));
+    return true;
+  }
+
+  void sendTestFrame() throws IOException {
+    long nowNanos = context.getNanos();
+    if (link.isTestPending() || nowNanos < dueNanos) {
+      return;
+    }
+    if (nowNanos - fullAtNanos >= MIN_OPEN_NANOS) {
+      test =
+          new TestFrame(
+              nowNanos, context.clock().getMinAgreedMicros(), link.getAcknowledgedCount());
+      link.sendTestFrame(nowNanos);
+    } else if (nowNanos - dueNanos >= SATURATION_REPORT_NANOS) {
+      context
+          .log()
+          .writeLimitedLine(
+              "saturation",
+              "all points are not_topical: uncommitted frames keep filling the window of w="
+                  + context.settings().link().receiveWindow());
+    }
+  }
+}

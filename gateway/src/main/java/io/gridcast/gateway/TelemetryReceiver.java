@@ -1,0 +1,139 @@
+package io.gridcast.gateway;
+
+import io.gridcast.gateway.iec104.Asdu;
+import io.gridcast.gateway.iec104.InterrogationSchedule;
+import io.gridcast.gateway.iec104.LinkLayer;
+import io.gridcast.gateway.iec104.MalformedAsduException;
+import io.gridcast.gateway.iec104.MonitorType;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.PointUpdate;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Appends the monitoring ASDUs of one connection to its log, and interrogates the outstation. */
+final class TelemetryReceiver {
+  /** Beyond this count, only each power of two is logged. */
+  private static final int MAX_LOGGED_MALFORMED = 16;
+
+  /** An interrogation overtakes buffered events, so the first waits this long for a heartbeat. */
+  private static final long FIRST_INTERROGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final GatewayContext context;
+  private final GatewaySettings settings;
+  private final ConnectionLog records;
+  private final Heartbeats heartbeats;
+  private final AssumptionMonitor assumptions;
+  private final InterrogationSchedule interrogations;
+  private final BitSet ignoredTypeIds = new BitSet();
+  private long malformedCount;
+
+  TelemetryReceiver(GatewayContext context, ConnectionLog records, Heartbeats heartbeats) {
+    this.context = context;
+    this.records = records;
+    this.heartbeats = heartbeats;
+    settings = context.settings();
+    assumptions = new AssumptionMonitor(context, heartbeats);
+    interrogations =
+        new InterrogationSchedule(
+            settings.interrogationInterval(),
+            context.getNanos() + FIRST_INTERROGATION_TIMEOUT_NANOS);
+  }
+
+  /** Handles an ASDU of the outstation's common address that is no response to a command. */
+  void handleAsdu(Asdu asdu) throws MalformedAsduException {
+    MonitorType type = MonitorType.findType(asdu.typeId());
+    if (type != null) {
+      appendValues(type, asdu);
+    } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
+      interrogations.scheduleInterrogation(context.getNanos());
+      records.appendRecord(new ConnectionRecord.DataLoss());
+    } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
+      handleInterrogationResponse(asdu);
+    } else {
+      ignoreAsdu(asdu);
+    }
+  }
+
+  void ignoreAsdu(Asdu asdu) {
+    if (!ignoredTypeIds.get(asdu.typeId())) {
+      ignoredTypeIds.set(asdu.typeId());
+      context
+          .log()
+          .writeLine(
+              "ignoring ASDUs such as typeId="
+                  + asdu.typeId()
+                  + ", commonAddress="
+                  + asdu.commonAddress()
+                  + ", test="
+                  + asdu.isTest());
+    }
+  }
+
+  /** Its frame is acknowledged, since the outstation would otherwise replay it for ever. */
+  void skipMalformedAsdu(MalformedAsduException cause) {
+    interrogations.recordDataLoss();
+    records.appendRecord(new ConnectionRecord.DataLoss());
+    if (++malformedCount <= MAX_LOGGED_MALFORMED || Long.bitCount(malformedCount) == 1) {
+      context
+          .log()
+          .writeLine("skipping malformed ASDU " + malformedCount + ": " + cause.getMessage());
+    }
+  }
+
+  void handleHeartbeat() {
+    if (heartbeats.isInterrogationDue()) {
+      interrogations.scheduleInterrogation(context.getNanos());
+    }
+    if (assumptions.checkContradictions()) {
+      interrogations.recordDataLoss();
+    }
+  }
+
+  /** Sends an interrogation if one is due. */
+  void sendInterrogation(LinkLayer link) throws IOException {
+    if (link.canSendAsdu() && interrogations.pollInterrogation(context.getNanos())) {
+      link.sendAsdu(
+          Asdu.createInterrogation(settings.encoder().commonAddress()), context.getNanos());
+      assumptions.recordInterrogationRequest();
+    }
+  }
+
+  private void appendValues(MonitorType type, Asdu asdu) throws MalformedAsduException {
+    Evidence evidence = asdu.isChangeReport() ? Evidence.REPORT : Evidence.SCAN;
+    if (asdu.isInterrogated()) {
+      evidence = Evidence.INTERROGATION;
+      interrogations.recordResponse();
+    }
+    List<PointUpdate> objects = new ArrayList<>();
+    for (PointUpdate update :
+        type.decodeObjects(asdu, settings.encoder().zone(), context.clock().getWallTime())) {
+      objects.add(update.withAlarm(settings.alarmAddresses().get(update.point().number())));
+      assumptions.checkValue(evidence, update);
+    }
+    if (!objects.isEmpty()) {
+      records.appendRecord(new ConnectionRecord.Values(evidence, type.hasTimeTag(asdu), objects));
+    }
+  }
+
+  private void handleInterrogationResponse(Asdu response) {
+    boolean isTermination = response.getCause() == Asdu.CAUSE_ACTIVATION_TERMINATION;
+    if (isTermination) {
+      interrogations.recordTermination();
+    }
+    String refusal = response.describeRefusal();
+    if (refusal != null) {
+      interrogations.recordRefusal(context.getNanos());
+      context.log().writeLine("the outstation refused the interrogation: " + refusal);
+    } else if (isTermination) {
+      interrogations.recordResponse();
+      records.appendRecord(new ConnectionRecord.InterrogationEnd());
+      context.log().writeLine("interrogation complete");
+    } else if (response.getCause() == Asdu.CAUSE_ACTIVATION_CONFIRMATION) {
+      interrogations.recordConfirmation();
+    }
+  }
+}
