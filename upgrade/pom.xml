@@ -18,6 +18,13 @@
     </dependency>
     <dependency>
       <groupId>io.gridcast</groupId>
+      <artifactId>gridcast-grid</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.gridcast</groupId>
       <artifactId>gridcast-test-support</artifactId>
     </dependency>
   </dependencies>

@@ -130,11 +130,11 @@ final class GridJson {
         update.sourceTimeMicros());
     putPointType(json, update.type(), update.value());
     Derivation derivation = update.derivation();
-    if (derivation != null) {
+    if (derivation != null && derivation.evidence() != null) {
       json.put("evidence", Values.formatEnum(derivation.evidence()));
-      if (derivation.possibleRepeat()) {
-        json.put("possible_repeat", true);
-      }
+    }
+    if (derivation != null && derivation.possibleRepeat()) {
+      json.put("possible_repeat", true);
     }
     return putAttachment(json.put("alarm", update.alarm()), update.attachment());
   }

@@ -224,6 +224,24 @@ class CommandsTest {
   }
 
   @Test
+  void unknownSelectKeepsSelectionOnlyIfItsResultSaysSo() {
+    group.applyUpdate(CONSOLE, SELECT);
+    group.applyUpdate(
+        SUBSTATION, new CommandResult(group.getCommand(SUBSTATION, 1), Status.UNKNOWN, ""));
+    assertRejected(CONSOLE, OPERATE, "not selected");
+
+    group.applyUpdate(CONSOLE, SELECT);
+    group.applyUpdate(
+        SUBSTATION,
+        new CommandResult(group.getCommand(SUBSTATION, 2), Status.UNKNOWN, "").withKeptSelection());
+    assertRejected(OTHER_CONSOLE, SELECT, "selected by console-0");
+    assertThat(group.applyUpdate(CONSOLE, OPERATE).commandNumber()).isEqualTo(3);
+    assertThat(group.getOutbox(CONSOLE))
+        .map(event -> ((GridEvent.CommandCompleted) event).result().permitsOperate())
+        .containsExactly(false, true);
+  }
+
+  @Test
   void limitsExpiryToDeadline() {
     long nowMicros = group.advanceTime(0);
     assertRejected(CONSOLE, DIRECT.withDeadline(nowMicros), "expired before its commit");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Enrollment;
+import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.Role;
@@ -118,6 +119,12 @@ public final class InMemoryGroup implements Transaction {
             new Message(sender, 1, timestampMicros, epochMicros, payload), this);
     assertThat(result.length).isLessThanOrEqualTo(StateMachine.MAX_QUERY_RESULT_BYTES);
     return result;
+  }
+
+  void applyView() {
+    currentSender = null;
+    application.applyView(new Membership(1, 1, timestampMicros, List.of()), this);
+    undoLog.clear();
   }
 
   int getKeyCount() {

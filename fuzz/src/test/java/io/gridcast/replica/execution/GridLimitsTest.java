@@ -1,0 +1,135 @@
+package io.gridcast.replica.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.Role;
+import io.gridcast.base.Encoder;
+import io.gridcast.grid.application.GridStateMachine;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.ConnectionAppend;
+import io.gridcast.grid.message.ConnectionRecord;
+import io.gridcast.grid.message.DisconnectCause;
+import io.gridcast.grid.message.Evidence;
+import io.gridcast.grid.message.GatewayLeaseState;
+import io.gridcast.grid.message.GatewayLeaseUpdate;
+import io.gridcast.grid.message.GridEvent;
+import io.gridcast.grid.message.GridUpdate;
+import io.gridcast.grid.message.PointId;
+import io.gridcast.grid.message.PointType;
+import io.gridcast.grid.message.PointUpdate;
+import io.gridcast.grid.message.RecordDeletion;
+import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.protocol.GroupLimits;
+import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.RosterEntry;
+import io.gridcast.protocol.StreamId;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs the grid application under the executor's real quotas, prices and roster. */
+class GridLimitsTest {
+  private static final ClientId SUBSTATION = ClientId.ofSubstation(3);
+  private static final long LEASE_ID = 5;
+
+  private final ExecutorFixture fixture = new ExecutorFixture();
+  private final GridStateMachine application = new GridStateMachine();
+  private byte[] result;
+
+  @Test
+  void mostExpensiveAppendStaysWithinWorkLimitOfCall() {
+    for (int number = 0; number < 80; number++) { // A seek has a price above 4 MiB.
+      applyUpdate(SUBSTATION, new RecordWrite(number, new byte[64 * 1024]));
+    }
+    acquireLease();
+    long nextIndex = 0;
+    for (PointType type : List.of(PointType.SINGLE, PointType.FLOAT, PointType.PROTECTION_OUTPUT)) {
+      nextIndex = applyUpdate(SUBSTATION, createFullAppend(nextIndex, type)).nextIndex();
+    }
+    assertThat(nextIndex).isEqualTo(3L * ConnectionAppend.MAX_RECORD_COUNT);
+  }
+
+  @Test
+  void exhaustedReserveLosesNoAlarm() {
+    fixture.declareLimits(new GroupLimits(64, 64, 900), 0, 1, 2, 3);
+    acquireLease();
+    for (int byteCount = 64 * 1024; byteCount > 0; ) {
+      byte[] key = new Encoder(9).putByte(99).putLong(fixture.nowMicros).toBytes();
+      byte[] value = new byte[byteCount];
+      Outcome outcome =
+          fixture.commitUpdate(
+              SUBSTATION,
+              (message, transaction) -> {
+                transaction.markEssential();
+                transaction.put(key, value);
+              });
+      byteCount /= outcome.succeeded() ? 1 : 2;
+    }
+    ConnectionAppend append = createFullAppend(0, PointType.SINGLE);
+    assertThatThrownBy(() -> applyUpdate(SUBSTATION, append))
+        .matches(failure -> ConnectionAppend.isQuotaRejection(failure.getMessage()));
+    assertThat(applyUpdate(SUBSTATION, append.withoutGrowth()).isCurrent()).isTrue();
+
+    fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
+    applyUpdate(SUBSTATION, new RecordDeletion(1));
+    assertThat(fixture.readStream(StreamKey.resolve(StreamId.ROLE, ClientId.ofConsole(0))))
+        .hasSize(ConnectionAppend.MAX_OBJECT_COUNT + 1)
+        .map(event -> ((GridEvent.Alarm) GridEvent.decode(event.payload())).disconnectCause())
+        .endsWith(DisconnectCause.LEASE_EXPIRED);
+  }
+
+  @Test
+  void replacingBundleReleasesItsSelection() {
+    Command select =
+        new Command(3, PointId.ofNumber(1), Command.Action.SELECT, Command.Type.SINGLE, 1);
+    applyUpdate(ClientId.ofConsole(0), select);
+    assertThatThrownBy(() -> applyUpdate(ClientId.ofConsole(1), select))
+        .hasMessageContaining("is selected");
+    Operation replacement = new RosterEntry(ClientId.ofConsole(0), 2, true).toOperation();
+    fixture.commitOperations(
+        new ClientId(Role.ADMINISTRATOR, 0), replacement.kind(), 1, replacement.payload());
+    assertThat(applyUpdate(ClientId.ofConsole(1), select).commandNumber()).isEqualTo(2);
+  }
+
+  private void acquireLease() {
+    applyUpdate(SUBSTATION, new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, LEASE_ID));
+  }
+
+  /** Each object raises an alarm, and needs a seek. */
+  private static ConnectionAppend createFullAppend(long firstIndex, PointType type) {
+    int frameSize = ConnectionAppend.MAX_OBJECT_COUNT / ConnectionAppend.MAX_RECORD_COUNT;
+    List<ConnectionRecord> records = new ArrayList<>();
+    for (int index = 0; index < ConnectionAppend.MAX_OBJECT_COUNT; index += frameSize) {
+      List<PointUpdate> objects =
+          IntStream.range(index, index + frameSize)
+              .mapToObj(number -> new PointUpdate(PointId.ofNumber(number << 15), 1))
+              .map(object -> object.withType(type).withAlarm(true).withSourceTime(1))
+              .toList();
+      records.add(new ConnectionRecord.Values(Evidence.REPORT, true, objects));
+    }
+    return new ConnectionAppend(LEASE_ID, 1, firstIndex, firstIndex, records);
+  }
+
+  private <R> R applyUpdate(ClientId sender, GridUpdate<R> update) {
+    Outcome outcome =
+        fixture.commitUpdate(
+            sender,
+            (message, transaction) ->
+                result =
+                    application.applyUpdate(
+                        new Message(
+                            sender, message.logIndex(), message.timestampMicros(), update.encode()),
+                        transaction));
+    if (!outcome.succeeded()) {
+      throw new RejectedMessageException(new String(outcome.value(), StandardCharsets.UTF_8));
+    }
+    return update.decodeResult(result);
+  }
+}

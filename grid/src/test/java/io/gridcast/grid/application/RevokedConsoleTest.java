@@ -1,0 +1,66 @@
+package io.gridcast.grid.application;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.api.ClientId;
+import io.gridcast.grid.message.Command;
+import io.gridcast.grid.message.CommandClaim;
+import io.gridcast.grid.message.PointId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RevokedConsoleTest {
+  private static final ClientId SUBSTATION = ClientId.ofSubstation(3);
+  private static final ClientId REVOKED_CONSOLE = ClientId.ofConsole(0);
+  private static final ClientId OTHER_CONSOLE = ClientId.ofConsole(1);
+  private static final Command SELECT =
+      new Command(3, PointId.ofNumber(1), Command.Action.SELECT, Command.Type.SINGLE, 1);
+  private static final Command OPERATE = SELECT.withAction(Command.Action.OPERATE);
+
+  private final InMemoryGroup group = new InMemoryGroup();
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "0,true", "5,false", "5,true"})
+  void revocationEndsSelectionAndUnclaimedCommand(long generation, boolean isReissued) {
+    group.credentialGenerations.put(REVOKED_CONSOLE, generation);
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    assertThatThrownBy(() -> group.applyUpdate(OTHER_CONSOLE, SELECT))
+        .hasMessageContaining("is selected by console-0");
+
+    group.credentialGenerations.put(REVOKED_CONSOLE, generation + 1);
+    if (!isReissued) {
+      group.revokedClients.add(REVOKED_CONSOLE);
+    }
+    group.applyUpdate(OTHER_CONSOLE, SELECT);
+    assertThat(List.of(claimCommand(1), claimCommand(2)))
+        .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
+  }
+
+  @Test
+  void newBundleDoesNotReviveCommandsOfRevokedOne() {
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    group.credentialGenerations.put(REVOKED_CONSOLE, 1L);
+    assertThatThrownBy(() -> group.applyUpdate(REVOKED_CONSOLE, OPERATE))
+        .hasMessageContaining("is not selected");
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    group.applyUpdate(REVOKED_CONSOLE, OPERATE);
+    assertThat(List.of(claimCommand(1), claimCommand(2)))
+        .containsExactly(CommandClaim.Status.EXPIRED, CommandClaim.Status.GRANTED);
+  }
+
+  @Test
+  void claimedCommandIsNotReportedAsExpired() {
+    group.applyUpdate(REVOKED_CONSOLE, SELECT);
+    claimCommand(1);
+    group.revokedClients.add(REVOKED_CONSOLE);
+    assertThat(claimCommand(1)).isEqualTo(CommandClaim.Status.ALREADY_CLAIMED);
+  }
+
+  private CommandClaim.Status claimCommand(long commandNumber) {
+    CommandClaim claim = new CommandClaim(group.getCommand(SUBSTATION, commandNumber));
+    return group.applyUpdate(SUBSTATION, claim).status();
+  }
+}
