@@ -1,4 +1,4 @@
-# Loads of the application after each checkpoint stalled all clients (partly open)
+# Loads of the application after each checkpoint stalled all clients
 
 **Found by.** An independent tester (a model), as a regression of [the fix for differing step counts](bug-step-count-loses-confirmed-writes.md). No release had it.
 
@@ -29,7 +29,7 @@ needs `sun.reflect.ReflectionFactory` and one private constructor, which JDK 17 
 
 An application that keeps another object of the JDK in a field, such as a `Cipher`, is still loaded again, and a call can wait for that. With the price alone, 358 of
 750 calls beside the writer were late, by up to 5,769 ms, and the group stayed `healthy`. The replica's log names the class.
-`InstanceReplacementTest.resetsACipherWithoutLoadingItAgain` is expected to fail.
+`InstanceReplacementTest.resetsACipherWithoutLoadingItAgain` was expected to fail.
 
 ## Options that failed, on paper
 
@@ -37,3 +37,5 @@ An application that keeps another object of the JDK in a field, such as a `Ciphe
 | --- | --- |
 | Reset only at some checkpoints, or at the entry that admits a joiner | A joiner, and every member after a power failure, replays the entries after a checkpoint with empty caches. It could reject a call that clients had seen confirmed. |
 | Always have the next instance loaded | Its code is still interpreted, and a call to warm it up would fill its caches. |
+
+**Outcome.** Fixed by [verified execution](worker-process.md). Caches no longer need to be equal, so a checkpoint neither resets nor loads anything.

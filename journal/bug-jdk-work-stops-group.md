@@ -1,4 +1,4 @@
-# Work inside the JDK can stop a group (partly open)
+# Work inside the JDK can stop a group
 
 **Found by.** The developers (models), when they built the call budget.
 
@@ -27,7 +27,7 @@ and `rejectsAndNamesWorkThatStepsCannotBound`.
 
 A real stack overflow later in a call, through the JDK's other holders, such as an `AtomicReference` that contains itself or a chain of composed functions.
 Also work that no estimate covers: XPath, XSLT, deserialization or a call through a method handle.
-`CallBudgetTest.rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk` and the three tests that end in `ThanTheBudgetHasSteps` are expected to fail.
+`CallBudgetTest.rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk` and the three tests that end in `ThanTheBudgetHasSteps` were expected to fail.
 Their six cases (two of XPath, one of XSLT, three of deserialization) exceed the budget slightly, and end by themselves within seconds.
 The group stops with `application_failed`, and no client has an
 answer to that entry or a later one. `gridcast replay` keeps every message, and tells each client that has seen an entry after the checkpoint.
@@ -41,3 +41,6 @@ answer to that entry or a later one. `gridcast replay` keeps every message, and 
 | Estimate XPath, and reject XSLT | It [rejected ordinary expressions and constant stylesheets](bug-xpath-parent-steps-rejected.md). |
 
 Instrumenting the JDK was not tried: its counts differ between versions, and the replica shares those classes.
+
+**Outcome.** Fixed by [verified execution](worker-process.md). The replica kills a worker after 2 s, and the group agrees on the rejection. A stack overflow or
+an exhausted heap rejects the call at once. `VerifiedExecutionIT` runs all three.

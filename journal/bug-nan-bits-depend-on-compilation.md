@@ -1,4 +1,4 @@
-# The bits of a NaN depend on compilation (open)
+# The bits of a NaN depend on compilation
 
 **Found by.** An independent tester (a model).
 
@@ -11,4 +11,7 @@
 An application avoids this bug by storing a possible NaN through `doubleToLongBits` or `floatToIntBits`.
 Not tried: probes only where a value leaves the arithmetic, charged as steps.
 
-**Test.** `CallBudgetTest.storesEqualBitsForEveryComputedNan` is expected to fail.
+**Test.** `CallBudgetTest.storesEqualBitsForEveryComputedNan` was expected to fail.
+
+**Outcome.** Fixed by [verified execution](worker-process.md). The bits can still differ, but the group then commits one value or rejects the call, and a
+rebuilt member applies the committed bytes. `VerifiedExecutionIT` runs the case "NaN bits".

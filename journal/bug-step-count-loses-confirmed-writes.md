@@ -1,4 +1,4 @@
-# Step counts that differed between replicas withdrew confirmed writes (partly open)
+# Step counts that differed between replicas withdrew confirmed writes
 
 **Found by.** An independent tester (a model).
 
@@ -42,7 +42,7 @@ A count still differs if the application breaks the manual's rule on identity ha
 built one Guava `ImmutableSet` of 5 enum constants took 1,631 to 1,659 steps. Keys that collide and are not `Comparable` are another, since the JDK orders
 them by identity. By the source, a `Set.of` or `Map.of` that Java serialization has read is the JDK's own, with a random order. Two JDK versions could also call the jar's code a different number of times in every run, which was not seen. The difference decides a result only
 at one of the three limits, and raises the alarm. `CallBudgetTest.iteratesAConcurrentSetOfIdentityHashesInOneOrder`, `iteratesATableOfIdentityHashesInOneOrder` and
-`takesEqualStepsInALibraryTableWithEnumKeys` are expected to fail.
+`takesEqualStepsInALibraryTableWithEnumKeys` were expected to fail.
 
 ## Attempts that failed
 
@@ -66,3 +66,6 @@ is a result. The others cannot tell that member from one that has crashed, so th
 | Agree on each refusal | A member that stays under the limit has already answered, and with 2 hostile ones that is enough for the client. Only all 7 could refuse safely. |
 | Coarser units | Any unit has a boundary, and the work below one unit is free. |
 | Constant identity hashes (`-XX:hashCode=2`) | It makes the replica's and the JDK's own tables linear. |
+
+**Outcome.** Fixed by [verified execution](worker-process.md). Steps are no longer part of the state, and no member answers before 4 agree on the effects. If the members
+split over a step limit, one outcome is committed for all. `VerifiedExecutionIT` runs the case "identity hashes".

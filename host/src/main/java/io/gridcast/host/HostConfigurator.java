@@ -9,6 +9,7 @@ import io.gridcast.provisioning.files.SocketDirectories;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.JvmProfile;
 import io.gridcast.replica.process.ReplicaConfig;
+import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.wormhole.config.WormholeConfig;
 import io.gridcast.wormhole.tools.ConfigWriter;
@@ -144,8 +145,16 @@ final class HostConfigurator {
             .filter(host -> host.controlAddress().equals(bundle.host().controlAddress()))
             .count();
     long replicaCount = Math.max(1, hostCount * bundle.getGroups().size());
-    return JvmProfile.getSizingFlags(
-        inventory.substationCount() / inventory.groupCount(),
-        (int) (Runtime.getRuntime().availableProcessors() / replicaCount));
+    List<String> flags =
+        new ArrayList<>(
+            JvmProfile.getSizingFlags(
+                inventory.substationCount() / inventory.groupCount(),
+                (int) (Runtime.getRuntime().availableProcessors() / replicaCount)));
+    flags.add(
+        "-D"
+            + WorkerPool.HEAP_MIB_PROPERTY
+            + "="
+            + ResourceLimits.compute(inventory).getWorkerHeapMib());
+    return flags;
   }
 }

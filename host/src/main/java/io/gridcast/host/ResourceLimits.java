@@ -16,7 +16,7 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   /** For the batch log, and the state's growth since its size was last reported. */
   private static final long EXTRA_DISK_BYTES = 2L << 30;
 
-  /** Twice a replica's largest heap. */
+  /** Above the largest heaps of a replica and its worker together. */
   private static final long SCARCE_MEMORY_BYTES = 1536L << 20;
 
   /** Less than a third of Linux's default range of ephemeral ports. */
@@ -26,6 +26,8 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
   static final int MAX_MAPPING_COUNT = 8192;
 
   private static final int DESCRIPTORS_PER_CLIENT = 4;
+  private static final int MIN_WORKER_HEAP_MIB = 256;
+  private static final int WORKER_HEAP_DIVISOR = 8;
 
   static ResourceLimits compute(Inventory inventory) {
     int clientCount =
@@ -34,6 +36,11 @@ record ResourceLimits(long memoryBytes, long stateBytes, int descriptorCount) {
         (long) inventory.isolation().replicaMemoryMib() << 20,
         (long) inventory.recovery().getGroupLimits().stateMib() << 20,
         Math.max(MIN_DESCRIPTOR_COUNT, DESCRIPTORS_PER_CLIENT * clientCount));
+  }
+
+  /** A call must exhaust its worker's heap before the hosts kill all of its group's replicas. */
+  long getWorkerHeapMib() {
+    return Math.max(MIN_WORKER_HEAP_MIB, (memoryBytes >> 20) / WORKER_HEAP_DIVISOR);
   }
 
   /** Admits a state of {@code storedBytes}, which may exceed {@code state_mib}. */

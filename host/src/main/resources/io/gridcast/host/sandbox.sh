@@ -117,7 +117,10 @@ exec 3<"$admission_pipe" # COMMAND holds the other end, so its exit ends a read.
 set +e
 read -r -n 1 <&3 # A move to the foreground before that to the background would be undone.
 read -r -n 1 -t 3 <&3
-for process in "$root"/proc/[0-9]*; do
-  [ "${process##*/}" = 1 ] || echo "${process##*/}" 2>/dev/null >"$foreground_processes"
+# The second pass finds a worker that was started during the first.
+for _ in 1 2; do
+  for process in "$root"/proc/[0-9]*; do
+    [ "${process##*/}" = 1 ] || echo "${process##*/}" 2>/dev/null >"$foreground_processes"
+  done
 done
 wait "$replica_pid"

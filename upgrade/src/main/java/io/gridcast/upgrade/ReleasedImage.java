@@ -96,6 +96,6 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     progress.accept(
         "application=%s keeps the step prices of release %s until you roll its jar out again"
             .formatted(version, release));
-    return store.listApplications(store.buildImageOfReleasedJar(jar)).get(0);
+    return store.listApplications(store.buildImage(jar)).get(0);
   }
 }

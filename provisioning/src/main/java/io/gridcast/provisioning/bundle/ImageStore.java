@@ -5,7 +5,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.provisioning.files.InheritedOwnership;
-import io.gridcast.worker.instrument.JarInstrumenter;
+import io.gridcast.worker.instrument.ApplicationJars;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.config.ImageDigest;
@@ -82,13 +82,10 @@ public record ImageStore(Path directory) {
     if (applicationJar != null) {
       checkApplicationJar(applicationJar);
     }
-    Path source = applicationJar == null ? Jars.locateClass(GRID_CLASS) : applicationJar;
-    return assembleImage(target -> JarInstrumenter.instrumentJar(source, target), earlierVersions);
-  }
-
-  /** Adds an image of the running version with a jar that an earlier release has instrumented. */
-  public Digest buildImageOfReleasedJar(Path instrumentedJar) throws IOException {
-    return assembleImage(target -> JarInstrumenter.updateJar(instrumentedJar, target), List.of());
+    Path gridJar = Jars.locateClass(GRID_CLASS);
+    Path source = applicationJar == null ? gridJar : applicationJar;
+    return assembleImage(
+        target -> ApplicationJars.writeJar(source, gridJar, target), earlierVersions);
   }
 
   /** Adds an image of the running version with {@code versions} from the store's other images. */

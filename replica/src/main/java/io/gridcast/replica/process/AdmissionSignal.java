@@ -28,10 +28,6 @@ final class AdmissionSignal {
     this.key = key;
   }
 
-  boolean isAdmitted() {
-    return isAdmitted;
-  }
-
   void onNotice(WormholeNotice notice) {
     // The key is compared because a joiner replays views in which its predecessor is the member.
     if (!isAdmitted

@@ -3,41 +3,61 @@ package io.gridcast.replica.process;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.execution.Worker;
+import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.worker.ExecutionMode;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Loads the application versions of an image ahead of their use, which stops the group meanwhile.
- */
+/** The application versions of an image, loaded ahead of their use. */
 final class ImageApplications implements Applications {
-  private final Path imageDirectory;
-  private final Map<Digest, Supplier<StateMachine>> versions = new HashMap<>();
+  /** The version to activate, and the one to which an operator may go back. */
+  private static final int PRELOADED_VERSION_COUNT = 2;
 
-  /** Loads the newest version at once, so that a faulty one fails before it is activated. */
-  ImageApplications(Path imageDirectory) throws IOException {
+  private final Path imageDirectory;
+  private final WorkerPool workers;
+  private final List<Digest> versions;
+  private final Map<Digest, StateMachine> directApplications = new HashMap<>();
+
+  /** Waits for the newest version, so that a faulty one ends the replica before its activation. */
+  ImageApplications(Path imageDirectory, WorkerPool workers) throws IOException {
     this.imageDirectory = imageDirectory;
-    ImageManifest manifest = ImageManifest.read(imageDirectory);
-    StateMachine target = loadApplication(manifest.getTargetApplication());
-    versions.put(manifest.getTargetApplication(), () -> target);
-    manifest.applications().forEach(this::startLoading);
+    this.workers = workers;
+    this.versions = ImageManifest.read(imageDirectory).applications();
+    for (int index = 0; index < versions.size(); index++) {
+      Path jar = getJar(versions.get(index));
+      if (ExecutionMode.readMode(jar) == ExecutionMode.DIRECT) {
+        directApplications.put(versions.get(index), ApplicationLoader.load(jar));
+      } else if (index < PRELOADED_VERSION_COUNT) {
+        workers.preloadJar(jar);
+      }
+    }
+    if (!directApplications.containsKey(versions.get(0))) {
+      workers.waitUntilLoaded(getJar(versions.get(0)));
+    }
   }
 
   @Override
-  public StateMachine findDirectApplication(Digest version) {
-    return startLoading(version).get();
+  public @Nullable StateMachine findDirectApplication(Digest version) {
+    if (!versions.contains(version)) {
+      throw new IllegalArgumentException(
+          "image=" + imageDirectory + " lacks the application version=" + version);
+    }
+    return directApplications.get(version);
   }
 
-  private Supplier<StateMachine> startLoading(Digest version) {
-    return versions.computeIfAbsent(
-        version, unused -> ApplicationLoader.startTask(() -> loadApplication(version)));
+  @Override
+  public Worker startWorker(Digest version, Worker.Listener listener) {
+    return workers.startWorker(getJar(version), listener);
   }
 
-  private StateMachine loadApplication(Digest version) throws IOException {
-    return ApplicationLoader.load(ImageManifest.getApplicationJar(imageDirectory, version));
+  private Path getJar(Digest version) {
+    return ImageManifest.getApplicationJar(imageDirectory, version);
   }
 }

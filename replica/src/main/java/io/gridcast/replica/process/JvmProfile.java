@@ -65,6 +65,14 @@ public final class JvmProfile {
           "-XX:NewSize=128m",
           "-XX:MaxNewSize=128m");
 
+  /**
+   * By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK
+   * refuses the running JVM. FORK copies the page tables, for 26 ms, but JDK 25 deprecates VFORK.
+   */
+  private static final String LAUNCH_MECHANISM_FLAG =
+      "-Djdk.lang.Process.launchMechanism="
+          + (Runtime.version().feature() <= 25 ? "VFORK" : "FORK");
+
   private static final int MIN_THROUGHPUT_CLIENTS = 100;
   private static final int MIN_THROUGHPUT_CORES = 4;
 
@@ -109,11 +117,7 @@ public final class JvmProfile {
     flags.addAll(List.of("-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=100"));
     // Log records outlive several young collections, so copying them more than once is wasted.
     flags.addAll(List.of("-Xmn32m", "-XX:MaxTenuringThreshold=1"));
-    // By default a child starts through the JDK's jspawnhelper, which after an upgrade of the JDK
-    // refuses the running JVM. FORK copies the page tables, for 26 ms, but JDK 25 deprecates VFORK.
-    flags.add(
-        "-Djdk.lang.Process.launchMechanism="
-            + (Runtime.version().feature() <= 25 ? "VFORK" : "FORK"));
+    flags.add(LAUNCH_MECHANISM_FLAG);
     return flags;
   }
 
@@ -130,6 +134,7 @@ public final class JvmProfile {
     arguments.addAll(List.of("-XX:+AlwaysPreTouch", "-XX:MaxTenuringThreshold=1"));
     arguments.addAll(HANDSHAKE_FLAGS);
     arguments.addAll(PRIORITY_FLAGS);
+    arguments.add(LAUNCH_MECHANISM_FLAG);
 
     // Otherwise the provider runs its self-tests twice at once, in the common pool as well.
     arguments.add("-Djava.util.concurrent.ForkJoinPool.common.parallelism=0");

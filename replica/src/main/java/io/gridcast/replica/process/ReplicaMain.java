@@ -4,7 +4,6 @@ import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.protocol.log.NonBlockingLog;
 import io.gridcast.replica.ReplicaCore;
 import io.gridcast.storage.DamagedStateException;
-import io.gridcast.worker.budget.CallBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The main class of a replica. The wormhole starts it; {@link ReplicaLaunch} has its arguments. */
 public final class ReplicaMain {
   private static final int EXIT_FAILURE = 1;
+  private static final int ORDERING_STACK_BYTES = 8 << 20;
 
   private static volatile @Nullable NonBlockingLog log;
 
@@ -35,8 +35,7 @@ public final class ReplicaMain {
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt(failure));
     // Only this thread gets a large stack, since each stack counts against the sandbox's
     // RLIMIT_DATA.
-    new Thread(
-            null, () -> runReplica(arguments, assemblyFactory), "ordering", CallBudget.STACK_BYTES)
+    new Thread(null, () -> runReplica(arguments, assemblyFactory), "ordering", ORDERING_STACK_BYTES)
         .start();
   }
 
@@ -57,7 +56,7 @@ public final class ReplicaMain {
   }
 
   /** Returns one line: the message of an expected failure, and also the origin of any other. */
-  static String describeFailure(Throwable failure) {
+  public static String describeFailure(Throwable failure) {
     boolean expected =
         failure instanceof IOException
             || failure instanceof UncheckedIOException

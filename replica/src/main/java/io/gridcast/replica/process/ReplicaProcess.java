@@ -12,6 +12,7 @@ import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.DivergedStateException;
 import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.StateStore;
@@ -19,6 +20,7 @@ import io.gridcast.storage.transfer.StateRuntime;
 import io.gridcast.wormhole.api.DataFileWatcher;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -49,7 +51,6 @@ public final class ReplicaProcess {
   private final HeapGovernor heapGovernor;
   private final AdmissionSignal admissionSignal;
   private @Nullable ReplicaHandler handler;
-  private @Nullable CallMonitor callMonitor;
   private long nextReportNanos = Long.MAX_VALUE;
 
   public ReplicaProcess(ReplicaLaunch launch) throws IOException {
@@ -78,7 +79,10 @@ public final class ReplicaProcess {
 
   /** Runs the replica until it fails, which includes the wormhole closing its socket. */
   public void run(ReplicaAssembly assembly) throws IOException {
-    Applications applications = new ImageApplications(launch.image());
+    WormholeSocket wormhole = new WormholeSocket(connection, orderingLoop, this::deliverNotice);
+    WorkerPool workers =
+        new WorkerPool(orderingHandle, location -> reportAbort(location, wormhole));
+    Applications applications = new ImageApplications(launch.image(), workers);
     Disk disk =
         FileSystemDisk.openWritable(launch.directory(), fileWatcher, launch.flushedDevice());
     Thread watcherThread = new Thread(fileWatcher, "data-files");
@@ -96,14 +100,6 @@ public final class ReplicaProcess {
     StateStore stateStore = StateRuntime.start(stateSettings, assembly).getStore();
 
     TlsNetwork network = new TlsNetwork(orderingHandle, tls, addresses);
-    WormholeSocket wormhole = new WormholeSocket(connection, orderingLoop, this::deliverNotice);
-    CallMonitor monitor =
-        new CallMonitor(
-            config.descriptor().group(),
-            CallMarker.open(launch.directory()),
-            wormhole::sendNow,
-            ReplicaProcess::logLine);
-    callMonitor = monitor;
     ReplicaPorts ports =
         new ReplicaPorts(
             identity.getKey(),
@@ -120,12 +116,7 @@ public final class ReplicaProcess {
             new RosterExporter(launch.directory()));
     ReplicaHandler core =
         TracingHandler.createHandler(
-            assembly,
-            config.createSettings(launch.slot()),
-            ports,
-            version ->
-                monitor.wrapApplication(
-                    version, Objects.requireNonNull(applications.findDirectApplication(version))));
+            assembly, config.createSettings(launch.slot()), ports, applications);
     handler = core;
     network.listen(addresses.get(addressIndex), core);
     ProcessCounters counters = new ProcessCounters(network, fileWatcher, wormhole);
@@ -136,8 +127,10 @@ public final class ReplicaProcess {
             BootClock.getNanos());
     orderingHandle.start(
         nowNanos -> {
-          orderingLoop.pauseUntil(pacer.countRound(nowNanos));
+          long nextRoundNanos = pacer.countRound(nowNanos);
           long deadlineNanos = core.poll(nowNanos);
+          // A pause would delay each of a worker's reads.
+          orderingLoop.pauseUntil(workers.isExecuting() ? nowNanos : nextRoundNanos);
           runPeriodicTasks(counters, stateStore, nowNanos);
           wormhole.flush(); // Votes are on the critical path, so they go before the links' frames.
           return deadlineNanos; // The core's tick also serves the periodic tasks.
@@ -158,6 +151,12 @@ public final class ReplicaProcess {
     }
   }
 
+  private static void reportAbort(String location, WormholeSocket wormhole) {
+    WormholeCall.FailureReport report = new WormholeCall.FailureReport(false, location);
+    logLine("the worker aborted an application call: " + report.location());
+    wormhole.send(report);
+  }
+
   private static void logLine(String line) {
     System.err.println("replica: " + line);
   }
@@ -167,14 +166,10 @@ public final class ReplicaProcess {
     admissionSignal.onNotice(notice);
     if (notice instanceof WormholeNotice.Welcome) {
       nextReportNanos = nowNanos; // No call may precede the core's Hello.
-      Objects.requireNonNull(callMonitor).startMonitoring();
     } else if (notice instanceof LogEntry.ViewCommitted change) {
       heapGovernor.updateView(change.view());
     }
 
-    if (admissionSignal.isAdmitted()) {
-      Objects.requireNonNull(callMonitor).stopMarking();
-    }
     Objects.requireNonNull(handler).onNotice(notice, nowNanos);
     orderingHandle.wake();
   }

@@ -40,7 +40,7 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   }
 
   @Override
-  public synchronized void send(WormholeCall call) {
+  public void send(WormholeCall call) {
     if (queuedCalls.size() == MAX_QUEUED_CALLS) {
       throw createFailure(new IOException("queuedCalls=" + MAX_QUEUED_CALLS + " are unread"));
     }
@@ -48,18 +48,12 @@ final class WormholeSocket implements WormholePort, ChannelHandler {
   }
 
   @Override
-  public synchronized int getQueuedCallCount() {
+  public int getQueuedCallCount() {
     return queuedCalls.size();
   }
 
-  /** Sends from any thread, also while the ordering thread is inside the application. */
-  void sendNow(WormholeCall call) {
-    send(call);
-    flush();
-  }
-
   /** Writes queued calls with at most one system call; the rest follow when the socket has room. */
-  synchronized void flush() {
+  void flush() {
     if (queuedCalls.isEmpty() && !awaitsWritable) {
       return;
     }

@@ -5,170 +5,139 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps and call depth that remain to the running call of one application. The limits decide
- * results, so they are part of the replicated state's version. See journal/call-budget.md.
+ * The steps and call depth that remain to the running call. No guarantee depends on them: they end
+ * most faulty calls in milliseconds, where the group would otherwise wait for a timeout.
  */
 public final class CallBudget {
-  public static final int MAX_CALL_STEPS = 25_000_000;
-  public static final int MAX_CALL_DEPTH = 10_000;
+  /** A worker runs one application, on one thread. */
+  public static final CallBudget INSTANCE = new CallBudget();
 
   /**
-   * The stack of a thread that calls an application. A unit of depth takes under 1 KiB when
-   * interpreted. The rest is for the JDK's frames, of which only {@link MeteredText} counts some.
+   * The stack of the thread that calls the application. A unit of depth takes under 1 KiB when
+   * interpreted. The rest is for the JDK's frames, such as those of a regular expression.
    */
   public static final int STACK_BYTES = 96 << 20;
 
-  /** Too few to build a structure whose depth could overflow the stack. */
-  private static final int MAX_SHALLOW_STEPS = 200_000;
-
-  private static final int LOG2_BYTES_PER_STEP = 2;
-  private static final int MAX_CAUSE_COUNT = 16;
+  private static final int MAX_CALL_STEPS = 25_000_000;
+  private static final int MAX_CALL_DEPTH = 10_000;
   private static final int MAX_INITIALIZER_STEPS = 4 * MAX_CALL_STEPS;
+  private static final int MAX_CAUSE_COUNT = 16;
 
-  private record SuspendedBudget(
-      int remainingSteps, @Nullable RejectedMessageException rejection) {}
+  record Abort(AbortCause cause, RejectedMessageException rejection) {}
+
+  private record SuspendedBudget(int remainingSteps, @Nullable Abort abort) {}
 
   private final ArrayDeque<SuspendedBudget> enclosingInitializers = new ArrayDeque<>();
   private int remainingSteps;
   private int depth;
-  private int nominalLimit;
-  private int stepLimit;
-  private int stepsBeforeFailure;
   private boolean isInitializing;
-  private @Nullable RejectedMessageException rejection;
-  private @Nullable VirtualMachineError fatalError;
+  private @Nullable Abort abort;
+
+  private CallBudget() {}
 
   /** Starts the budget of one class initializer, or of the state machine's constructor. */
   public void startInitializer() {
-    SkipListLevels.setSeed(0);
-    startCall(MAX_INITIALIZER_STEPS, 0);
+    startCall();
+    remainingSteps = MAX_INITIALIZER_STEPS;
     isInitializing = true;
   }
 
-  /** Gives a class initializer that another one has caused a budget of its own. */
-  public void enterInitializer() {
-    enclosingInitializers.push(new SuspendedBudget(remainingSteps, rejection));
-    if (isInitializing && remainingSteps >= 0) {
-      remainingSteps = stepLimit;
-    }
-  }
-
-  public void exitInitializer() {
-    SuspendedBudget enclosing = enclosingInitializers.pop();
-    if (isInitializing && fatalError == null) {
-      remainingSteps = enclosing.remainingSteps;
-      rejection = enclosing.rejection;
-    }
-  }
-
-  /** Throws the JVM's own error, if the application has caught one. */
-  public void throwFatalError() {
-    if (fatalError != null) {
-      throw fatalError;
-    }
-  }
-
-  void startCall(int newNominalLimit, int toleratedSteps) {
-    nominalLimit = newNominalLimit;
-    stepLimit = newNominalLimit + toleratedSteps;
-    remainingSteps = stepLimit;
+  void startCall() {
+    remainingSteps = MAX_CALL_STEPS;
     depth = 0;
     isInitializing = false;
-    rejection = null;
+    abort = null;
   }
 
-  /** Throws the failure of the call, even if the application has caught it. */
-  void throwFailure() {
-    throwFatalError();
-    if (rejection != null) {
-      throw rejection;
+  /** Gives a class initializer that another one has caused a budget of its own. */
+  void enterInitializer() {
+    enclosingInitializers.push(new SuspendedBudget(remainingSteps, abort));
+    if (isInitializing && remainingSteps >= 0) {
+      remainingSteps = MAX_INITIALIZER_STEPS;
     }
   }
 
-  boolean isRejected() {
-    return rejection != null;
+  void exitInitializer() {
+    SuspendedBudget enclosing = enclosingInitializers.pop();
+    if (isInitializing) {
+      remainingSteps = enclosing.remainingSteps;
+      abort = enclosing.abort;
+    }
   }
 
-  public boolean isInitializing() {
+  boolean isInitializing() {
     return isInitializing;
   }
 
-  int getUsedSteps() {
-    return rejection != null ? stepsBeforeFailure : stepLimit - Math.max(0, remainingSteps);
+  /** Returns why the call was aborted, even if the application has caught the exception. */
+  @Nullable Abort getAbort() {
+    return abort;
   }
 
   /** Records the call's first failure, and makes each later step throw it. */
-  public RejectedMessageException rejectCall(String reason) {
-    if (rejection == null) {
-      stepsBeforeFailure = getUsedSteps();
-      rejection = new RejectedMessageException(reason);
+  RejectedMessageException abortCall(AbortCause cause, String reason) {
+    if (abort == null) {
+      abort = new Abort(cause, new RejectedMessageException(reason));
     }
     remainingSteps = -1;
-    return rejection;
+    return abort.rejection;
   }
 
-  public void rejectInput(String method) {
+  void rejectInput(String method) {
     if (!isInitializing) {
-      throw rejectCall("the application called " + method + ", which is not deterministic");
+      throw abortCall(
+          AbortCause.GUARD, "the application called " + method + ", which is not deterministic");
     }
   }
 
   // This method and the next two stay within the 35 bytes of bytecode that C1 inlines.
-  public void chargeSteps(int stepCount) {
+  void chargeSteps(int stepCount) {
     if ((remainingSteps -= stepCount) < 0) {
-      throw rejectForSteps();
+      throw abortForSteps();
     }
   }
 
-  public int increaseDepth(int frameDepth) {
+  int increaseDepth(int frameDepth) {
     if ((depth += frameDepth) > MAX_CALL_DEPTH) {
-      throw rejectForDepth();
+      throw abortForDepth();
     }
     return depth;
   }
 
-  public void decreaseDepth(int frameDepth) {
+  void decreaseDepth(int frameDepth) {
     depth -= frameDepth;
   }
 
-  public void restoreDepth(int savedDepth) {
+  void restoreDepth(int savedDepth) {
     depth = savedDepth;
   }
 
-  public void chargeBytes(long byteCount) {
-    long stepCount = byteCount >> LOG2_BYTES_PER_STEP;
-    chargeSteps(stepCount > stepLimit ? stepLimit + 1 : (int) stepCount);
-  }
-
-  /** Throws an error of the JVM that caused {@code exception}, since no other member shares it. */
-  public void checkException(Throwable exception) {
+  /**
+   * Aborts the call if an error of the JVM caused {@code exception}. Such an error occurs at
+   * another point in each member, so a handler would compute different results.
+   */
+  void checkException(Throwable exception) {
     Throwable cause = exception;
     for (int index = 0; cause != null && index < MAX_CAUSE_COUNT; index++) {
-      if (cause instanceof StackOverflowError && isOverflowCyclic()) {
-        throw rejectCall("the call recursed without end inside the JDK");
-      } else if (cause instanceof VirtualMachineError error) {
-        fatalError = error;
-        remainingSteps = -1;
-        throw error;
+      if (cause instanceof StackOverflowError) {
+        throw abortCall(AbortCause.STACK, "the call overflowed the stack");
+      } else if (cause instanceof OutOfMemoryError) {
+        throw abortCall(AbortCause.MEMORY, "the call exhausted the worker's memory");
       }
       cause = cause.getCause();
     }
   }
 
-  /**
-   * A finite recursion can fit in another member's stack, whose frames are compiled. An endless one
-   * overflows at every member.
-   */
-  private boolean isOverflowCyclic() {
-    return !isInitializing && getUsedSteps() <= MAX_SHALLOW_STEPS;
+  private RejectedMessageException abortForSteps() {
+    return abortCall(
+        AbortCause.STEPS,
+        isInitializing
+            ? "the initializer exceeds its budget of steps=" + MAX_INITIALIZER_STEPS
+            : "the call exceeds its budget of steps=" + MAX_CALL_STEPS);
   }
 
-  private RejectedMessageException rejectForSteps() {
-    return rejectCall(
-        "the call's computation and allocation exceed its budget of steps=" + nominalLimit);
-  }
-
-  private RejectedMessageException rejectForDepth() {
-    return rejectCall("the call's recursion exceeds its budget of callDepth=" + MAX_CALL_DEPTH);
+  private RejectedMessageException abortForDepth() {
+    return abortCall(
+        AbortCause.DEPTH, "the call's recursion exceeds its budget of callDepth=" + MAX_CALL_DEPTH);
   }
 }

@@ -6,8 +6,8 @@ import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Constructor;
 
 /**
- * Gives the replica access to the fields of the JDK's objects. {@code --add-opens} would open them
- * to the application too, whose libraries would then read the internals of one JDK version.
+ * Gives the worker access to private members of the JDK. {@code --add-opens} would open them to the
+ * application too, whose libraries would then read the internals of one JDK version.
  */
 final class JdkFields {
   /** The lookup mode that passes every access check. */
@@ -20,10 +20,6 @@ final class JdkFields {
   /** Has the effect of {@link AccessibleObject#setAccessible} without its check of the module. */
   static void setAccessible(AccessibleObject member, boolean isAccessible) {
     IS_ACCESSIBLE.set(member, isAccessible);
-  }
-
-  static boolean isAccessible(AccessibleObject member) {
-    return (boolean) IS_ACCESSIBLE.get(member);
   }
 
   /** Uses reflection, since javac's warning on a use of jdk.unsupported cannot be suppressed. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the keys whose {@code hashCode} can differ between JVMs. */
 final class KeyHashes {
-  /** Bounds the uncharged search of one key. A shared object counts once for each path to it. */
+  /** Bounds the search of one key. A shared object counts once for each path to it. */
   private static final int MAX_OBJECT_COUNT = 1000;
 
   /** Bounds the mean over many keys, which may all reach one large object. */
@@ -97,12 +97,28 @@ final class KeyHashes {
       return null;
     }
     List<@Nullable Object> values = new ArrayList<>();
-    fields.forEach(field -> values.add(InstanceSnapshot.readField(field, value)));
+    fields.forEach(field -> values.add(readField(field, value)));
     return values;
   }
 
+  private static @Nullable Object readField(Field field, Object owner) {
+    try {
+      return field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot read field=" + field, e);
+    }
+  }
+
+  private static boolean implementsHashCode(Class<?> type) {
+    try {
+      return type.getMethod("hashCode").getDeclaringClass().getClassLoader() != null;
+    } catch (NoSuchMethodException | LinkageError e) {
+      return false; // Another method's signature names an absent class.
+    }
+  }
+
   private static @Nullable List<Field> listHashedFields(Class<?> keyType) {
-    if (keyType.getModule().isNamed() || !ValueSizes.implementsHashCode(keyType)) {
+    if (keyType.getModule().isNamed() || !implementsHashCode(keyType)) {
       return null;
     }
     List<Field> fields = new ArrayList<>();

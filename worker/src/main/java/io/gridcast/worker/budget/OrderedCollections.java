@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the factories of immutable sets and maps, whose iteration order each JVM randomizes,
- * with ones that keep the insertion order. The order decides the steps of a search or a sort.
- * Stored jars refer to these methods by name and descriptor.
+ * with ones that keep the insertion order. Stored jars refer to these methods by name and
+ * descriptor.
  */
 public final class OrderedCollections {
   /** The tags of {@code java.util.CollSer}, which are part of the JDK's serialized form. */

@@ -2,10 +2,8 @@ package io.gridcast.worker.instrument;
 
 import static io.gridcast.worker.instrument.Instructions.callProbe;
 import static io.gridcast.worker.instrument.Instructions.callProbeWithOperand;
-import static io.gridcast.worker.instrument.Instructions.getElementBytes;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;
@@ -13,20 +11,11 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.IntInsnNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.MultiANewArrayInsnNode;
 
-/** Adds the probes for one method's allocations, and for its calls of methods outside the jar. */
+/** Adds the guards and substitutions for one method's calls of methods outside the jar. */
 final class CallInstrumenter {
-  /** The price of a new object, or of a call whose own steps are not counted. */
-  private static final int EXTERNAL_STEPS = 8;
-
-  /** The descriptors of NEWARRAY's operands, from T_BOOLEAN to T_LONG. */
-  private static final String PRIMITIVE_DESCRIPTORS = "ZCFDBSIJ";
-
   /** Jackson seeds its symbol tables from the clock, which has no effect on what it parses. */
   private static final Pattern HASH_SEED_CLASSES = Pattern.compile(".*/sym/\\w+Canonicalizer");
 
@@ -44,20 +33,18 @@ final class CallInstrumenter {
     this.firstTemporaryIndex = method.maxLocals;
   }
 
-  void addProbes(boolean includesCharges) {
+  void addProbes() {
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction instanceof MethodInsnNode call) {
         ExternalMethod target = classes.findExternalMethod(call.owner, call.name, call.desc);
         if (target != null) {
-          instrumentCall(call, target, includesCharges);
+          instrumentCall(call, target);
         }
-      } else if (includesCharges) {
-        chargeAllocation(instruction);
       }
     }
   }
 
-  private void instrumentCall(MethodInsnNode call, ExternalMethod target, boolean includesCharges) {
+  private void instrumentCall(MethodInsnNode call, ExternalMethod target) {
     List<Type> types = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
     if (call.getOpcode() != Opcodes.INVOKESTATIC && !target.isConstructor()) {
       types.add(0, Type.getObjectType(target.owner()));
@@ -65,14 +52,6 @@ final class CallInstrumenter {
     CallOperands operands = new CallOperands(method, firstTemporaryIndex, types);
     InsnList before = createGuards(target, operands);
     InsnList after = guardGenerator(call, target);
-    if (includesCharges && !target.isConstructor()) { // NEW is charged.
-      before.add(callProbe("chargeSteps", EXTERNAL_STEPS));
-    }
-    if (includesCharges && target.isInJdk()) {
-      CallCharges charges = new CallCharges(target, operands);
-      before.add(charges.chargeOperands());
-      after.add(charges.chargeResult());
-    }
     before.add(CallSubstitutions.replaceOperands(target, operands));
     AbstractInsnNode next = call.getNext();
     code.remove(call);
@@ -112,52 +91,5 @@ final class CallInstrumenter {
     return target.createsGenerator() && isOnStack
         ? callProbeWithOperand("recordGenerator")
         : new InsnList();
-  }
-
-  private void chargeAllocation(AbstractInsnNode instruction) {
-    if (instruction.getOpcode() == Opcodes.NEW) {
-      // A frame names an uninitialized object by the label directly before its NEW.
-      code.insert(instruction, callProbe("chargeSteps", EXTERNAL_STEPS));
-    } else if (instruction.getOpcode() == Opcodes.ANEWARRAY) {
-      code.insertBefore(instruction, callProbeWithOperand("chargeElements", getElementBytes('L')));
-    } else if (instruction.getOpcode() == Opcodes.NEWARRAY) {
-      int typeIndex = ((IntInsnNode) instruction).operand - Opcodes.T_BOOLEAN;
-      int elementBytes = getElementBytes(PRIMITIVE_DESCRIPTORS.charAt(typeIndex));
-      code.insertBefore(instruction, callProbeWithOperand("chargeElements", elementBytes));
-    } else if (instruction instanceof MultiANewArrayInsnNode allocation) {
-      code.insertBefore(instruction, chargeDimensions(allocation));
-    } else if (instruction instanceof InvokeDynamicInsnNode call
-        && call.desc.endsWith(")Ljava/lang/String;")) {
-      code.insertBefore(instruction, chargeConcatenation(call));
-      code.insert(instruction, callProbeWithOperand("chargeValue"));
-    }
-  }
-
-  /** Charges for the collections that a concatenation prints. */
-  private InsnList chargeConcatenation(InvokeDynamicInsnNode call) {
-    CallOperands operands =
-        new CallOperands(method, firstTemporaryIndex, List.of(Type.getArgumentTypes(call.desc)));
-    InsnList probes = new InsnList();
-    for (int index = 0; index < operands.getCount(); index++) {
-      if (operands.getType(index).getDescriptor().matches("Ljava/(lang/Object;|util/.*)")) {
-        probes.add(operands.callProbe("chargeKey", index));
-      }
-    }
-    return operands.spillAround(probes);
-  }
-
-  private InsnList chargeDimensions(MultiANewArrayInsnNode allocation) {
-    CallOperands lengths =
-        new CallOperands(
-            method, firstTemporaryIndex, Collections.nCopies(allocation.dims, Type.INT_TYPE));
-    InsnList probes = new InsnList();
-    probes.add(new InsnNode(Opcodes.ICONST_1));
-    for (int dimension = 0; dimension < allocation.dims; dimension++) {
-      probes.add(lengths.loadOperands(dimension));
-      probes.add(
-          callProbe("chargeDimension", getElementBytes(allocation.desc.charAt(dimension + 1))));
-    }
-    probes.add(new InsnNode(Opcodes.POP));
-    return lengths.spillAround(probes);
   }
 }

@@ -7,7 +7,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -35,13 +34,8 @@ final class CallOperands {
     return types.size();
   }
 
-  /** Returns the void type beyond the last operand. */
   Type getType(int index) {
-    return index < types.size() ? types.get(index) : Type.VOID_TYPE;
-  }
-
-  boolean isInt(int index) {
-    return getType(index).equals(Type.INT_TYPE);
+    return types.get(index);
   }
 
   InsnList loadOperands(int... indexes) {
@@ -54,37 +48,24 @@ final class CallOperands {
     return code;
   }
 
-  /** Calls a probe with the operands at {@code indexes}. */
-  InsnList callProbe(String name, int... indexes) {
-    InsnList code = loadOperands(indexes);
-    code.add(Instructions.callProbe(name));
-    return code;
-  }
-
   /** Replaces an operand with the value that {@code code} pushes. */
   InsnList replaceOperand(int index, InsnList code) {
+    isUsed = true;
     code.add(
         new VarInsnNode(types.get(index).getOpcode(Opcodes.ISTORE), variableIndexes.get(index)));
     return code;
   }
 
-  /** Pushes an array of the operands. An int is boxed, and any other primitive becomes null. */
+  /** Pushes an array of the operands, which must be references. */
   InsnList createArray() {
     InsnList code = new InsnList();
     code.add(new LdcInsnNode(types.size()));
     code.add(new TypeInsnNode(Opcodes.ANEWARRAY, "java/lang/Object"));
     for (int index = 0; index < types.size(); index++) {
-      if (isInt(index) || types.get(index).getSort() >= Type.ARRAY) {
-        code.add(new InsnNode(Opcodes.DUP));
-        code.add(new LdcInsnNode(index));
-        code.add(loadOperands(index));
-        if (isInt(index)) {
-          code.add(
-              new MethodInsnNode(
-                  Opcodes.INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;"));
-        }
-        code.add(new InsnNode(Opcodes.AASTORE));
-      }
+      code.add(new InsnNode(Opcodes.DUP));
+      code.add(new LdcInsnNode(index));
+      code.add(loadOperands(index));
+      code.add(new InsnNode(Opcodes.AASTORE));
     }
     return code;
   }

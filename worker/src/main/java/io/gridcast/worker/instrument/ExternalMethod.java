@@ -80,7 +80,6 @@ record ExternalMethod(String owner, String name, String descriptor) {
     return name.equals("<init>");
   }
 
-  /** The API's methods have their own prices. */
   boolean isInJdk() {
     return !owner.startsWith("io/gridcast/");
   }

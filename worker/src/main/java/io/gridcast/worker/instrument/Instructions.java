@@ -40,11 +40,7 @@ final class Instructions {
   }
 
   static MethodInsnNode callStatic(Class<?> owner, String name, String descriptor) {
-    return callStatic(Type.getInternalName(owner), name, descriptor);
-  }
-
-  static MethodInsnNode callStatic(String owner, String name, String descriptor) {
-    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner, name, descriptor);
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, Type.getInternalName(owner), name, descriptor);
   }
 
   /** Calls a probe with a copy of the stack's top value, followed by {@code constants}. */
@@ -67,15 +63,5 @@ final class Instructions {
       }
     }
     return null;
-  }
-
-  /** Returns the nominal size of the type whose descriptor starts with {@code descriptorStart}. */
-  static int getElementBytes(char descriptorStart) {
-    return switch (descriptorStart) {
-      case 'Z', 'B' -> 1;
-      case 'C', 'S' -> 2;
-      case 'J', 'D' -> 8;
-      default -> 4;
-    };
   }
 }

@@ -1,40 +1,24 @@
 package io.gridcast.worker.instrument;
 
-import io.gridcast.worker.budget.StaticFields;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldNode;
 
 /** Distinguishes the methods that a jar declares from those of the JDK and the replica. */
 final class JarClasses {
   private final Map<String, String> superclasses = new HashMap<>();
   private final Set<String> declaredMethods = new HashSet<>();
-  private final Set<String> staticFields = new TreeSet<>();
 
   void addClass(byte[] classFile) {
     ClassNode type = new ClassNode();
     new ClassReader(classFile).accept(type, ClassReader.SKIP_CODE);
     superclasses.put(type.name, type.superName);
-    for (FieldNode field : type.fields) {
-      if ((field.access & Opcodes.ACC_STATIC) != 0) {
-        staticFields.add(String.join(" ", type.name.replace('/', '.'), field.name, field.desc));
-      }
-    }
     type.methods.forEach(
         method -> declaredMethods.add(type.name + "." + method.name + method.desc));
-  }
-
-  /** Returns the content of {@link StaticFields#JAR_ENTRY}. */
-  byte[] encodeStaticFields() {
-    return String.join("\n", staticFields).getBytes(StandardCharsets.UTF_8);
   }
 
   /** Returns null if {@code owner} declares the method, or inherits it from a class of the jar. */

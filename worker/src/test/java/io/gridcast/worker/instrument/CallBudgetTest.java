@@ -2,7 +2,6 @@ package io.gridcast.worker.instrument;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -13,10 +12,9 @@ import io.gridcast.api.Membership;
 import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.worker.budget.BudgetedApplication;
 import io.gridcast.worker.budget.CallBudget;
-import io.gridcast.worker.budget.Metered;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -41,13 +39,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CallBudgetTest {
   private static final ClientId CLIENT = ClientId.ofSubstation(1);
-  private static final String STEP_REJECTION =
-      "the call's computation and allocation exceed its budget of steps=25000000";
+  private static final String STEP_REJECTION = "the call exceeds its budget of steps=25000000";
 
   @TempDir static Path directory;
   private static Path sourceJar;
   private static Path instrumentedJar;
-  private static StateMachine application;
+  private static StateMachine loadedApplication;
+
+  private final List<String> abortLocations = new ArrayList<>();
+  private final BudgetedApplication application =
+      new BudgetedApplication(loadedApplication, abortLocations::add);
 
   @BeforeAll
   static void loadApplication() throws IOException {
@@ -63,7 +64,7 @@ class CallBudgetTest {
     entries.put("META-INF/services/" + StateMachine.class.getName(), "Scripted".getBytes(UTF_8));
     Jars.writeEntries(entries, sourceJar);
     JarInstrumenter.instrumentJar(sourceJar, instrumentedJar);
-    application = ApplicationLoader.load(instrumentedJar);
+    loadedApplication = ApplicationLoader.load(instrumentedJar);
   }
 
   @ParameterizedTest
@@ -75,81 +76,49 @@ class CallBudgetTest {
         "synchronized loop",
         "loop caught by the JDK",
         "stream loop",
-        "digest loop",
         "message loop",
-        "array",
-        "matrix",
-        "buffer",
-        "buffer reference",
-        "list",
-        "range",
-        "clones",
-        "doubled string",
-        "doubled list",
-        "decoded strings",
-        "written slices",
-        "readers",
-        "compared arrays",
-        "searched list",
-        "formats",
-        "signatures",
-        "backtracking",
-        "backtracking pattern",
-        "power",
-        "exponent",
-        "repeated string",
-        "replaced string",
-        "format width",
-        "number stream",
-        "generated stream",
-        "shared sublists",
-        "small set difference",
-        "long code point offsets",
-        "inflated stream",
-        "reflective backtracking",
-        "reflective power",
-        "reflective repeat",
-        "reflective list",
-        "XML loop",
-        "serialized allocation"
+        "generated stream"
       })
-  void rejectsUnboundedWorkAndRunsTheNextCall(String caseName) throws Exception {
+  void rejectsAnEndlessLoop(String caseName) throws Exception {
     assertThat(runCase(caseName)).isEqualTo("rejected: " + STEP_REJECTION);
-    assertThat(Metered.getMeter(application).getUsedSteps()).isEqualTo(CallBudget.MAX_CALL_STEPS);
-    assertThat(runCase("echo")).isEqualTo("echo");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cache loop", "cache clock"})
-  void discardsTheFieldsThatAnAbortedCallHasDamaged(String caseName) throws Exception {
-    assertThat(runCase(caseName)).startsWith("rejected: ");
+  @CsvSource({
+    "loop, steps, steps=25000000",
+    "endless recursion, depth, callDepth=10000",
+    "System.nanoTime, guard, System.nanoTime",
+    "JDK recursion, stack, overflowed the stack",
+    "cyclic list, stack, overflowed the stack",
+    "cyclic key, stack, overflowed the stack",
+    "expensive cyclic entry, stack, overflowed the stack",
+    "expensive cyclic reference, stack, overflowed the stack",
+    "array, memory, exhausted",
+    "buffer, memory, exhausted",
+    "buffer reference, memory, exhausted",
+    "list, memory, exhausted",
+    "range, memory, exhausted",
+    "serialized allocation, memory, exhausted"
+  })
+  void reportsAnAbortedCallAndAsksForAReplacement(String caseName, String cause, String reason)
+      throws Exception {
+    assertThat(runCase(caseName)).startsWith("rejected: ").contains(reason);
 
-    assertThat(runCase("cache")).isEqualTo("loaded");
+    assertThat(abortLocations).containsExactly("index=1 sender=substation-1 cause=" + cause);
+    assertThat(application.isDamaged()).isTrue();
   }
 
   @Test
-  @ExpectedFailure("step-count-loses-confirmed-writes")
-  void iteratesAConcurrentSetOfIdentityHashesInOneOrder() throws Exception {
-    assertThat(runCase("identity order")).isEqualTo("true");
+  void keepsTheWorkerAfterTheApplicationsOwnRejection() throws Exception {
+    assertThat(runCase("own rejection")).isEqualTo("rejected: own");
+
+    assertThat(abortLocations).isEmpty();
+    assertThat(application.isDamaged()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "HashSet",
-        "HashMap",
-        "subclass",
-        "IdentityHashMap",
-        "ConcurrentHashMap",
-        "toSet",
-        "toCollection",
-        "toMap",
-        "groupingBy",
-        "groupingByConcurrent"
-      })
-  @ExpectedFailure("step-count-loses-confirmed-writes")
-  void iteratesATableOfIdentityHashesInOneOrder(String table) throws Exception {
-    assertThat(runCase("order of " + table)).isEqualTo(runCase("order of " + table));
+  @Test
+  void givesACallIdentityHashesThatDoNotDependOnEarlierCalls() throws Exception {
+    assertThat(runCase("identity hashes")).isEqualTo(runCase("identity hashes"));
   }
 
   @Test
@@ -159,18 +128,6 @@ class CallBudgetTest {
 
       assertThat(runCase("tables")).isEqualTo(expected);
     }
-  }
-
-  @Test
-  void rejectsACallThatOverflowsTheStackInsideTheJdk() throws Exception {
-    assertThat(runCase("JDK recursion")).matches("rejected: .* (frameCount|steps)=\\d+");
-    assertThat(runCase("cyclic reference")).endsWith("recursed without end inside the JDK");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"expensive cyclic entry, nestingDepth=2000", "nested optionals, nestingDepth=2000"})
-  void rejectsAndNamesWorkThatStepsCannotBound(String caseName, String reason) throws Exception {
-    assertThat(runCase(caseName)).startsWith("rejected: ").contains(reason);
   }
 
   @ParameterizedTest
@@ -210,102 +167,6 @@ class CallBudgetTest {
   }
 
   @Test
-  @ExpectedFailure("serialized-enum-set-differs")
-  void keepsTheOrderOfEnumsInADeserializedSet() throws Exception {
-    assertThat(runCase("deserialized enums")).isEqualTo("true");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"XPath loops", "compiled XPath loops"})
-  @ExpectedFailure("jdk-work-stops-group")
-  void rejectsAnXPathThatVisitsMoreNodesThanTheBudgetHasSteps(String caseName) throws Exception {
-    assertThat(runCase(caseName)).startsWith("rejected: ");
-  }
-
-  @Test
-  @ExpectedFailure("jdk-work-stops-group")
-  void rejectsAStylesheetThatVisitsMoreNodesThanTheBudgetHasSteps() throws Exception {
-    assertThat(runCase("XSLT loops")).startsWith("rejected: ");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"deserialized sets", "deserialized shared list", "deserialized array"})
-  @ExpectedFailure("jdk-work-stops-group")
-  void rejectsADeserializationThatDoesMoreWorkThanTheBudgetHasSteps(String caseName)
-      throws Exception {
-    assertThat(runCase(caseName)).startsWith("rejected: ");
-  }
-
-  @Test
-  @ExpectedFailure("jdk-work-stops-group")
-  void rejectsAnExpensiveCallThatOverflowsTheStackInsideTheJdk() {
-    assertThatCode(
-            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
-        .doesNotThrowAnyException();
-  }
-
-  @Test
-  void takesEqualStepsAfterACheckpointAndAtAMemberThatStartsFromIt() throws Exception {
-    StateMachine joiner = ApplicationLoader.load(instrumentedJar);
-    Metered meter = Metered.getMeter(application);
-    runCase("shared mapper");
-
-    meter.resetFields();
-
-    for (int call = 0; call < 40; call++) {
-      meter.setLocal(true);
-      runCase("shared mapper");
-      meter.setLocal(false);
-      assertThat(runCase("shared mapper")).isEqualTo(runCase(joiner, "shared mapper"));
-      assertThat(meter.getUsedSteps()).isEqualTo(Metered.getMeter(joiner).getUsedSteps());
-    }
-  }
-
-  @Test
-  @ExpectedFailure("step-count-loses-confirmed-writes")
-  void takesEqualStepsInALibraryTableWithEnumKeys() throws Exception {
-    List<Integer> stepCounts = new ArrayList<>();
-    for (StateMachine member : List.of(application, ApplicationLoader.load(instrumentedJar))) {
-      runCase(member, "enum table");
-      stepCounts.add(Metered.getMeter(member).getUsedSteps());
-    }
-
-    assertThat(stepCounts.get(1)).isEqualTo(stepCounts.get(0));
-  }
-
-  @Test
-  void takesEqualStepsInASkipList() throws Exception {
-    List<Integer> stepCounts = new ArrayList<>();
-    for (int call = 0; call < 10; call++) {
-      runCase("skip list");
-      stepCounts.add(Metered.getMeter(application).getUsedSteps());
-    }
-
-    assertThat(stepCounts).containsOnly(stepCounts.get(0));
-  }
-
-  @Test
-  void keepsASkipListInAFieldBalancedAndEqualAtEachMember() throws Exception {
-    StateMachine joiner = ApplicationLoader.load(instrumentedJar);
-    Metered.getMeter(application).resetFields();
-    for (int logIndex = 1; logIndex <= 3000; logIndex++) {
-      Message message = new Message(CLIENT, logIndex, 1, "shared skip list".getBytes(UTF_8));
-      application.applyUpdate(message, null);
-      joiner.applyUpdate(message, null);
-
-      assertThat(Metered.getMeter(application).getUsedSteps())
-          .isEqualTo(Metered.getMeter(joiner).getUsedSteps())
-          .isLessThan(20_000); // Every case takes about 16,500.
-    }
-  }
-
-  @Test
-  @ExpectedFailure("nan-bits-depend-on-compilation")
-  void storesEqualBitsForEveryComputedNan() throws Exception {
-    assertThat(runCase("NaN bits")).isEqualTo("1");
-  }
-
-  @Test
   void limitsQueriesViewsAndSubscriptionChecks() {
     assertThatThrownBy(() -> application.answerQuery(createMessage("loop"), null))
         .hasMessage(STEP_REJECTION);
@@ -324,13 +185,6 @@ class CallBudgetTest {
     }
   }
 
-  @Test
-  void propagatesARealStackOverflowThatTheApplicationCatches() {
-    assertThatThrownBy(
-            () -> runCase(ApplicationLoader.load(instrumentedJar), "expensive cyclic reference"))
-        .hasCauseInstanceOf(StackOverflowError.class);
-  }
-
   @ParameterizedTest
   @CsvSource({
     "failed initializer, caught java.lang.NoClassDefFoundError: NoClassDefFoundError",
@@ -342,11 +196,9 @@ class CallBudgetTest {
     "wrapped cast, java.lang.ClassCastException: ClassCastException frames=0",
     "future cast, caught java.util.concurrent.CompletionException: java.lang.ClassCastException: ClassCastException",
     "nested initializer, 120000000",
-    "cyclic list, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "orders, [true]",
-    "weak maps, true",
     "bulk operation, true 19999",
-    "collected references, true",
+    "hex ranges, 131072",
     "method order, '[apply, bay, get, size, zone]'",
     "inflated text, inflated text",
     "reflective split, 2",
@@ -375,7 +227,6 @@ class CallBudgetTest {
     "code point offsets, 60000",
     "identity keys, true false",
     "own hash code, true",
-    "cyclic key, 'rejected: a collection contains itself, or exceeds nestingDepth=2000'",
     "percent sign, 5% (2027010812)",
     "serialized reference, -2",
     "serialized bound reference, BAY",
@@ -444,16 +295,12 @@ class CallBudgetTest {
         .hasMessageContaining("entry=Truncated.class");
   }
 
-  private static String runCase(String caseName) throws Exception {
-    return runCase(application, caseName);
-  }
-
-  private static String runCase(StateMachine target, String caseName) throws Exception {
+  private String runCase(String caseName) throws Exception {
     FutureTask<String> call =
         new FutureTask<>(
             () -> {
               try {
-                return new String(target.applyUpdate(createMessage(caseName), null), UTF_8);
+                return new String(application.applyUpdate(createMessage(caseName), null), UTF_8);
               } catch (RejectedMessageException e) {
                 return "rejected: " + e.getMessage();
               }

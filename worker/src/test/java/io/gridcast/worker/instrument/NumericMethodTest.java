@@ -8,12 +8,9 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Instruments a generated method with one array allocation and many double multiplications. */
 class NumericMethodTest {
@@ -27,17 +24,6 @@ class NumericMethodTest {
     int classFileBytes = instrumentGeneratedClass(2_500).length;
 
     assertThat(classFileBytes).isLessThan(MAX_COMPILED_METHOD_BYTES);
-  }
-
-  @Test
-  void chargesTheAllocationOfALargeMethod() throws IOException {
-    ClassNode type = new ClassNode();
-    new ClassReader(instrumentGeneratedClass(18_000)).accept(type, 0);
-
-    assertThat(type.methods.get(0).instructions.toArray())
-        .filteredOn(MethodInsnNode.class::isInstance)
-        .extracting(instruction -> ((MethodInsnNode) instruction).name)
-        .contains("chargeElements");
   }
 
   private byte[] instrumentGeneratedClass(int multiplicationCount) throws IOException {

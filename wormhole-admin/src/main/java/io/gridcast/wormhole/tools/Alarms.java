@@ -213,7 +213,7 @@ public final class Alarms {
     String cause =
         report.diverged()
             ? "the replica diverged from the committed checkpoint"
-            : "an application call does not return, or ends the replica";
+            : "an application call failed";
     addAlarm(type, group, diagnostics.host(), cause + ": group=" + group + " " + report.location());
   }
 

@@ -107,7 +107,7 @@ public sealed interface WormholeCall extends Encodable {
 
   /**
    * Untrusted, for the operator's status: the replica's state contradicts a committed checkpoint if
-   * {@code diverged}, and otherwise an application call has not returned.
+   * {@code diverged}, and otherwise an application call has failed.
    */
   record FailureReport(boolean diverged, String location) implements WormholeCall {
     public static final int MAX_LOCATION_BYTES = FRAME_BYTES - 2 - Integer.BYTES;

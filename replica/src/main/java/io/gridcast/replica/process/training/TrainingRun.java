@@ -7,7 +7,7 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
-import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.replica.process.worker.WorkerPool;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.File;
@@ -57,7 +57,7 @@ public final class TrainingRun {
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     List<byte[]> updates = Arrays.stream(arguments).skip(2).map(HexFormat.of()::parseHex).toList();
-    ApplicationLoader.setReloadingEnabled(false);
+    System.setProperty(WorkerPool.NO_SPARE_PROPERTY, "true");
     new TrainingRun(Path.of(arguments[0]), arguments[1], updates).runWorkload();
     loadProjectClasses();
   }
@@ -148,7 +148,7 @@ public final class TrainingRun {
               .filter(
                   name ->
                       name.matches(
-                          "io/gridcast/(api|protocol|replica|wormhole/api|grid/(application|message))/[^-]*\\.class"))
+                          "io/gridcast/(api|protocol|replica|worker/budget|wormhole/api|grid/(application|message))/[^-]*\\.class"))
               .forEach(TrainingRun::loadClass);
         }
       }

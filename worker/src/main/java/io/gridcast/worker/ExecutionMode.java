@@ -1,0 +1,23 @@
+package io.gridcast.worker;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.zip.ZipFile;
+
+/** How replicas run an application. It is stored in the jar, so the version's digest covers it. */
+public enum ExecutionMode {
+  /** Uninstrumented, on the ordering thread. Only the release's own grid jar is trusted so far. */
+  DIRECT,
+  /** In a worker process. The members agree on a call's effects before any is applied. */
+  VERIFIED;
+
+  /** Marks a stored jar as direct. The image builder removes it from each jar that it is given. */
+  public static final String DIRECT_ENTRY = "META-INF/gridcast/direct";
+
+  /** Returns the mode of a jar of an image. */
+  public static ExecutionMode readMode(Path jar) throws IOException {
+    try (ZipFile file = new ZipFile(jar.toFile())) {
+      return file.getEntry(DIRECT_ENTRY) != null ? DIRECT : VERIFIED;
+    }
+  }
+}
