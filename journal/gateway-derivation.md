@@ -1,0 +1,69 @@
+# The group derives a gateway's points and alarms
+
+**Problem.** The gateway of 0.3.0 read stored values, guessed from timing which frames were replays, and sent one `PointUpdate` for each
+object. About 20 open bugs lost or invented alarms. The new gateway only appends frames to a log. This entry has the decisions on the
+group's side, which the design's model had left on paper.
+
+## The cost of a frame
+
+`experiments/frame-cost/FrameCost.java` applies frames of 127 single points to a sorted map. For 0.3.0, the same program sent 127 updates with
+an origin to the uninstrumented application. JDK 25, three alternating runs, on a shared machine with a load average of 36:
+
+| | 0.3.0 | one append |
+| --- | --- | --- |
+| request payload | 3,302 B; 5,334 B for alarms | 302 B |
+| result, from each replica | 3,300 B | 23 B |
+| CPU, interrogated values | 158, 144, 158 µs | 100, 180, 212 µs |
+| CPU, 127 alarms | 373, 469, 429 µs | 248, 277, 289 µs |
+| CPU, one ordinary update | 566, 621, 656 ns | 640, 844, 657 ns |
+
+Raw ASDUs would be smaller still, 136 B for this frame. They were not built: decoding needs time zone tables, the clock and `Float.toString`, and all three
+differ between replicas. So the gateway decodes, and an object takes a flag byte and what is unusual about it: 2 B for a status, 9 B for a float.
+
+An append has at most 512 objects. The most expensive one, alarms at scattered addresses that each get a named point, is priced at 34.6 ms of the
+call's 50 ms (`GridLimitsTest`). A whole window of 1,524 objects would exceed the limit on every retry, and block the log.
+
+## One stream event for each object
+
+The design published a frame's updates through `setStreamPayload`, as one event. The manual tells readers of `watch` to compare `sequence` after a
+restart, so such a reader would drop 126 of 127 lines, and a Java follower that tests for `PointUpdate` would see none. `Transaction.appendStreamUpdate`
+therefore adds one event for each object. The append's own event is a `ConnectionStatus`.
+
+The same method lets the group publish the points of an ended connection as `not_topical`, 256 for each message of a gateway. In 0.3.0 each point
+crossed the uplink twice for that.
+
+## Limits
+
+A call cannot ask how much room is left, and a rejection discards all of it, so one new point could have blocked a log for ever.
+
+- Appends are essential. 65,536 points of the largest row take 14.7 MB by calculation, within the reserve of 16 MiB.
+- Another program with the substation's bundle can still exhaust the reserve. The gateway then sends `withoutGrowth()`, which evicts an old
+  reading for a new one and skips the history.
+- A value that cannot be stored has no baseline. At an alarm address it always raises a labelled alarm, so a cyclic one repeats each cycle.
+  The alternative, raising only reports, loses a trip that only scans show.
+- The group keeps 256 cursors. Keeping one until its `End` is unbounded, since a killed gateway sends none. An append instead carries the highest cursor that
+  its sender was told. That also covers a restore, which sets the group's cursor behind records that the gateway has discarded.
+
+## Differences from the model
+
+A throwaway program fed 1,578,731 random records (3,000 seeds, with late, repeated and skipped indexes) to the model's `Application` and to this
+one. Every alarm, label, value and quality matched. These cases are outside the model:
+
+| case | rule | reason |
+| --- | --- | --- |
+| a 24-bit or invalid time tag | unlabelled only if settled, and the point has no untagged report on this connection | taken for untagged, a double transmission would raise two unlabelled alarms |
+| a tag with `ambiguous_time` | also needs a settled connection | its replay can resolve to an hour later, and so exceed the highest tag |
+| a clean `End` at index 0 | inherits its predecessor's clean end | each refused attempt would otherwise cost 40 s of settling |
+| a program's value at a gateway's point | is the baseline if there is no reading, and keeps the readings | the rows of 0.1.0's gateway look like a program's |
+
+## The alarm of a killed gateway
+
+[b19](bug-b19-good-quality-after-kill.md) rejected a scan before every operation. Now each lease has one timer row, and one more row holds the
+earliest time. An update costs one more get; the table above puts that within the noise of a busy machine, at 1 to 220 ns. A renewal does not move the
+timer, so a live gateway's timer fires once in about 19 s.
+
+The timer runs in another client's call, which pays for its growth, and in a full group that would refuse every later update. The timer's row is
+therefore as large as the history row that replaces it. It sends no outbox event, since an unknown recipient would reject the call.
+
+An expired lease could be renewed in 0.3.0. It now ends, so that a connection has one alarm and one end. The alarm is an ordinary one on the point
+`gateway/connected`, and not a new kind of event, so existing consoles show it unchanged. A group with no updates at all raises it only at its next view.
