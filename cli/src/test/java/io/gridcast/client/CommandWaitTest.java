@@ -17,7 +17,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code command --wait} against a group that rejects its polls. */
+/** {@code command --wait} and {@code --select-before-operate} against a scripted group. */
 class CommandWaitTest extends LoopbackFixture {
   private static final String OVER_BUDGET =
       "not applied: the sender's earlier calls have used up its work budget; send it again later";
@@ -25,10 +25,11 @@ class CommandWaitTest extends LoopbackFixture {
   @TempDir Path directory;
   private GridEvent.CommandIssued issued;
   private int pollCount;
+  private volatile CommandResult selectResult;
 
   @Test
   void repeatsPollThatIsRejectedForWorkBudget() throws Exception {
-    try (CommandRun command = startCommand(OVER_BUDGET, 3)) {
+    try (CommandRun command = startCommand("--wait", OVER_BUDGET, 3)) {
       assertThat(command.expectExitCode(0).getLines())
           .endsWith("command 1 (direct_operate) succeeded");
     }
@@ -36,18 +37,35 @@ class CommandWaitTest extends LoopbackFixture {
 
   @Test
   void failsOnPollThatIsRejectedForItsContent() throws Exception {
-    try (CommandRun command = startCommand("substation-3 is unknown", 1)) {
+    try (CommandRun command = startCommand("--wait", "substation-3 is unknown", 1)) {
       command.expectExitCode(2).waitForNotice("substation-3 is unknown");
     }
   }
 
-  private CommandRun startCommand(String reason, int rejectionCount) throws IOException {
+  @Test
+  void operatesAfterUnknownSelectOnlyIfItKeepsSelection() throws Exception {
+    selectResult = new CommandResult(1, CommandResult.Status.UNKNOWN, "");
+    try (CommandRun command = startCommand("--select-before-operate", "", 0)) {
+      assertThat(command.expectExitCode(1).getLines())
+          .noneMatch(line -> line.contains("(operate)"));
+    }
+    selectResult = selectResult.withKeptSelection();
+    try (CommandRun command = startCommand("--select-before-operate", "", 0)) {
+      assertThat(command.expectExitCode(0).getLines()).endsWith("command 1 (operate) succeeded");
+    }
+  }
+
+  private CommandRun startCommand(String waitOption, String reason, int rejectionCount)
+      throws IOException {
     runInGroup(
         () -> group.application = operation -> applyOperation(operation, reason, rejectionCount));
     Path file = directory.resolve("bundle");
     bundle.write(file);
     return new CommandRun(
-        "command --substation 3 breaker off --wait --expiry 50 --timeout 50 --bundle " + file);
+        "command --substation 3 breaker off "
+            + waitOption
+            + " --expiry 50 --timeout 50 --bundle "
+            + file);
   }
 
   private Outcome applyOperation(Operation operation, String reason, int rejectionCount) {
@@ -62,7 +80,10 @@ class CommandWaitTest extends LoopbackFixture {
     if (pollCount++ < rejectionCount) {
       return new Outcome(false, reason.getBytes(UTF_8));
     }
-    CommandResult result = new CommandResult(issued, CommandResult.Status.SUCCEEDED, "");
+    CommandResult result =
+        issued.command().action() == Command.Action.SELECT
+            ? selectResult
+            : new CommandResult(issued, CommandResult.Status.SUCCEEDED, "");
     return new Outcome(
         true, GridResults.encodeOptional(new CommandState(issued, true, result).encode()));
   }

@@ -59,22 +59,4 @@ public record GatewayLeaseState(
   static void checkLeaseId(long leaseId) {
     GridFormat.checkRange("leaseId", leaseId, 1, 1L << 62);
   }
-
-  public static final String SEQUENCE_REJECTION_PREFIX = REJECTION_PREFIX + "reportNumber=";
-
-  public long reportCount() {
-    return 0;
-  }
-
-  public long acknowledgedReportCount() {
-    return 0;
-  }
-
-  public boolean mayHaveOpenConnection() {
-    return true;
-  }
-
-  public static boolean extendsLease(GridUpdate<?> update) {
-    return false;
-  }
 }

@@ -40,20 +40,4 @@ public record GatewayLeaseUpdate(Action action, long leaseId)
   static GatewayLeaseUpdate readBody(Decoder decoder) {
     return new GatewayLeaseUpdate(decoder.getEnum(Action.values()), decoder.getCounter());
   }
-
-  public GatewayLeaseUpdate(Action action, long leaseId, long count) {
-    this(action, leaseId);
-  }
-
-  public GatewayLeaseUpdate(Action action, long leaseId, long count, boolean isOpen) {
-    this(action, leaseId);
-  }
-
-  public long acknowledgedReportCount() {
-    return 0;
-  }
-
-  public boolean mayHaveOpenConnection() {
-    return true;
-  }
 }

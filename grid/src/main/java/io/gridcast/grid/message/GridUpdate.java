@@ -19,8 +19,7 @@ public sealed interface GridUpdate<R> extends Encodable
         RecordDeletion,
         GatewayLeaseUpdate,
         ConnectionAppend,
-        DerivedUpdate,
-        LateAlarm {
+        DerivedUpdate {
   R decodeResult(byte[] bytes);
 
   /**

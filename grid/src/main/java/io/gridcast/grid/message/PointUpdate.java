@@ -189,12 +189,4 @@ public record PointUpdate(
     return new PointUpdate(
         point, value, quality, sourceTimeMicros, alarm, attachment, type, derivation);
   }
-
-  public PointUpdate withOrigin(@Nullable GatewayOrigin origin) {
-    return this;
-  }
-
-  public @Nullable GatewayOrigin origin() {
-    return null;
-  }
 }

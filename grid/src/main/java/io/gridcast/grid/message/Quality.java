@@ -53,8 +53,4 @@ public record Quality(int bits) {
   public List<Flag> getFlags() {
     return Arrays.stream(Flag.values()).filter(this::hasFlag).toList();
   }
-
-  public Quality getReadingFlags() {
-    return withoutFlag(Flag.NOT_TOPICAL).withoutFlag(Flag.AMBIGUOUS_TIME);
-  }
 }
