@@ -1,12 +1,15 @@
 package io.gridcast.bench.check;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.bench.history.Call;
+import io.gridcast.bench.history.HistoryEntry;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.history.RecordDigest;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * with the state machine.
  */
 final class GridModel {
+  private final RecordLayout records;
   private final ViolationLog violations;
   private final Map<Key, Register> registers = new HashMap<>();
   private final Map<Integer, List<PointState>> listedPoints = new TreeMap<>();
@@ -53,9 +57,14 @@ final class GridModel {
 
     /** Writes without an answer. Each may have been applied, so answers cannot be predicted. */
     int unknownWriteCount;
+
+    Register(long version) {
+      this.version = version;
+    }
   }
 
-  GridModel(ViolationLog violations) {
+  GridModel(RecordLayout records, ViolationLog violations) {
+    this.records = records;
     this.violations = violations;
   }
 
@@ -78,7 +87,7 @@ final class GridModel {
       case COMMAND_CLAIM -> checkGrant(call);
       case COMMAND_RESULT -> checkCommandResult(call);
       case LIST_POINTS -> addListedPoints(call);
-      case READ_RECORD -> checkRecord(call);
+      case RECORD_QUERY, READ_RECORD -> checkRecord(call);
     }
   }
 
@@ -147,7 +156,8 @@ final class GridModel {
           case COMMAND -> new Key(Table.COMMAND_COUNTER, invocation.substation(), 0);
           default -> new Key(Table.RECORD, invocation.substation(), invocation.key());
         };
-    return registers.computeIfAbsent(key, unused -> new Register());
+    return registers.computeIfAbsent(
+        key, unused -> new Register(key.table == Table.RECORD && records.isSeeded() ? 1 : 0));
   }
 
   private void applyWrite(Call call) {
@@ -244,13 +254,29 @@ final class GridModel {
     Register register = getRegister(call);
     Call write = register.lastWrite;
     readRecordCount++;
-    if (write != null && register.unknownWriteCount == 0) {
+    if ((write != null || records.isSeeded()) && register.unknownWriteCount == 0) {
       RecordDigest expected =
-          new RecordDigest(describeRecord(write, register.version), write.invocation().checksum());
+          write == null
+              ? describePreloadedRecord(call)
+              : new RecordDigest(
+                  describeRecord(write, register.version), write.invocation().checksum());
       if (!Receipts.hasResult(call, expected)) {
         violations.add(
             Kind.READ_BACK, () -> call + " returned " + call.formatResult() + ", not " + expected);
       }
     }
+  }
+
+  /** The seed determines all but the time of the write, which is taken from the answer. */
+  private RecordDigest describePreloadedRecord(Call read) {
+    Invocation invocation = read.invocation();
+    long timestampMicros =
+        read.result().length == 0
+            ? 0
+            : RecordInfo.readFrom(new Decoder(read.result())).timestampMicros();
+    return new RecordDigest(
+        new RecordInfo(invocation.key(), 1, records.recordBytes(), timestampMicros),
+        HistoryEntry.computeChecksum(
+            records.createPreloadedData(invocation.substation(), invocation.key())));
   }
 }

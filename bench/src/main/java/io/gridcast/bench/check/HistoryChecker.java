@@ -11,6 +11,7 @@ import io.gridcast.bench.result.StreamViews;
 import io.gridcast.bench.result.Violation;
 import io.gridcast.bench.result.Violation.Kind;
 import io.gridcast.bench.result.ViolationLog;
+import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.protocol.StreamId;
 import java.util.ArrayList;
@@ -44,7 +45,8 @@ public final class HistoryChecker {
   }
 
   public GroupSummary checkGroup(GroupHistory history) {
-    GridModel model = new GridModel(violations);
+    RecordLayout records = RecordLayout.create(workload, history.group());
+    GridModel model = new GridModel(records, violations);
     Set<Integer> unrecordedSubstations = listFaultSubstations(history.group());
     EventChecker events =
         new EventChecker(
@@ -58,7 +60,7 @@ public final class HistoryChecker {
         violations.add(Kind.UNANSWERED_MESSAGE, () -> call + ": " + call.formatResult());
         model.addUnknownCall(call);
         events.addUnknownCall(call);
-      } else if (call.getKind().isQuery()) {
+      } else if (call.getKind().isQuery() && !call.getKind().isScheduled()) {
         violations.add(Kind.READ_BACK, () -> call + ": " + call.formatResult());
       } else if (call.status() == Call.Status.REJECTED && !call.isRefused()) {
         rejectedCalls.add(call);
@@ -96,9 +98,11 @@ public final class HistoryChecker {
             history.calls().size(),
             history.deliveries().size() - groupStream.size(),
             model.checkListedPoints(),
-            appliedCalls.stream()
-                .filter(call -> call.getKind() == Invocation.Kind.RECORD_LOAD)
-                .count(),
+            records.isSeeded()
+                ? records.recordCount()
+                : appliedCalls.stream()
+                    .filter(call -> call.getKind() == Invocation.Kind.RECORD_LOAD)
+                    .count(),
             model.getReadRecordCount(),
             groupStream.size()));
   }

@@ -28,7 +28,8 @@ final class Receipts {
         case TELEMETRY, ALARM -> ANY_UPDATE.decodeResult(call.result()).version();
         case RECORD_LOAD, RECORD_OVERWRITE -> ANY_WRITE.decodeResult(call.result()).version();
         case COMMAND -> ANY_COMMAND.decodeResult(call.result()).commandNumber();
-        case COMMAND_CLAIM, COMMAND_RESULT, LIST_POINTS, READ_RECORD -> call.invocation().key();
+        case COMMAND_CLAIM, COMMAND_RESULT, LIST_POINTS, RECORD_QUERY, READ_RECORD ->
+            call.invocation().key();
       };
     } catch (MalformedDataException e) {
       return MALFORMED;

@@ -36,6 +36,8 @@ public record Invocation(
     ALARM,
     COMMAND,
     RECORD_OVERWRITE,
+    /** Part of the traffic, whereas {@link #READ_RECORD} reads the state back. */
+    RECORD_QUERY,
     COMMAND_CLAIM,
     COMMAND_RESULT,
     RECORD_LOAD,
@@ -44,7 +46,11 @@ public record Invocation(
 
     /** Returns whether the traffic schedule sends it, which makes it count in the figures. */
     public boolean isScheduled() {
-      return this == TELEMETRY || this == ALARM || this == COMMAND || this == RECORD_OVERWRITE;
+      return this == TELEMETRY
+          || this == ALARM
+          || this == COMMAND
+          || this == RECORD_OVERWRITE
+          || this == RECORD_QUERY;
     }
 
     /** Returns whether a substation sends it from a callback, in response to a command. */
@@ -54,11 +60,15 @@ public record Invocation(
 
     /** Returns whether it is an update that follows the subscription to the group stream. */
     public boolean isStreamed() {
-      return isScheduled() || isResponse();
+      return (isScheduled() && !isQuery()) || isResponse();
     }
 
     public boolean isQuery() {
-      return this == LIST_POINTS || this == READ_RECORD;
+      return this == LIST_POINTS || isRecordRead();
+    }
+
+    public boolean isRecordRead() {
+      return this == RECORD_QUERY || this == READ_RECORD;
     }
   }
 

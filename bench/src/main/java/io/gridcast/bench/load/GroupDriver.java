@@ -11,6 +11,8 @@ import io.gridcast.bench.history.HistoryEntry;
 import io.gridcast.bench.history.HistorySpool;
 import io.gridcast.bench.history.Invocation;
 import io.gridcast.bench.history.RecordDigest;
+import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.client.EventListener;
 import io.gridcast.client.ExpiredException;
@@ -62,6 +64,7 @@ final class GroupDriver {
 
   private final int group;
   private final long seed;
+  private final RecordLayout records;
   private final int consoleCount;
   private final Map<ClientId, GroupClient> clients;
   private final HistorySpool history;
@@ -91,6 +94,7 @@ final class GroupDriver {
       RunClock epochClock) {
     this.group = group;
     this.seed = workload.seed();
+    this.records = RecordLayout.create(workload, group);
     this.consoleCount = workload.topology().listConsoles(group).size();
     this.clients = clients;
     this.history = history;
@@ -193,7 +197,8 @@ final class GroupDriver {
     long id = lastId.incrementAndGet();
     Invocation.Kind kind = message.kind();
     Encodable content =
-        message.createContent(id, Seeds.createRandom(seed, Seeds.Purpose.CONTENT, group, id));
+        message.createContent(
+            id, records, Seeds.createRandom(seed, Seeds.Purpose.CONTENT, group, id));
     byte[] payload = content.encode();
     GroupClient client = Objects.requireNonNull(clients.get(message.sender()));
     Invocation invocation =
@@ -210,7 +215,7 @@ final class GroupDriver {
             scheduledEpochMicros,
             epochClock.getMicros());
     SendOptions options =
-        kind.isQuery() || kind == Invocation.Kind.RECORD_LOAD
+        !kind.isScheduled() && !kind.isResponse()
             ? BULK_OPTIONS
             : sendOptions.withUrgent(URGENT_KINDS.contains(kind));
     CompletableFuture<Result> result =
@@ -237,7 +242,7 @@ final class GroupDriver {
     Call call;
     if (result != null) {
       byte[] value =
-          invocation.kind() == Invocation.Kind.READ_RECORD
+          invocation.kind().isRecordRead()
               ? RecordDigest.reduceResult(result.value())
               : result.value();
       call =
@@ -269,7 +274,9 @@ final class GroupDriver {
               .getBytes(StandardCharsets.UTF_8);
       call = new Call(group, invocation, classifyFailure(cause), nowMicros, 0, 0, text);
     }
-    history.append(call);
+    if (!records.isSeeded() || invocation.kind() != Invocation.Kind.RECORD_LOAD) {
+      history.append(call);
+    }
     pendingCallCount.decrementAndGet();
     return call;
   }

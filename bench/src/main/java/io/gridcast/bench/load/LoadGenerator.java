@@ -110,10 +110,10 @@ public final class LoadGenerator implements AutoCloseable {
     AtomicLong lastProgressNanos = new AtomicLong(startNanos);
     new StateAccess(workload, List.copyOf(drivers.values()))
         .loadRecords(
-            recordCount -> {
+            loadedBytes -> {
               if (System.nanoTime() - lastProgressNanos.get() > PROGRESS_INTERVAL_NANOS) {
                 lastProgressNanos.set(System.nanoTime());
-                long loadedMib = (recordCount * RecordLayout.RECORD_BYTES) >> 20;
+                long loadedMib = loadedBytes >> 20;
                 log.accept("loading state: " + loadedMib + " of " + totalMib + " MiB");
               }
             });

@@ -3,6 +3,7 @@ package io.gridcast.bench.load;
 import io.gridcast.api.ClientId;
 import io.gridcast.base.Encodable;
 import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
@@ -16,7 +17,8 @@ import java.util.SplittableRandom;
  * A message before it has an id and content.
  *
  * @param key the point, record number or command number
- * @param byteCount the encoded size of a point update or command; other kinds have a fixed size
+ * @param byteCount the encoded size of a point update or command, or the size of a record's data;
+ *     other kinds have a fixed size
  * @param expiryMicros that of the command that a claim or a result refers to
  */
 record PlannedMessage(
@@ -45,11 +47,14 @@ record PlannedMessage(
   static PlannedMessage createForRecord(
       Invocation.Kind kind, RecordLayout layout, int recordIndex) {
     return createOwn(
-        kind, layout.getSubstation(recordIndex), layout.getRecordNumber(recordIndex), 0);
+        kind,
+        layout.getSubstation(recordIndex),
+        layout.getRecordNumber(recordIndex),
+        layout.recordBytes());
   }
 
   /** Builds the grid message, with incompressible bytes from {@code random} as its filling. */
-  Encodable createContent(long id, SplittableRandom random) {
+  Encodable createContent(long id, RecordLayout records, SplittableRandom random) {
     return switch (kind) {
       case TELEMETRY, ALARM -> {
         PointUpdate update =
@@ -66,13 +71,13 @@ record PlannedMessage(
                 random.nextInt(2));
         yield command.withAttachment(createBytes(byteCount - command.encode().length, random));
       }
-      case RECORD_LOAD, RECORD_OVERWRITE ->
-          new RecordWrite(key, createBytes(RecordLayout.RECORD_BYTES, random));
+      case RECORD_LOAD -> new RecordWrite(key, records.createPreloadedData(substation, key));
+      case RECORD_OVERWRITE -> new RecordWrite(key, createBytes(byteCount, random));
       case COMMAND_CLAIM -> new CommandClaim(key, 0, expiryMicros);
       case COMMAND_RESULT ->
           new CommandResult(key, CommandResult.Status.SUCCEEDED, "", expiryMicros);
       case LIST_POINTS -> new GridQuery.ListPoints(substation, key < 0 ? null : getPoint());
-      case READ_RECORD -> new GridQuery.ReadRecord(substation, key);
+      case RECORD_QUERY, READ_RECORD -> new GridQuery.ReadRecord(substation, key);
     };
   }
 

@@ -3,6 +3,8 @@ package io.gridcast.bench.load;
 import io.gridcast.bench.BenchException;
 import io.gridcast.bench.history.Call;
 import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.grid.message.GridQuery;
 import java.util.List;
@@ -28,16 +30,17 @@ final class StateAccess {
     this.drivers = drivers;
   }
 
-  /** Writes every record, and reports the number written so far to {@code progress}. */
+  /** Writes every record, and reports the bytes written so far to {@code progress}. */
   void loadRecords(LongConsumer progress) throws InterruptedException {
     List<RecordLayout> layouts = listLayouts();
     int maxRecordCount = layouts.stream().mapToInt(RecordLayout::recordCount).max().orElse(0);
-    long writtenCount = 0;
+    long writtenBytes = 0;
     for (int recordIndex = 0; recordIndex < maxRecordCount; recordIndex++) {
       for (int index = 0; index < drivers.size(); index++) {
         if (recordIndex < layouts.get(index).recordCount()) {
           submitRecordMessage(index, Invocation.Kind.RECORD_LOAD, layouts.get(index), recordIndex);
-          progress.accept(++writtenCount);
+          writtenBytes += layouts.get(index).getCountedBytes();
+          progress.accept(writtenBytes);
         }
       }
       checkLoadSucceeded();

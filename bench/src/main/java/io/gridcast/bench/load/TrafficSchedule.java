@@ -3,6 +3,8 @@ package io.gridcast.bench.load;
 import io.gridcast.api.ClientId;
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.RecordLayout;
+import io.gridcast.bench.workload.Seeds;
 import io.gridcast.bench.workload.Traffic;
 import io.gridcast.bench.workload.Traffic.Payload;
 import io.gridcast.bench.workload.Workload;
@@ -11,6 +13,8 @@ import java.util.SplittableRandom;
 
 /** The seeded sequence of one group's messages, from the start of the warm-up. */
 final class TrafficSchedule {
+  private static final double RECORD_READ_SHARE = 0.2;
+
   private final Traffic traffic;
   private final List<Integer> consoles;
   private final RecordLayout records;
@@ -57,6 +61,15 @@ final class TrafficSchedule {
     if (traffic.overwritesState() && records.recordCount() > 0) {
       return PlannedMessage.createForRecord(
           Invocation.Kind.RECORD_OVERWRITE, records, random.nextInt(records.recordCount()));
+    }
+    if (traffic.recordFraction() > 0
+        && records.recordCount() > 0
+        && random.nextDouble() < traffic.recordFraction()) {
+      Invocation.Kind kind =
+          random.nextDouble() < RECORD_READ_SHARE
+              ? Invocation.Kind.RECORD_QUERY
+              : Invocation.Kind.RECORD_OVERWRITE;
+      return PlannedMessage.createForRecord(kind, records, random.nextInt(records.recordCount()));
     }
     return PlannedMessage.createOwn(Invocation.Kind.TELEMETRY, substation, point, byteCount);
   }

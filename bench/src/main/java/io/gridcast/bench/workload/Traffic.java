@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * The messages of a workload.
  *
+ * @param recordFraction the share of telemetry that overwrites or reads a preloaded record instead
  * @param overwritesState whether telemetry other than alarms is replaced by writes to uniformly
  *     chosen preloaded records, in the groups that have some
  */
@@ -12,6 +13,7 @@ public record Traffic(
     double ratePerSecond,
     double commandFraction,
     double alarmFraction,
+    double recordFraction,
     double groupSkew,
     double pointSkew,
     int pointsPerSubstation,

@@ -21,8 +21,12 @@ public record Workload(
   /** The time that a run has after its duration to answer every message. */
   public static final double DRAIN_SECONDS = 60;
 
-  /** Application state that each of {@code groups} loads before the warm-up. */
-  public record State(List<Integer> groups, long byteCount) {}
+  /**
+   * Application state that each of {@code groups} loads before the warm-up.
+   *
+   * @param recordBytes 0 for the default
+   */
+  public record State(List<Integer> groups, long byteCount, int recordBytes) {}
 
   /** What a run must achieve; an absent bound is infinite. */
   public record Expectations(

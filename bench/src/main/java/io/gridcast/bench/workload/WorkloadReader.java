@@ -4,12 +4,14 @@ import io.gridcast.bench.workload.Traffic.Burst;
 import io.gridcast.bench.workload.Traffic.Payload;
 import io.gridcast.bench.workload.Workload.Expectations;
 import io.gridcast.bench.workload.Workload.State;
+import io.gridcast.grid.message.RecordWrite;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.TomlSection;
 import io.gridcast.wormhole.api.Thresholds;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalDouble;
@@ -71,7 +73,18 @@ public final class WorkloadReader {
 
   private Workload readWorkload() {
     List<State> states = root.getSections("state").stream().map(this::readState).toList();
-    if (overrides.overwritesState() && states.stream().allMatch(state -> state.byteCount() == 0)) {
+    Traffic traffic = readTraffic();
+    for (State state : states) {
+      if (states.stream()
+          .anyMatch(
+              other ->
+                  other.recordBytes() != state.recordBytes()
+                      && !Collections.disjoint(other.groups(), state.groups()))) {
+        throw root.createError("state", "expected one record_bytes for each group");
+      }
+    }
+    if ((traffic.overwritesState() || traffic.recordFraction() > 0)
+        && states.stream().allMatch(state -> state.byteCount() == 0)) {
       throw root.createError("state", "there is no preloaded state to overwrite");
     }
     List<Fault> faults = new ArrayList<>();
@@ -83,7 +96,7 @@ public final class WorkloadReader {
         durationSeconds,
         root.getDouble("warmup_s", 0, MAX_SECONDS, 20),
         topology,
-        readTraffic(),
+        traffic,
         root.getDouble("rebuild_interval_s", 0, MAX_SECONDS, 180),
         states,
         List.copyOf(faults),
@@ -102,6 +115,7 @@ public final class WorkloadReader {
         root.getDouble("rate_per_s", 0.001, 10_000_000),
         commandFraction,
         root.getDouble("alarm_fraction", 0, 1, 0.02),
+        root.getDouble("record_fraction", 0, 1, 0),
         root.getDouble("group_skew", 0, 10, 0),
         root.getDouble("point_skew", 0, 10, 1),
         root.getInt("points_per_substation", 1, 65_536, 200),
@@ -129,8 +143,16 @@ public final class WorkloadReader {
   }
 
   private State readState(TomlSection section) {
-    return new State(
-        readGroups(section), (long) (section.getDouble("mib", 0, 1 << 20) * (1 << 20)));
+    long byteCount = (long) (section.getDouble("mib", 0, 1 << 20) * (1 << 20));
+    int recordBytes =
+        section.hasKey("record_bytes")
+            ? section.getInt("record_bytes", 1, RecordWrite.MAX_DATA_BYTES)
+            : 0;
+    if (recordBytes > 0
+        && byteCount / (recordBytes + RecordLayout.STORED_OVERHEAD_BYTES) >= Integer.MAX_VALUE) {
+      throw section.createError("record_bytes", "expected fewer than 2^31 records in a group");
+    }
+    return new State(readGroups(section), byteCount, recordBytes);
   }
 
   private Burst readBurst(TomlSection section) {

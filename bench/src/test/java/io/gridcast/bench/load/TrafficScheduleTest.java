@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.gridcast.bench.RunClock;
 import io.gridcast.bench.history.Invocation;
+import io.gridcast.bench.workload.RecordLayout;
 import io.gridcast.bench.workload.Workload;
 import io.gridcast.bench.workload.WorkloadReader;
 import io.gridcast.bench.workload.WorkloadReader.Overrides;
@@ -93,7 +94,7 @@ class TrafficScheduleTest {
   @Test
   void encodesEachMessageToItsPlannedSize() {
     for (Arrival arrival : drawArrivals(1, 1, Overrides.NONE).subList(0, 500)) {
-      assertThat(arrival.message.createContent(1, new SplittableRandom(1)).encode())
+      assertThat(arrival.message.createContent(1, null, new SplittableRandom(1)).encode())
           .hasSize(arrival.message.byteCount());
     }
   }
@@ -105,6 +106,6 @@ class TrafficScheduleTest {
                 .map(Arrival::message)
                 .filter(message -> message.kind() == Invocation.Kind.RECORD_OVERWRITE)
                 .distinct())
-        .hasSize((1 << 20) / RecordLayout.RECORD_BYTES);
+        .hasSize((1 << 20) / RecordLayout.DEFAULT_RECORD_BYTES);
   }
 }

@@ -1,20 +1,21 @@
-package io.gridcast.bench.load;
+package io.gridcast.bench.workload;
 
 import java.util.SplittableRandom;
 
 /** Derives independent random streams, so that none depends on the thread or machine that draws. */
-final class Seeds {
+public final class Seeds {
   /** What a stream is used for. */
-  enum Purpose {
+  public enum Purpose {
     ARRIVALS,
     MESSAGES,
     CONTENT,
-    READ_BACK
+    READ_BACK,
+    PRELOAD
   }
 
   private Seeds() {}
 
-  static SplittableRandom createRandom(long seed, Purpose purpose, int group, long ordinal) {
+  public static SplittableRandom createRandom(long seed, Purpose purpose, int group, long ordinal) {
     return new SplittableRandom(mixSeed(mixSeed(mixSeed(seed, purpose.ordinal()), group), ordinal));
   }
 
