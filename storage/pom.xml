@@ -17,6 +17,11 @@
       <artifactId>gridcast-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+      <version>0.31.0</version>
+    </dependency>
+    <dependency>
       <groupId>io.gridcast</groupId>
       <artifactId>gridcast-test-support</artifactId>
     </dependency>

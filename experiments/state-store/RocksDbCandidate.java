@@ -1,5 +1,5 @@
 import io.gridcast.protocol.crypto.CryptoProvider;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Digest;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

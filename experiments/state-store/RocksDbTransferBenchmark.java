@@ -1,6 +1,6 @@
 import io.gridcast.protocol.crypto.CryptoProvider;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;

@@ -1,11 +1,11 @@
 import io.gridcast.protocol.crypto.CryptoProvider;
-import io.gridcast.replica.storage.ViewLease;
+import io.gridcast.storage.ViewLease;
 import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
-import io.gridcast.replica.storage.FileSystemDisk;
-import io.gridcast.replica.storage.StateStore;
-import io.gridcast.replica.transfer.StateRuntime;
-import io.gridcast.replica.transfer.TransferDecorator;
+import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.transfer.StateRuntime;
+import io.gridcast.storage.transfer.TransferDecorator;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;

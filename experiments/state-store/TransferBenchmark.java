@@ -1,6 +1,6 @@
 import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.Decoder;
-import io.gridcast.wormhole.api.Digest;
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
@@ -78,12 +78,12 @@ public final class TransferBenchmark {
     return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
-  private static View addJoiner(View view, int slot, Process peer) throws IOException {
+  static View addJoiner(View view, int slot, Process peer) throws IOException {
     VerificationKey key = VerificationKey.parseHex(peer.inputReader().readLine());
     return view.replaceSlot(slot, new Member(Member.State.JOINING, view.number() + 1, key));
   }
 
-  private static String sendView(Process peer, View view) {
+  static String sendView(Process peer, View view) {
     try {
       peer.outputWriter().append(HexFormat.of().formatHex(view.encode())).append('\n').flush();
       return peer.inputReader().readLine();

@@ -1,8 +1,6 @@
 package io.gridcast.storage;
 
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -16,11 +14,7 @@ public final class BackgroundTasks implements Executor {
 
   private final Executor workers;
   private final Runnable wakeOrdering;
-
-  /** Without a lock, for which the ordering thread would wait while a worker is preempted. */
-  private final Queue<Runnable> serialTasks = new ConcurrentLinkedQueue<>();
-
-  private final AtomicInteger serialTaskCount = new AtomicInteger();
+  private final Executor serialTasks = new BoundedExecutor(this, 1);
   private volatile @Nullable RuntimeException failure;
 
   public BackgroundTasks(Executor workers, Runnable wakeOrdering) {
@@ -47,10 +41,7 @@ public final class BackgroundTasks implements Executor {
 
   /** Runs {@code task} after all tasks that were given to this method before. */
   void executeSerially(Runnable task) {
-    serialTasks.add(task);
-    if (serialTaskCount.getAndIncrement() == 0) {
-      startSerialTask();
-    }
+    serialTasks.execute(task);
   }
 
   /**
@@ -87,15 +78,5 @@ public final class BackgroundTasks implements Executor {
     if (cause != null) {
       throw cause;
     }
-  }
-
-  private void startSerialTask() {
-    execute(
-        () -> {
-          serialTasks.remove().run();
-          if (serialTaskCount.decrementAndGet() > 0) {
-            startSerialTask();
-          }
-        });
   }
 }

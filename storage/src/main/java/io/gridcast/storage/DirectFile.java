@@ -38,7 +38,7 @@ final class DirectFile implements AutoCloseable {
   }
 
   /** Returns null if the runtime or the file system has no direct I/O at this alignment. */
-  static @Nullable DirectFile tryOpen(Path path) {
+  static @Nullable DirectFile tryOpen(Path path, boolean isWritable) {
     try {
       // javac warns about a plain reference to this class, and the warning cannot be suppressed.
       OpenOption direct =
@@ -47,7 +47,8 @@ final class DirectFile implements AutoCloseable {
       if (ALIGNMENT_BYTES % Files.getFileStore(path).getBlockSize() != 0) {
         return null;
       }
-      return new DirectFile(FileChannel.open(path, READ, WRITE, NOFOLLOW_LINKS, direct));
+      return new DirectFile(
+          FileChannel.open(path, READ, isWritable ? WRITE : READ, NOFOLLOW_LINKS, direct));
     } catch (ReflectiveOperationException | IOException | UnsupportedOperationException e) {
       return null;
     }

@@ -51,6 +51,16 @@ public interface DiskFile extends AutoCloseable {
   }
 
   /**
+   * Fills {@code target} up to the end of file, and leaves the range in the page cache.
+   *
+   * @return whether it may have come from the device, not from memory
+   */
+  default boolean readThroughCache(long position, byte[] target) {
+    read(position, target, 0, target.length);
+    return true;
+  }
+
+  /**
    * Fills {@code target} from the device. Returns false, with it unchanged, if that is impossible.
    */
   default boolean readDirect(long position, ByteBuffer target) {

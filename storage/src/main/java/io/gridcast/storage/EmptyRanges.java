@@ -40,8 +40,10 @@ public final class EmptyRanges {
     }
   }
 
-  void clear() {
-    endsByStart.clear();
+  void clearIfAbove(int maxRangeCount) {
+    if (endsByStart.size() > maxRangeCount) {
+      endsByStart.clear();
+    }
   }
 
   private Map.@Nullable Entry<byte[], byte[]> findRange(byte[] key) {

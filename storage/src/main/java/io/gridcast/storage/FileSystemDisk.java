@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,24 +99,48 @@ public final class FileSystemDisk implements Disk {
           throw new IOException("not a regular file");
         }
         FileChannel channel = FileChannel.open(path, READ, NOFOLLOW_LINKS);
-        return new FileSystemFile(path, () -> channel, null);
+        return new FileSystemFile(path, () -> channel, null, false);
       }
       if (!regular) {
         Files.deleteIfExists(path);
       }
       DataFile file = watcher.openFile(path);
-      return new FileSystemFile(path, file::getChannel, file);
+      return new FileSystemFile(path, file::getChannel, file, true);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open file=" + path, e);
     }
   }
 
   @Override
-  public void deleteFile(String name) {
+  public @Nullable DiskFile openImmutableFile(String name) {
     Path path = directory.resolve(name);
-    if (watcher == null) {
-      throw new IllegalStateException("cannot delete file=" + path + " of a read-only disk");
+    if (!Files.isRegularFile(path, NOFOLLOW_LINKS)) {
+      return null;
     }
+    if (watcher == null) {
+      return openFile(name);
+    }
+    try {
+      DataFile file = watcher.watchFile(path, FileChannel.open(path, READ, NOFOLLOW_LINKS));
+      return new FileSystemFile(path, file::getChannel, file, false);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open file=" + path, e);
+    }
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    Path path = resolveWritable(name);
+    try {
+      Files.move(path, directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot rename file=" + path + " to newName=" + newName, e);
+    }
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    Path path = resolveWritable(name);
     try {
       Files.deleteIfExists(path);
     } catch (IOException e) {
@@ -130,5 +155,13 @@ public final class FileSystemDisk implements Disk {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot sync directory=" + directory, e);
     }
+  }
+
+  private Path resolveWritable(String name) {
+    Path path = directory.resolve(name);
+    if (watcher == null) {
+      throw new IllegalStateException("cannot change file=" + path + " of a read-only disk");
+    }
+    return path;
   }
 }

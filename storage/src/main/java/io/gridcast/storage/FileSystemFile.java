@@ -23,12 +23,16 @@ final class FileSystemFile implements DiskFile {
 
   private static final int YIELD_FACTOR = 15;
 
+  /** A block comes from the page cache in about 1 µs, and from no device in less than this. */
+  private static final long MIN_DEVICE_READ_NANOS = 20_000;
+
   private final Path path;
   private final Supplier<FileChannel> currentChannel;
 
-  /** Null for a read-only file. */
+  /** Null for a file of a read-only disk. */
   private final @Nullable DataFile dataFile;
 
+  private final boolean isWritable;
   private final PageCacheProbe pageCache;
   private @Nullable DirectFile directFile;
 
@@ -39,7 +43,12 @@ final class FileSystemFile implements DiskFile {
     T readFrom(FileChannel channel) throws IOException;
   }
 
-  FileSystemFile(Path path, Supplier<FileChannel> currentChannel, @Nullable DataFile dataFile) {
+  FileSystemFile(
+      Path path,
+      Supplier<FileChannel> currentChannel,
+      @Nullable DataFile dataFile,
+      boolean isWritable) {
+    this.isWritable = isWritable;
     this.path = path;
     this.currentChannel = currentChannel;
     this.dataFile = dataFile;
@@ -127,6 +136,14 @@ final class FileSystemFile implements DiskFile {
   }
 
   @Override
+  public boolean readThroughCache(long position, byte[] target) {
+    // PageCacheProbe would tell exactly, but its mappings keep a deleted file's space allocated.
+    long startNanos = BootClock.getNanos();
+    read(position, target, 0, target.length);
+    return BootClock.getNanos() - startNanos >= MIN_DEVICE_READ_NANOS + target.length / 4;
+  }
+
+  @Override
   public boolean readDirect(long position, ByteBuffer target) {
     return readDirect(position, List.of(target));
   }
@@ -146,7 +163,7 @@ final class FileSystemFile implements DiskFile {
     }
     int offset = target.arrayOffset() + target.position();
     int readBytes = read(position, target.array(), offset, target.remaining());
-    if (dataFile != null) {
+    if (isWritable) {
       write(position, target.array(), offset, readBytes); // Marks the cached pages dirty again.
     }
   }
@@ -216,7 +233,7 @@ final class FileSystemFile implements DiskFile {
   private synchronized @Nullable DirectFile getDirectFile() throws IOException {
     if (!currentChannel.get().equals(directOrigin)) {
       closeDirectFile();
-      directFile = DirectFile.tryOpen(path);
+      directFile = DirectFile.tryOpen(path, isWritable);
       if (dataFile != null && !dataFile.isAtPath()) {
         closeDirectFile(); // It opened another file.
       }

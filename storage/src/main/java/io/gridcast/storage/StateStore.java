@@ -32,6 +32,18 @@ public interface StateStore extends RowStore {
     return Arrays.copyOf(key, key.length + 1);
   }
 
+  /** Throws {@link IllegalArgumentException} if the key or the value is too long. */
+  static void checkLengths(byte[] key, byte[] value) {
+    checkLength("keyBytes", key, MAX_KEY_BYTES);
+    checkLength("valueBytes", value, MAX_VALUE_BYTES);
+  }
+
+  private static void checkLength(String name, byte[] bytes, int maxLength) {
+    if (bytes.length > maxLength) {
+      throw new IllegalArgumentException(name + "=" + bytes.length + " exceeds max=" + maxLength);
+    }
+  }
+
   /** Sets whom state is served to and fetched from: the members and joiners of {@code view}. */
   void updateView(View view);
 

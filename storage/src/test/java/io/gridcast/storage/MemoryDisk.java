@@ -1,8 +1,11 @@
 package io.gridcast.storage;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 
@@ -15,6 +18,10 @@ public final class MemoryDisk implements Disk {
   private long writtenBytes;
   private int syncCount;
   private int yieldCount;
+  private int directorySyncCount;
+  private long readBytes;
+  private long changeCount;
+  private long maxChangeCount = Long.MAX_VALUE;
 
   @Override
   public List<String> listFiles() {
@@ -27,13 +34,53 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public DiskFile openImmutableFile(String name) {
+    return files.containsKey(name) ? new ReadOnlyFile(files.get(name)) : null;
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    beginChange();
+    files.put(newName, Objects.requireNonNull(files.remove(name), name));
+  }
+
+  @Override
   public void deleteFile(String name) {
+    beginChange();
     files.remove(name);
   }
 
   @Override
   public void syncDirectory() {
+    beginChange();
+    directorySyncCount++;
     durableFiles = new TreeMap<>(files);
+  }
+
+  /** Lets {@code count} more writes, syncs, renamings and deletions succeed, and fails the rest. */
+  public void failAfterChanges(int count) {
+    maxChangeCount = changeCount + count;
+  }
+
+  public void stopFailing() {
+    maxChangeCount = Long.MAX_VALUE;
+  }
+
+  public long getChangeCount() {
+    return changeCount;
+  }
+
+  public long getReadBytes() {
+    return readBytes;
+  }
+
+  public int getDirectorySyncCount() {
+    return directorySyncCount;
+  }
+
+  /** Adds the files of {@code other} as hard links. */
+  public void linkFilesOf(MemoryDisk other) {
+    files.putAll(other.files);
   }
 
   public long getWrittenBytes() {
@@ -76,6 +123,13 @@ public final class MemoryDisk implements Disk {
     file.durableBytes[(int) position] = file.bytes[(int) position];
   }
 
+  private void beginChange() {
+    if (changeCount >= maxChangeCount) {
+      throw new UncheckedIOException(new IOException("No space left on device"));
+    }
+    changeCount++;
+  }
+
   private final class MemoryFile implements DiskFile {
     private byte[] bytes = new byte[0];
     private byte[] durableBytes = new byte[0];
@@ -90,11 +144,13 @@ public final class MemoryDisk implements Disk {
     public int read(long position, byte[] target, int offset, int length) {
       int count = (int) Math.max(0, Math.min(length, size - position));
       System.arraycopy(bytes, (int) Math.min(position, bytes.length), target, offset, count);
+      readBytes += count;
       return count;
     }
 
     @Override
     public void write(long position, byte[] source, int offset, int length) {
+      beginChange();
       if (position + length > bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * (int) position + length);
       }
@@ -111,6 +167,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void sync() {
+      beginChange();
       durableBytes = bytes.clone();
       syncCount++;
     }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** A data directory. Unsynced changes survive the death of a process, but not a power failure. */
 public final class SimulatedDirectory implements Disk {
@@ -30,6 +31,17 @@ public final class SimulatedDirectory implements Disk {
   public DiskFile openFile(String name) {
     return files.computeIfAbsent(
         name, unused -> new SimulatedFile(device, getBlockBytes(name), new byte[0]));
+  }
+
+  @Override
+  public @Nullable DiskFile openImmutableFile(String name) {
+    return files.get(name);
+  }
+
+  @Override
+  public void renameFile(String name, String newName) {
+    device.beginOperation();
+    files.put(newName, Objects.requireNonNull(files.remove(name), name));
   }
 
   @Override

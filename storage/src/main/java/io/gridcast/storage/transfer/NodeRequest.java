@@ -15,7 +15,7 @@ public record NodeRequest(int requestId, List<Digest> digests) implements Encoda
   public static final int MAX_FRAME_BYTES = 16 + MAX_DIGESTS * Digest.BYTES;
 
   /** The unanswered requests that one link may have. */
-  public static final int WINDOW = 8;
+  public static final int WINDOW = RequestWindow.MAX_SIZE;
 
   /** A source reports nodes beyond this total as absent. It covers the largest node. */
   static final int MAX_RESPONSE_BYTES = Node.MAX_BYTES;

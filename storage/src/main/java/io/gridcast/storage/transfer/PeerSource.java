@@ -1,34 +1,30 @@
 package io.gridcast.storage.transfer;
 
-import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
-import io.gridcast.storage.file.NodeSlice;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.View;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches nodes from one slot, and has workers verify and write them. */
+/** Fetches state from one slot, and has workers verify and write them. */
 final class PeerSource implements LinkListener {
   private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record PendingRequest(List<MissingNode> nodes, List<Digest> digests, long sentNanos) {}
+  private record PendingRequest(FetchQueue.Fetch fetch, long sentNanos) {}
 
   private final TransferContext context;
-  private final RestoreQueue queue;
+  private final FetchQueue queue;
+  private final Executor storingWorkers;
 
   private final int slot;
   private final Map<Integer, PendingRequest> unansweredRequests = new LinkedHashMap<>();
@@ -49,9 +45,14 @@ final class PeerSource implements LinkListener {
   private long deadlineNanos;
 
   PeerSource(
-      TransferContext context, RestoreQueue queue, FrameBuffers buffers, int slot, long nowNanos) {
+      TransferContext context,
+      FetchQueue queue,
+      Executor storingWorkers,
+      FrameBuffers buffers,
+      int slot,
+      long nowNanos) {
+    this.storingWorkers = storingWorkers;
     this.buffers = buffers;
-
     this.context = context;
     this.queue = queue;
     this.slot = slot;
@@ -119,7 +120,7 @@ final class PeerSource implements LinkListener {
   void pollLink(long nowNanos) {
     boolean due = nowNanos - deadlineNanos >= 0;
     if (link == null) {
-      if (due && !faulty && isInView() && queue.hasMissingNodes()) {
+      if (due && !faulty && isInView() && queue.hasMissingItems()) {
         link = context.ports().network().connect(addressIndex, this);
       }
     } else if (due && !unansweredRequests.isEmpty()) {
@@ -145,7 +146,7 @@ final class PeerSource implements LinkListener {
       disconnect(nowNanos);
       return;
     }
-    openedLink.setMaxFrameBytes(NodeResponse.MAX_FRAME_BYTES);
+    openedLink.setMaxFrameBytes(queue.getMaxResponseBytes());
     open = true;
     window = new RequestWindow();
   }
@@ -163,15 +164,15 @@ final class PeerSource implements LinkListener {
   @Override
   public void onBuffer(Link openLink, byte[] buffer, int frameBytes, long nowNanos) {
     try {
-      int requestId = NodeResponse.readRequestId(buffer, frameBytes);
+      int requestId = queue.readRequestId(buffer, frameBytes);
       PendingRequest request = unansweredRequests.get(requestId);
       if (request == null) {
         throw new MalformedDataException("requestId=" + requestId + " is not open");
       }
-      NodeResponse response = NodeResponse.decodeFrame(buffer, frameBytes, request.digests);
-      startStoring(request, response);
+      FetchQueue.Response response = request.fetch.decodeResponse(buffer, frameBytes);
+      startStoring(request, response, buffer);
       unansweredRequests.remove(requestId);
-      if (response.nodes().size() == request.nodes.size()) {
+      if (response.hasAllItems()) {
         window.recordResponse(request.sentNanos, nowNanos);
       } else {
         window.recordRefusal();
@@ -193,52 +194,41 @@ final class PeerSource implements LinkListener {
   }
 
   /**
-   * Sends one request if any node is left to ask for, and returns whether it did. It hedges only
+   * Sends one request if anything is left to ask for, and returns whether it did. It hedges only
    * when nothing else is left, so that a slow link carries no duplicates.
    */
   boolean trySendRequest(long nowNanos) {
-    List<MissingNode> nodes = queue.selectNodes(node -> node.isUnrequested(slot));
-    if (nodes.isEmpty()) {
+    FetchQueue.Fetch fetch = queue.selectFetch(item -> item.isUnrequested(slot));
+    if (fetch == null) {
       long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS + 2 * window.getSmoothedLatencyNanos();
-      nodes = queue.selectNodes(node -> node.isOverdue(slot, nowNanos - hedgeDelayNanos));
+      fetch = queue.selectFetch(item -> item.isOverdue(slot, nowNanos - hedgeDelayNanos));
     }
-    if (nodes.isEmpty()) {
+    if (fetch == null) {
       return false;
     }
-    List<Digest> digests = new ArrayList<>();
-    for (MissingNode node : nodes) {
-      node.markRequested(slot, nowNanos);
-      digests.add(node.ref.digest());
-    }
+    fetch.getItems().forEach(item -> item.markRequested(slot, nowNanos));
     if (unansweredRequests.isEmpty()) {
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     }
-    unansweredRequests.put(nextRequestId, new PendingRequest(nodes, digests, nowNanos));
+    unansweredRequests.put(nextRequestId, new PendingRequest(fetch, nowNanos));
     lastRequestNanos = nowNanos;
-    Objects.requireNonNull(link).send(new NodeRequest(nextRequestId++, digests).encode());
+    Objects.requireNonNull(link).send(fetch.encodeRequest(nextRequestId++));
     return true;
   }
 
-  private void startStoring(PendingRequest request, NodeResponse response) {
+  private void startStoring(PendingRequest request, FetchQueue.Response response, byte[] buffer) {
     taskCount++;
-    request.nodes.forEach(node -> node.markAnswered(slot));
+    request.fetch.getItems().forEach(item -> item.markAnswered(slot));
     VerificationKey senderKey = key;
-    context
-        .tasks()
-        .execute(
-            () -> {
-              if (response.nodes().stream().allMatch(NodeSlice::matchesDigest)) {
-                context.nodeFile().writeVerifiedNodes(response.nodes());
-                context
-                    .mailbox()
-                    .postAction(nowNanos -> completeRequest(request, response, nowNanos));
-              } else {
-                context
-                    .mailbox()
-                    .postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
-              }
-              buffers.releaseBuffer(response.buffer());
-            });
+    storingWorkers.execute(
+        () -> {
+          if (response.verifyAndStore()) {
+            context.mailbox().postAction(nowNanos -> completeRequest(response, nowNanos));
+          } else {
+            context.mailbox().postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
+          }
+          buffers.releaseBuffer(buffer);
+        });
   }
 
   private void rejectRequest(PendingRequest request, VerificationKey senderKey, long nowNanos) {
@@ -249,24 +239,17 @@ final class PeerSource implements LinkListener {
     }
   }
 
-  private void completeRequest(PendingRequest request, NodeResponse response, long nowNanos) {
+  private void completeRequest(FetchQueue.Response response, long nowNanos) {
     taskCount--;
-    Deque<NodeSlice> supplied = new ArrayDeque<>(response.nodes());
-    for (MissingNode node : request.nodes) {
-      if (supplied.isEmpty() || !supplied.element().digest().equals(node.ref.digest())) {
-        node.markLacking(slot, nowNanos);
-        continue;
-      }
-      int nodeBytes = supplied.remove().length();
-      if (queue.completeNode(node, nodeBytes)) {
-        context.counters().fetchedBytes.addAndGet(nodeBytes);
-        backoffNanos = MIN_BACKOFF_NANOS;
-      }
+    long newBytes = response.completeItems(slot, nowNanos);
+    if (newBytes > 0) {
+      context.counters().fetchedBytes.addAndGet(newBytes);
+      backoffNanos = MIN_BACKOFF_NANOS;
     }
   }
 
   private void cancelRequest(PendingRequest request) {
-    request.nodes.forEach(node -> node.markCancelled(slot));
+    request.fetch.getItems().forEach(item -> item.markCancelled(slot));
   }
 
   private void rejectSource(long nowNanos) {

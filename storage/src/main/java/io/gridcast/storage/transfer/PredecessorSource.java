@@ -101,7 +101,7 @@ final class PredecessorSource {
                 NodeSlice slice = tryReadNode(source, node.ref.digest());
                 if (slice != null) {
                   int nodeBytes = slice.length();
-                  context.nodeFile().writeVerifiedNodes(List.of(slice));
+                  queue.getNodeFile().writeVerifiedNodes(List.of(slice));
                   context.mailbox().postAction(nowNanos -> queue.completeNode(node, nodeBytes));
                 }
               }

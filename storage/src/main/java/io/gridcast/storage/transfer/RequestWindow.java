@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
  * windows of a host periodically drop to one request, at the same time, and measure the usual one.
  */
 final class RequestWindow {
+  /** The unanswered requests that one link may have. */
+  static final int MAX_SIZE = 8;
+
   /** The limit is otherwise half the base latency, since jitter grows with that. */
   private static final long MIN_QUEUEING_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
@@ -53,7 +56,7 @@ final class RequestWindow {
     } else if (latencyNanos - baseLatencyNanos
         <= Math.max(MIN_QUEUEING_LIMIT_NANOS, baseLatencyNanos / 2)) {
       delayedCount = 0;
-      size = Math.min(NodeRequest.WINDOW, size + 1);
+      size = Math.min(MAX_SIZE, size + 1);
     } else if (++delayedCount >= size) {
       size = Math.max(1, size - 1);
     }

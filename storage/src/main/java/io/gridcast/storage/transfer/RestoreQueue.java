@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Walks the tree of a restore from its root, and holds a bounded window of the nodes that are not
  * stored. A node enters only through a verified parent, so every digest here is trusted.
  */
-final class RestoreQueue {
+final class RestoreQueue implements FetchQueue {
   private static final int MAX_MISSING_LEAVES = 2048;
   private static final int MAX_MISSING_BRANCHES = 32;
 
@@ -37,8 +37,8 @@ final class RestoreQueue {
   private final Map<Digest, MissingNode> missingBranches = new LinkedHashMap<>();
   private final Map<Digest, MissingNode> missingLeaves = new LinkedHashMap<>();
 
-  RestoreQueue(TransferContext context, Digest rootDigest) {
-    nodeFile = context.nodeFile();
+  RestoreQueue(TransferContext context, NodeFile nodeFile, Digest rootDigest) {
+    this.nodeFile = nodeFile;
     options = context.options();
     counters = context.counters();
     this.rootDigest = rootDigest;
@@ -65,7 +65,28 @@ final class RestoreQueue {
     return false;
   }
 
-  boolean hasMissingNodes() {
+  @Override
+  public int getMaxResponseBytes() {
+    return NodeResponse.MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public int readRequestId(byte[] buffer, int frameBytes) {
+    return NodeResponse.readRequestId(buffer, frameBytes);
+  }
+
+  @Override
+  public @Nullable Fetch selectFetch(Predicate<MissingItem> isEligible) {
+    List<MissingNode> nodes = selectNodes(isEligible::test);
+    return nodes.isEmpty() ? null : new NodeFetch(this, nodeFile, nodes);
+  }
+
+  NodeFile getNodeFile() {
+    return nodeFile;
+  }
+
+  @Override
+  public boolean hasMissingItems() {
     return !missingBranches.isEmpty() || !missingLeaves.isEmpty();
   }
 
@@ -75,7 +96,7 @@ final class RestoreQueue {
   }
 
   boolean isComplete() {
-    return !hasMissingNodes() && unvisitedBranches.isEmpty() && unvisitedLeaves.isEmpty();
+    return !hasMissingItems() && unvisitedBranches.isEmpty() && unvisitedLeaves.isEmpty();
   }
 
   /** Returns one request's worth of missing nodes. Branches come first: they reveal more work. */
@@ -98,7 +119,8 @@ final class RestoreQueue {
     return selected;
   }
 
-  void forEachMissingNode(Consumer<MissingNode> action) {
+  @Override
+  public void forEachMissingItem(Consumer<MissingItem> action) {
     missingBranches.values().forEach(action);
     missingLeaves.values().forEach(action);
   }

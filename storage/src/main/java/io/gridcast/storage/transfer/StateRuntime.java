@@ -13,15 +13,16 @@ import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link StateService} in a real process: one transfer thread, and workers on demand. */
+/** Runs a {@link TransferService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
   /** Most of them wait for the disk. */
   private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
-  private final StateService service;
+  private final TransferService service;
 
   /**
    * What a process supplies.
@@ -39,7 +40,11 @@ public final class StateRuntime implements AutoCloseable {
       Runnable wakeOrdering) {}
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback is the only observer of a failure.
-  private StateRuntime(EventLoop loop, Settings settings, TransferDecorator decorator)
+  private StateRuntime(
+      EventLoop loop,
+      Settings settings,
+      TransferDecorator decorator,
+      Function<StatePorts, TransferService> serviceFactory)
       throws IOException {
     this.loop = loop;
     List<InetSocketAddress> addresses =
@@ -55,7 +60,7 @@ public final class StateRuntime implements AutoCloseable {
             settings.wakeOrdering(),
             handle::wake,
             new SecureRandom().nextLong());
-    service = new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports);
+    service = serviceFactory.apply(ports);
     TransferHandler handler = decorator.decorateHandler(service);
     network.listen(addresses.get(settings.addressIndex()), handler);
     handle.start(handler::poll);
@@ -74,9 +79,21 @@ public final class StateRuntime implements AutoCloseable {
    */
   public static StateRuntime start(Settings settings, TransferDecorator decorator)
       throws IOException {
+    return start(
+        settings,
+        decorator,
+        ports -> new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports));
+  }
+
+  /** The same with another store, or other options. */
+  public static StateRuntime start(
+      Settings settings,
+      TransferDecorator decorator,
+      Function<StatePorts, TransferService> serviceFactory)
+      throws IOException {
     EventLoop loop = EventLoop.start("state-transfer");
     try {
-      return new StateRuntime(loop, settings, decorator);
+      return new StateRuntime(loop, settings, decorator, serviceFactory);
     } catch (IOException | RuntimeException e) {
       loop.close();
       throw e;
@@ -88,12 +105,17 @@ public final class StateRuntime implements AutoCloseable {
     return service.getStore();
   }
 
+  public TransferService getService() {
+    return service;
+  }
+
   /** Stops like a crash: unfinished work is abandoned. */
   @Override
   public void close() {
     loop.close();
     loop.getTermination().exceptionally(cause -> null).join();
-    service.closeFile();
+    service.reportFailure(new IllegalStateException("the store is closed")); // Ends the tasks.
+    service.closeFiles();
   }
 
   /** Tasks pass through the loop, so that the ordering thread never waits for a thread to start. */

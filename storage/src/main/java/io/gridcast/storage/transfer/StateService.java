@@ -1,33 +1,21 @@
 package io.gridcast.storage.transfer;
 
-import io.gridcast.protocol.link.Link;
 import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.CheckpointWriter;
-import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.MerkleStateStore;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StateTransfer;
 import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.file.NodeFile;
 import io.gridcast.storage.tree.NodeCache;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A replica's state store and state transfer, assembled on {@link StatePorts}. The ordering thread
- * uses {@link #getStore}. Every other method belongs to the transfer thread.
- */
-public final class StateService implements TransferHandler {
-  private static final long SCRUB_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private final TransferContext context;
+/** A replica's {@link MerkleStateStore} and the transfer of its nodes. */
+public final class StateService extends TransferService {
+  private final NodeFile nodeFile;
   private final CheckpointWriter writer;
   private final StateStore store;
-  private final NodeServer server;
-  private View view = View.INITIAL;
   private boolean scanned;
   private @Nullable Checkpoint checkpointToRestore;
   private @Nullable Restore restore;
@@ -35,61 +23,40 @@ public final class StateService implements TransferHandler {
 
   /** Opens the node file of the endpoint {@code addressIndex}, and starts to verify its content. */
   public StateService(int addressIndex, StoreOptions options, StatePorts ports) {
-    NodeFile nodeFile = new NodeFile(ports.disk(), options, ports.seed());
-    BackgroundTasks tasks = new BackgroundTasks(ports.workers(), ports.wakeOrdering());
-    Mailbox mailbox = new Mailbox(ports.wakeTransfer());
-    context =
-        new TransferContext(
-            addressIndex, options, ports, nodeFile, tasks, mailbox, new TransferCounters());
-    NodeCache cache = new NodeCache(nodeFile, options.cacheBytes());
-    writer = new CheckpointWriter(nodeFile, cache, options, tasks, ports.wakeOrdering());
-    store = new MerkleStateStore(nodeFile, cache, tasks, writer, new OrderingCalls());
-    server = new NodeServer(context);
-    nodeFile.startScan(tasks, () -> mailbox.postAction(nowNanos -> scanned = true));
+    this(
+        TransferContext.createContext(addressIndex, options, ports),
+        new NodeFile(ports.disk(), options, ports.seed()));
   }
 
+  private StateService(TransferContext context, NodeFile nodeFile) {
+    super(context, new NodeExporter(nodeFile));
+    this.nodeFile = nodeFile;
+    StoreOptions options = context.options();
+    BackgroundTasks tasks = context.tasks();
+    NodeCache cache = new NodeCache(nodeFile, options.cacheBytes());
+    writer = new CheckpointWriter(nodeFile, cache, options, tasks, context.ports().wakeOrdering());
+    store = new MerkleStateStore(nodeFile, cache, tasks, writer, new TreeCalls());
+    nodeFile.startScan(tasks, () -> context.mailbox().postAction(nowNanos -> scanned = true));
+  }
+
+  @Override
   public StateStore getStore() {
     return store;
   }
 
   @Override
-  public void onOpen(Link link, long nowNanos) {
-    server.onOpen(link, nowNanos);
-  }
-
-  @Override
-  public void onFrame(Link link, byte[] frame, long nowNanos) {
-    server.onFrame(link, frame, nowNanos);
-  }
-
-  @Override
-  public void onClose(Link link, long nowNanos) {
-    server.onClose(link, nowNanos);
-  }
-
-  @Override
-  public long poll(long nowNanos) {
-    try {
-      context.mailbox().runActions(nowNanos);
-      long deadlineNanos = Math.min(server.poll(nowNanos), pollRestore(nowNanos));
-      if (nowNanos >= nextScrubNanos) {
-        nextScrubNanos = nowNanos + SCRUB_INTERVAL_NANOS;
-        writer.scrubCheckpoints();
-      }
-      return Math.min(deadlineNanos, nextScrubNanos);
-    } catch (DamagedStateException e) {
-      reportFailure(e);
-      return Long.MAX_VALUE;
+  long pollStorage(long nowNanos) {
+    long deadlineNanos = pollRestore(nowNanos);
+    if (nowNanos >= nextScrubNanos) {
+      nextScrubNanos = nowNanos + SCRUB_INTERVAL_NANOS;
+      writer.scrubCheckpoints();
     }
+    return Math.min(deadlineNanos, nextScrubNanos);
   }
 
-  void closeFile() {
-    context.nodeFile().close();
-  }
-
-  /** Ends the incarnation at the ordering thread's next poll. Any thread may call this. */
-  void reportFailure(RuntimeException cause) {
-    context.tasks().reportFailure(cause);
+  @Override
+  void closeFiles() {
+    nodeFile.close();
   }
 
   private long pollRestore(long nowNanos) {
@@ -97,8 +64,8 @@ public final class StateService implements TransferHandler {
       return Long.MAX_VALUE;
     }
     if (restore == null) {
-      restore = new Restore(context, checkpointToRestore.root(), nowNanos);
-      restore.updateView(view, nowNanos);
+      restore = new Restore(context, nodeFile, checkpointToRestore.root(), nowNanos);
+      restore.updateView(getView(), nowNanos);
     }
     long deadlineNanos = restore.poll(nowNanos);
     if (!restore.tryFinish(nowNanos)) {
@@ -111,52 +78,22 @@ public final class StateService implements TransferHandler {
     return Long.MAX_VALUE;
   }
 
-  private void applyView(View newView, long nowNanos) {
-    if (newView.number() < view.number()) {
-      return; // A joiner replays views that are older than the one that welcomed it.
-    }
-    view = newView;
-    server.updateView(view);
+  @Override
+  void updateSources(View view, long nowNanos) {
     if (restore != null) {
       restore.updateView(view, nowNanos);
     }
   }
 
-  /** Passes the ordering thread's calls to the transfer thread. */
-  private final class OrderingCalls implements StateTransfer {
-    @Override
-    public void updateView(View newView) {
-      context.mailbox().postAction(nowNanos -> applyView(newView, nowNanos));
-    }
-
-    @Override
-    public long getRequiredLeaseStartNanos() {
-      return context.counters().requiredLeaseStartNanos;
-    }
-
-    @Override
-    public void updateLease(ViewLease lease) {
-      context.mailbox().postAction(nowNanos -> server.updateLease(lease));
-    }
-
+  private final class TreeCalls extends OrderingCalls {
     @Override
     public void startRestore(Checkpoint checkpoint) {
       context.mailbox().postAction(nowNanos -> checkpointToRestore = checkpoint);
     }
 
     @Override
-    public boolean isRestoreBlocked() {
-      return context.counters().isRestoreBlocked;
-    }
-
-    @Override
-    public int pollFaultySlot() {
-      return context.counters().pollFaultySlot();
-    }
-
-    @Override
     public StateStore.Statistics getStatistics() {
-      return context.counters().getStatistics(context.nodeFile().getScannedBytes());
+      return context.counters().getStatistics(nodeFile.getScannedBytes());
     }
   }
 }

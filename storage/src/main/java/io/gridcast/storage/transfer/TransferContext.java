@@ -2,7 +2,6 @@ package io.gridcast.storage.transfer;
 
 import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.StoreOptions;
-import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.api.Thresholds;
 
 /** What the parts of the transfer thread share. */
@@ -10,10 +9,19 @@ record TransferContext(
     int addressIndex,
     StoreOptions options,
     StatePorts ports,
-    NodeFile nodeFile,
     BackgroundTasks tasks,
     Mailbox mailbox,
     TransferCounters counters) {
+  static TransferContext createContext(int addressIndex, StoreOptions options, StatePorts ports) {
+    return new TransferContext(
+        addressIndex,
+        options,
+        ports,
+        new BackgroundTasks(ports.workers(), ports.wakeOrdering()),
+        new Mailbox(ports.wakeTransfer()),
+        new TransferCounters());
+  }
+
   int getOwnSlot() {
     return addressIndex % Thresholds.SLOT_COUNT;
   }

@@ -44,6 +44,11 @@ public final class Memtable {
     Arrays.fill(unsortedAddresses, RowArena.START);
   }
 
+  /** Returns the value that stands for a deleted key. */
+  public static byte[] getTombstone() {
+    return RowArena.TOMBSTONE;
+  }
+
   public static boolean isTombstone(byte[] value) {
     return value == RowArena.TOMBSTONE;
   }
@@ -105,7 +110,8 @@ public final class Memtable {
     return iterateEntries(sortedKeys.subSet(fromKey, toKey).iterator(), this::findAddress);
   }
 
-  Iterator<Map.Entry<byte[], byte[]>> iterateAll() {
+  /** Iterates over all values and tombstones, in key order. */
+  public Iterator<Map.Entry<byte[], byte[]>> iterateAll() {
     List<Integer> addresses = new ArrayList<>(keyCount);
     for (int address = RowArena.START;
         address < rows.getEnd();

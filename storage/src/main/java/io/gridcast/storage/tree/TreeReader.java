@@ -1,6 +1,7 @@
 package io.gridcast.storage.tree;
 
 import io.gridcast.base.Digest;
+import io.gridcast.storage.StoredState;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -10,7 +11,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one version of the tree. Any thread may use it. */
-public final class TreeReader {
+public final class TreeReader implements StoredState {
   private final NodeCache cache;
   private final NodeRef root;
 
@@ -27,6 +28,7 @@ public final class TreeReader {
     return root;
   }
 
+  @Override
   public byte @Nullable [] get(byte[] key) {
     Node node = root.isEmpty() ? null : descendToKey(key, nodeLoader);
     int index = node == null ? -1 : node.findFloor(key);
@@ -35,19 +37,19 @@ public final class TreeReader {
         : null;
   }
 
-  /** Caches the nodes that {@link #get} needs for {@code key}. */
+  @Override
   public void prefetchKey(byte[] key) {
     if (!root.isEmpty()) {
       descendToKey(key, cache::prefetchNode);
     }
   }
 
-  /** Returns whether {@link #get} would find every node that it needs in the cache. */
+  @Override
   public boolean isCached(byte[] key) {
     return root.isEmpty() || descendToKey(key, cache::findNode) != null;
   }
 
-  /** Iterates over the entries with {@code fromKey <= key < toKey}, reading nodes on demand. */
+  @Override
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
     return new RangeIterator(fromKey, toKey);
   }

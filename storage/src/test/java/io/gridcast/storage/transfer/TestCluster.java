@@ -8,10 +8,12 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
+import io.gridcast.storage.engine.LsmStateStore;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -24,8 +26,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Seven state services, their workers and their network, on one thread and in simulated time. */
 final class TestCluster {
@@ -33,7 +37,7 @@ final class TestCluster {
   static final long SECOND = 1000 * MILLISECOND;
 
   final Random random;
-  private final StoreOptions options;
+  private final BiFunction<Integer, StatePorts, TransferService> serviceFactory;
   private final PriorityQueue<ScheduledEvent> events =
       new PriorityQueue<>(
           Comparator.comparingLong(ScheduledEvent::timeNanos)
@@ -50,7 +54,7 @@ final class TestCluster {
     final int slot;
     final VerificationKey key = createKey();
     final MemoryDisk disk;
-    final StateService service;
+    final TransferService service;
     final StateStore store;
 
     /** Replaces each served frame, or drops it by returning null. */
@@ -84,8 +88,12 @@ final class TestCluster {
               () -> {},
               () -> schedulePoll(nowNanos),
               random.nextLong());
-      service = new StateService(addressIndex, options, ports);
+      service = serviceFactory.apply(addressIndex, ports);
       store = service.getStore();
+    }
+
+    LsmStateStore getLsmStore(int group) {
+      return ((LsmService) service).getStore(group);
     }
 
     /** Ends the process at once: queued tasks never run. */
@@ -120,9 +128,23 @@ final class TestCluster {
   }
 
   TestCluster(long seed, StoreOptions options) {
+    this(seed, (addressIndex, ports) -> new StateService(addressIndex, options, ports));
+  }
+
+  /** Returns a cluster of LSM stores with tiny files. */
+  static TestCluster createLsmCluster(long seed, int groupCount) {
+    List<Integer> groups = IntStream.range(0, groupCount).boxed().toList();
+    return new TestCluster(
+        seed,
+        (addressIndex, ports) ->
+            LsmService.createService(
+                addressIndex, groups, StoreOptions.TINY, LsmOptions.TINY, ports));
+  }
+
+  private TestCluster(long seed, BiFunction<Integer, StatePorts, TransferService> serviceFactory) {
     System.out.println("seed=" + seed);
     random = new Random(seed);
-    this.options = options;
+    this.serviceFactory = serviceFactory;
   }
 
   long getNowNanos() {

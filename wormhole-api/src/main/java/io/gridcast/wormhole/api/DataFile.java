@@ -48,9 +48,9 @@ public final class DataFile implements Closeable {
     void applyTo(FileChannel channel) throws IOException;
   }
 
-  DataFile(Path path) throws IOException {
+  DataFile(Path path, FileChannel channel) throws IOException {
     this.path = path;
-    channel = openChannel(path);
+    this.channel = channel;
     fileKey = readAttributes().fileKey();
   }
 
@@ -179,7 +179,7 @@ public final class DataFile implements Closeable {
     return Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
   }
 
-  private static FileChannel openChannel(Path file) throws IOException {
+  static FileChannel openChannel(Path file) throws IOException {
     return FileChannel.open(
         file,
         StandardOpenOption.CREATE,

@@ -1,6 +1,7 @@
 package io.gridcast.wormhole.api;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,11 @@ public final class DataFileWatcher implements Runnable {
 
   /** Opens or creates a file, and watches it until it is closed. */
   public DataFile openFile(Path path) throws IOException {
-    DataFile file = new DataFile(path);
+    return watchFile(path, DataFile.openChannel(path));
+  }
+
+  public DataFile watchFile(Path path, FileChannel channel) throws IOException {
+    DataFile file = new DataFile(path, channel);
     files.add(file);
     return file;
   }

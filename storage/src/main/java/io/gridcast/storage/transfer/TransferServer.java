@@ -1,12 +1,10 @@
 package io.gridcast.storage.transfer;
 
-import io.gridcast.base.Decoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.base.TokenBucket;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.storage.ViewLease;
-import io.gridcast.storage.file.Extent;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -18,9 +16,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves nodes by digest to the keys of the current view, under its lease. Each endpoint has one
- * link, a bounded number of requests and reads, and its own rate limit, so no peer can delay
- * another or ordering.
+ * Serves state to the keys of the current view, under its lease. Each endpoint has one link, a
+ * bounded number of requests and reads, and its own rate limit, so no peer can delay another or
+ * ordering.
  *
  * <p>A link replaces its endpoint's earlier one only at its first request. A handshake alone proves
  * nothing, since a hostile source can forward a joiner's connection to another source.
@@ -28,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A new link waits for a lease that began after it opened. This thread can run while the
  * ordering thread is seconds behind the log, so its view may still name a removed key.
  */
-final class NodeServer implements LinkListener {
+final class TransferServer implements LinkListener {
   private static final int MAX_CONCURRENT_READS = 2;
 
-  /** The least that one digest costs, so that requests for absent nodes are limited too. */
+  /** The least that one item costs, so that requests for absent ones are limited too. */
   private static final int MIN_COST_BYTES = 4096;
 
   /** A correct member has its state, so it gets only a fraction of a joiner's rate. */
@@ -47,6 +45,7 @@ final class NodeServer implements LinkListener {
   private static final long MIN_DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final TransferContext context;
+  private final Exporter exporter;
   private final @Nullable Peer[] peers = new Peer[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private View view = View.INITIAL;
   private ViewLease lease = ViewLease.NONE;
@@ -56,7 +55,7 @@ final class NodeServer implements LinkListener {
     final int addressIndex;
     final TokenBucket byteBudget;
     final TokenBucket leaseBudget;
-    final Deque<NodeRequest> requests = new ArrayDeque<>();
+    final Deque<Exporter.Request> requests = new ArrayDeque<>();
     final Deque<Link> idleLinks = new ArrayDeque<>();
     final FrameBuffers buffers;
     @Nullable Link link;
@@ -81,7 +80,8 @@ final class NodeServer implements LinkListener {
     }
   }
 
-  NodeServer(TransferContext context) {
+  TransferServer(TransferContext context, Exporter exporter) {
+    this.exporter = exporter;
     this.context = context;
   }
 
@@ -116,7 +116,7 @@ final class NodeServer implements LinkListener {
           peer.idleLinks.remove().close();
         }
         peer.idleLinks.add(link);
-        link.setMaxFrameBytes(NodeRequest.MAX_FRAME_BYTES);
+        link.setMaxFrameBytes(exporter.getMaxRequestBytes());
         return;
       }
     }
@@ -135,8 +135,8 @@ final class NodeServer implements LinkListener {
       peer.openedNanos = nowNanos;
     }
     try {
-      peer.requests.add(Decoder.decode(frame, NodeRequest::readFrom));
-      if (peer.requests.size() > NodeRequest.WINDOW) {
+      peer.requests.add(exporter.decodeRequest(frame));
+      if (peer.requests.size() > RequestWindow.MAX_SIZE) {
         peer.closeLink();
       }
     } catch (MalformedDataException e) {
@@ -186,7 +186,7 @@ final class NodeServer implements LinkListener {
 
   private long startReads(Peer peer, Link link, long nowNanos) {
     while (!peer.requests.isEmpty() && peer.readCount < MAX_CONCURRENT_READS) {
-      if (link.getQueuedBytes() > NodeResponse.MAX_FRAME_BYTES) {
+      if (link.getQueuedBytes() > exporter.getMaxResponseBytes()) {
         // Not every link polls when it drains. A peer that stops reading is checked ever more
         // rarely.
         return nowNanos + Math.max(MIN_DRAIN_CHECK_NANOS, (nowNanos - peer.lastSentNanos) / 4);
@@ -195,27 +195,25 @@ final class NodeServer implements LinkListener {
       if (waitNanos > 0) {
         return nowNanos + waitNanos;
       }
-      NodeRequest request = peer.requests.remove();
+      Exporter.Request request = peer.requests.remove();
       peer.readCount++;
       context
           .tasks()
           .execute(
               () -> {
-                NodeResponse response = readResponse(request, peer.buffers);
+                Exporter.Response response = request.readResponse(peer.buffers);
                 context
                     .mailbox()
-                    .postAction(
-                        readNanos -> sendResponse(peer, link, request, response, readNanos));
+                    .postAction(readNanos -> sendResponse(peer, link, response, readNanos));
               });
     }
     return Long.MAX_VALUE;
   }
 
-  private void sendResponse(
-      Peer peer, Link link, NodeRequest request, NodeResponse response, long nowNanos) {
+  private void sendResponse(Peer peer, Link link, Exporter.Response response, long nowNanos) {
     long costBytes =
         MIN_COST_BYTES
-            + Math.max(response.frameBytes(), (long) request.digests().size() * MIN_COST_BYTES);
+            + Math.max(response.frameBytes(), (long) response.itemCount() * MIN_COST_BYTES);
     int costFactor = isJoiner(link.getRemoteKey()) ? 1 : MEMBER_COST_FACTOR;
     peer.byteBudget.take((double) costBytes * costFactor, nowNanos);
     peer.readCount--;
@@ -231,23 +229,6 @@ final class NodeServer implements LinkListener {
     } else {
       peer.closeLink(); // The lease expired during the read. A joiner reconnects and asks again.
     }
-  }
-
-  /** Runs on a worker. */
-  private NodeResponse readResponse(NodeRequest request, FrameBuffers buffers) {
-    int[] nodeLengths = new int[request.digests().size()];
-    int freeBytes = NodeRequest.MAX_RESPONSE_BYTES;
-    for (int index = 0; index < nodeLengths.length; index++) {
-      Extent extent = context.nodeFile().findExtent(request.digests().get(index));
-      nodeLengths[index] =
-          extent == null || extent.nodeBytes() > freeBytes ? 0 : extent.nodeBytes();
-      freeBytes -= nodeLengths[index];
-    }
-    NodeResponse response = NodeResponse.allocateFrame(request, nodeLengths, buffers);
-    // After a concurrent release every node counts as absent, and the joiner asks again.
-    return context.nodeFile().copyNodes(response.nodes())
-        ? response
-        : NodeResponse.allocateFrame(request, new int[0], buffers);
   }
 
   /** Looks at every slot, since a hostile incarnation can announce a joiner's key as its own. */
@@ -267,7 +248,7 @@ final class NodeServer implements LinkListener {
   private Peer getOrCreatePeer(int addressIndex, long nowNanos) {
     Peer peer = peers[addressIndex];
     if (peer == null) {
-      double burstBytes = MAX_CONCURRENT_READS * NodeResponse.MAX_FRAME_BYTES;
+      double burstBytes = (double) MAX_CONCURRENT_READS * exporter.getMaxResponseBytes();
       peer =
           new Peer(
               addressIndex,

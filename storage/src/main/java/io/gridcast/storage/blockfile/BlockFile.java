@@ -1,0 +1,223 @@
+package io.gridcast.storage.blockfile;
+
+import io.gridcast.base.Decoder;
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.DiskFile;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open file of hashed blocks. Every read is checked, and throws {@link DamagedStateException} if
+ * the disk returns other bytes than were stored. Thread-safe.
+ */
+public final class BlockFile implements AutoCloseable {
+  /** The piece index that stands for the file's {@link BlockDigests}. */
+  public static final int DIGEST_LIST_INDEX = -1;
+
+  private final Digest digest;
+  private final String name;
+  private final DiskFile file;
+  private final BlockDigests blockDigests;
+  private final PieceChecksums checksums;
+  private final AtomicLong deviceReadCount;
+  private byte @Nullable [] trailer;
+  private volatile boolean isClosed;
+
+  BlockFile(
+      Digest digest,
+      String name,
+      DiskFile file,
+      BlockDigests blockDigests,
+      PieceChecksums checksums,
+      AtomicLong deviceReadCount) {
+    this.digest = digest;
+    this.name = name;
+    this.file = file;
+    this.blockDigests = blockDigests;
+    this.checksums = checksums;
+    this.deviceReadCount = deviceReadCount;
+  }
+
+  public Digest getDigest() {
+    return digest;
+  }
+
+  public int getBlockBytes() {
+    return blockDigests.getBlockBytes();
+  }
+
+  public int getContentBytes() {
+    return blockDigests.getContentBytes();
+  }
+
+  public int getFileBytes() {
+    return blockDigests.getFileBytes();
+  }
+
+  /** Returns the heap that the block digests and the trailer take. */
+  public int getResidentBytes() {
+    return blockDigests.getBytes().length + getTrailer().length;
+  }
+
+  /** Returns the trailer, which is in memory for every file of a {@link FileCatalog}. */
+  public synchronized byte[] getTrailer() {
+    if (trailer == null) {
+      int endPosition = getContentBytes() - Integer.BYTES;
+      int length =
+          new Decoder(readRange(endPosition, Integer.BYTES))
+              .getBoundedInt("trailerBytes", endPosition);
+      trailer = readRange(endPosition - length, length);
+    }
+    return trailer;
+  }
+
+  /** Reads any range of the content, through the page cache. */
+  public byte[] readRange(int position, int length) {
+    checkRange(position, length);
+    int skippedBytes = position % getBlockBytes();
+    int blockCount = (skippedBytes + length + getBlockBytes() - 1) / getBlockBytes();
+    byte[] blocks = new byte[blockCount * getBlockBytes()];
+    if (file.readThroughCache(position - skippedBytes, blocks)) {
+      deviceReadCount.incrementAndGet();
+    }
+    verifyBlocks(position - skippedBytes, blocks, blocks.length);
+    return length == blocks.length
+        ? blocks
+        : Arrays.copyOfRange(blocks, skippedBytes, skippedBytes + length);
+  }
+
+  /**
+   * Reads whole blocks from {@code position} until {@code buffer} is full or the content ends, and
+   * returns their length. It bypasses the page cache, whose read-ahead would queue megabytes ahead
+   * of every sync on the device.
+   */
+  public int readSequentially(int position, byte[] buffer) {
+    checkRange(position, getBlockBytes());
+    int length = Math.min(buffer.length, getContentBytes() - position);
+    if (!file.readDirect(position, ByteBuffer.wrap(buffer, 0, length))) {
+      file.read(position, buffer, 0, length);
+    }
+    verifyBlocks(position, buffer, length);
+    return length;
+  }
+
+  /** Verifies all that the device holds of this file. */
+  public void scrubFile() {
+    byte[] buffer = new byte[blockDigests.getPieceBytes(0)];
+    for (int position = 0; position < getContentBytes(); ) {
+      position += readSequentially(position, buffer);
+    }
+    byte[] storedDigests = new byte[blockDigests.getBytes().length];
+    file.readForRecovery(getContentBytes(), ByteBuffer.wrap(storedDigests));
+    if (!Arrays.equals(storedDigests, blockDigests.getBytes())) {
+      throw createDamageException(getContentBytes());
+    }
+  }
+
+  /** Returns the length of a piece, or 0 if this file does not hold it. The index is untrusted. */
+  public int getStoredPieceBytes(int pieceIndex) {
+    if (pieceIndex == DIGEST_LIST_INDEX) {
+      return blockDigests.getBytes().length;
+    }
+    return pieceIndex >= 0 && checksums.hasPiece(pieceIndex)
+        ? blockDigests.getPieceBytes(pieceIndex)
+        : 0;
+  }
+
+  /** Copies a stored piece without hashing it. Returns false if the file was closed meanwhile. */
+  public boolean tryExportPiece(int pieceIndex, byte[] target, int offset) {
+    int length = getStoredPieceBytes(pieceIndex);
+    if (pieceIndex == DIGEST_LIST_INDEX) {
+      System.arraycopy(blockDigests.getBytes(), 0, target, offset, length);
+      return true;
+    }
+    int position = blockDigests.getPiecePosition(pieceIndex);
+    try {
+      file.read(position, target, offset, length);
+    } catch (UncheckedIOException e) {
+      if (isClosed) {
+        return false;
+      }
+      throw e;
+    }
+    if (PieceChecksums.computeChecksum(target, offset, length)
+        != checksums.getChecksum(pieceIndex)) {
+      throw createDamageException(position);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+    file.close();
+  }
+
+  String getName() {
+    return name;
+  }
+
+  BlockDigests getBlockDigests() {
+    return blockDigests;
+  }
+
+  boolean isComplete() {
+    return checksums.getPieceCount() == blockDigests.getPieceCount();
+  }
+
+  /** Writes a verified piece of a file that is being imported. */
+  void writePiece(int pieceIndex, byte[] buffer, int offset) {
+    file.writeDirect(
+        blockDigests.getPiecePosition(pieceIndex),
+        List.of(ByteBuffer.wrap(buffer, offset, blockDigests.getPieceBytes(pieceIndex))));
+    markPieceStored(pieceIndex, buffer, offset);
+  }
+
+  /** Records that the file holds the verified piece in {@code buffer}. */
+  void markPieceStored(int pieceIndex, byte[] buffer, int offset) {
+    checksums.addPiece(
+        pieceIndex,
+        PieceChecksums.computeChecksum(buffer, offset, blockDigests.getPieceBytes(pieceIndex)));
+  }
+
+  void syncFile() {
+    file.sync();
+  }
+
+  /** Returns this closed file under its new name. */
+  synchronized BlockFile reopenAs(String newName, DiskFile newFile) {
+    BlockFile reopened =
+        new BlockFile(digest, newName, newFile, blockDigests, checksums, deviceReadCount);
+    reopened.setTrailer(getTrailer());
+    return reopened;
+  }
+
+  synchronized void setTrailer(byte[] knownTrailer) {
+    trailer = knownTrailer;
+  }
+
+  private void checkRange(int position, int length) {
+    if (position < 0 || length < 0 || length > getContentBytes() - position) {
+      throw new MalformedDataException(
+          "position=%d length=%d is outside contentBytes=%d"
+              .formatted(position, length, getContentBytes()));
+    }
+  }
+
+  private void verifyBlocks(int position, byte[] buffer, int length) {
+    if (!blockDigests.matchesBlocks(position, buffer, 0, length)) {
+      throw createDamageException(position);
+    }
+  }
+
+  private DamagedStateException createDamageException(int position) {
+    return new DamagedStateException(
+        "file=" + name + " is damaged at or after position=" + position);
+  }
+}

@@ -1,0 +1,179 @@
+package io.gridcast.storage.blockfile;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import io.gridcast.storage.LsmOptions;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One group's files that are verified, durable and open. Groups share a directory, and the names
+ * keep them apart. Any thread may look files up. One thread at a time publishes and deletes.
+ */
+public final class FileCatalog implements AutoCloseable {
+  private final Disk disk;
+  private final LsmOptions options;
+  private final String namePrefix;
+  private final Map<Digest, BlockFile> files = new ConcurrentHashMap<>();
+  private final AtomicLong temporaryFileCount = new AtomicLong();
+  private final AtomicLong deviceReadCount = new AtomicLong();
+  private final AtomicLong storedBytes = new AtomicLong();
+
+  /** A complete file that is not yet in its catalog. */
+  public record NewFile(FileCatalog catalog, BlockFile file) {}
+
+  public FileCatalog(Disk disk, int group, LsmOptions options) {
+    this.disk = disk;
+    this.options = options;
+    namePrefix = "state-" + group + "-";
+  }
+
+  /**
+   * Makes files of any groups of {@code disk} durable under their final names, with one sync of the
+   * directory, and adds them to their catalogs. From then on no descriptor can write them.
+   */
+  public static void publishFiles(Disk disk, List<NewFile> newFiles) {
+    if (newFiles.isEmpty()) {
+      return;
+    }
+    newFiles.forEach(newFile -> newFile.file.syncFile());
+    newFiles.forEach(newFile -> newFile.catalog.moveToFinalName(newFile.file));
+    disk.syncDirectory();
+    newFiles.forEach(newFile -> newFile.catalog.addFile(newFile.file));
+  }
+
+  /** The same for files of this group alone. */
+  public void publishFiles(List<BlockFile> newFiles) {
+    publishFiles(disk, newFiles.stream().map(file -> new NewFile(this, file)).toList());
+  }
+
+  public LsmOptions getOptions() {
+    return options;
+  }
+
+  public boolean hasFile(Digest digest) {
+    return files.containsKey(digest);
+  }
+
+  public boolean hasAllFiles(Collection<Digest> digests) {
+    return files.keySet().containsAll(digests);
+  }
+
+  public @Nullable BlockFile findFile(Digest digest) {
+    return files.get(digest);
+  }
+
+  /** Returns a file that a retained manifest lists. */
+  public BlockFile getFile(Digest digest) {
+    BlockFile file = files.get(digest);
+    if (file == null) {
+      throw new DamagedStateException("file=" + getFinalName(digest) + " is not stored");
+    }
+    return file;
+  }
+
+  /** Returns the digests of all files, in ascending order. */
+  public List<Digest> listDigests() {
+    return files.keySet().stream().sorted().toList();
+  }
+
+  public long getStoredBytes() {
+    return storedBytes.get();
+  }
+
+  /** Returns the heap that block digests, indexes, filters and manifests take. */
+  public long getResidentBytes() {
+    return files.values().stream().mapToLong(BlockFile::getResidentBytes).sum();
+  }
+
+  public long getDeviceReadCount() {
+    return deviceReadCount.get();
+  }
+
+  /** Removes a file from the catalog, without I/O. The caller passes it to {@link #deleteFile}. */
+  public BlockFile removeFile(Digest digest) {
+    BlockFile file = Objects.requireNonNull(files.remove(digest));
+    storedBytes.addAndGet(-file.getFileBytes());
+    return file;
+  }
+
+  /** Closes and deletes a file that is not in the catalog. */
+  public void deleteFile(BlockFile file) {
+    file.close();
+    disk.deleteFile(file.getName());
+  }
+
+  /** Deletes the group's other files from the directory. Nothing may be writing one. */
+  public void deleteUnknownFiles() {
+    Set<String> knownNames =
+        files.values().stream().map(BlockFile::getName).collect(Collectors.toSet());
+    for (String name : disk.listFiles()) {
+      if (name.startsWith(namePrefix) && !knownNames.contains(name)) {
+        disk.deleteFile(name);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    files.values().forEach(BlockFile::close);
+  }
+
+  Disk getDisk() {
+    return disk;
+  }
+
+  AtomicLong getDeviceReadCounter() {
+    return deviceReadCount;
+  }
+
+  String getFinalName(Digest digest) {
+    return namePrefix + digest;
+  }
+
+  String getPartialName(Digest digest) {
+    return getFinalName(digest) + ".part";
+  }
+
+  String createTemporaryName() {
+    return namePrefix + temporaryFileCount.getAndIncrement() + ".new";
+  }
+
+  DiskFile createEmptyFile(String name) {
+    disk.deleteFile(name);
+    return disk.openFile(name);
+  }
+
+  private void moveToFinalName(BlockFile file) {
+    if (hasFile(file.getDigest())) {
+      deleteFile(file);
+      return;
+    }
+    file.getTrailer();
+    file.close();
+    if (!file.getName().equals(getFinalName(file.getDigest()))) {
+      disk.renameFile(file.getName(), getFinalName(file.getDigest()));
+    }
+  }
+
+  private void addFile(BlockFile file) {
+    if (!hasFile(file.getDigest())) {
+      String name = getFinalName(file.getDigest());
+      DiskFile reopened = disk.openImmutableFile(name);
+      if (reopened == null) {
+        throw new DamagedStateException("file=" + name + " was deleted by another program");
+      }
+      files.put(file.getDigest(), file.reopenAs(name, reopened));
+      storedBytes.addAndGet(file.getFileBytes());
+    }
+  }
+}

@@ -1,0 +1,198 @@
+package io.gridcast.storage.blockfile;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.DiskFile;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assembles one file, of which only the digest is known, from untrusted directories and peers. Each
+ * piece is hashed once, before it is written or counted. Rebuilds, backups and the upgrade all copy
+ * files through this class. After {@link #recoverStoredPieces}, any threads may add pieces at once.
+ */
+public final class FileImport {
+  private final FileCatalog catalog;
+  private final Digest digest;
+
+  /** Writes share it, and the end of the import excludes them. No read of a source holds it. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private volatile @Nullable BlockFile target;
+  private volatile boolean hasEnded;
+
+  public FileImport(FileCatalog catalog, Digest digest) {
+    this.catalog = catalog;
+    this.digest = digest;
+  }
+
+  public Digest getDigest() {
+    return digest;
+  }
+
+  /** Returns the file with the pieces so far, or null while its digest list is unknown. */
+  public @Nullable BlockFile getPartialFile() {
+    return target;
+  }
+
+  public boolean isComplete() {
+    BlockFile file = target;
+    return file != null && file.isComplete();
+  }
+
+  public boolean hasPiece(int pieceIndex) {
+    BlockFile file = target;
+    return file != null && file.getStoredPieceBytes(pieceIndex) > 0;
+  }
+
+  /** Returns the number of content pieces, or 0 while the digest list is unknown. */
+  public int getPieceCount() {
+    BlockFile file = target;
+    return file == null ? 0 : file.getBlockDigests().getPieceCount();
+  }
+
+  /**
+   * Verifies what the own directory holds: the whole file, which is used as it is, or the intact
+   * pieces of a damaged one and of an interrupted import.
+   */
+  public void recoverStoredPieces() {
+    BlockFile stored = verifyInPlace(catalog.getFinalName(digest), false);
+    if (stored != null && stored.isComplete()) {
+      target = stored;
+      return;
+    }
+    target = verifyInPlace(catalog.getPartialName(digest), true);
+    if (stored != null) {
+      stored.close();
+      copyFromFile(catalog.getDisk(), stored.getName());
+    }
+  }
+
+  /** Copies the missing pieces that {@code source} holds. Its I/O errors only mean absence. */
+  public void copyFromDirectory(Disk source) {
+    copyFromFile(source, catalog.getFinalName(digest));
+    copyFromFile(source, catalog.getPartialName(digest));
+  }
+
+  /**
+   * Verifies and writes the digest list, or a content piece once the list is known. Returns false,
+   * with nothing changed, if the bytes are wrong.
+   */
+  public boolean addPiece(int pieceIndex, byte[] buffer, int offset, int length) {
+    if (pieceIndex == BlockFile.DIGEST_LIST_INDEX) {
+      if (!Digest.compute(buffer, offset, length).equals(digest)) {
+        return false;
+      }
+      byte[] list = Arrays.copyOfRange(buffer, offset, offset + length);
+      runUnlessEnded(() -> createTarget(new BlockDigests(catalog.getOptions(), list)));
+      return true;
+    }
+    BlockFile file = Objects.requireNonNull(target, "the digest list is unknown");
+    BlockDigests digests = file.getBlockDigests();
+    if (length != digests.getPieceBytes(pieceIndex)
+        || !digests.matchesBlocks(digests.getPiecePosition(pieceIndex), buffer, offset, length)) {
+      return false;
+    }
+    if (!hasPiece(pieceIndex)) {
+      runUnlessEnded(() -> file.writePiece(pieceIndex, buffer, offset));
+    }
+    return true;
+  }
+
+  /** Ends a complete import, and returns the file to publish. */
+  public BlockFile finishImport() {
+    stopWrites();
+    return Objects.requireNonNull(target);
+  }
+
+  /** Ends the import, and keeps its pieces for a later one. */
+  public void closePartialFile() {
+    stopWrites();
+    BlockFile file = target;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  /** Ends the import, and deletes what it has written. */
+  public void discardImport() {
+    closePartialFile();
+    catalog.getDisk().deleteFile(catalog.getPartialName(digest));
+  }
+
+  private void stopWrites() {
+    lock.writeLock().lock();
+    try {
+      hasEnded = true;
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void runUnlessEnded(Runnable write) {
+    lock.readLock().lock();
+    try {
+      if (!hasEnded) {
+        write.run();
+      }
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  /** The list is written first, so that an interrupted import can be verified without a peer. */
+  private synchronized void createTarget(BlockDigests digests) {
+    if (target == null) {
+      String name = catalog.getPartialName(digest);
+      DiskFile file = catalog.createEmptyFile(name);
+      file.write(digests.getContentBytes(), digests.getBytes(), 0, digests.getBytes().length);
+      target = wrapFile(name, file, digests);
+    }
+  }
+
+  private BlockFile wrapFile(String name, DiskFile file, BlockDigests digests) {
+    return new BlockFile(
+        digest, name, file, digests, new PieceChecksums(), catalog.getDeviceReadCounter());
+  }
+
+  private @Nullable BlockFile verifyInPlace(String name, boolean isWritable) {
+    UntrustedFile source = UntrustedFile.tryOpen(catalog.getDisk(), name);
+    if (source == null) {
+      return null;
+    }
+    if (isWritable) {
+      source.close();
+      source = new UntrustedFile(catalog.getDisk().openFile(name));
+    }
+    BlockDigests digests = source.tryReadDigests(catalog.getOptions(), digest);
+    if (digests == null) {
+      source.close();
+      return null;
+    }
+    BlockFile file = wrapFile(name, source.file(), digests);
+    source.readIntactPieces(
+        digests, index -> true, (piece, index) -> file.markPieceStored(index, piece, 0));
+    return file;
+  }
+
+  private void copyFromFile(Disk disk, String name) {
+    if (hasEnded || isComplete()) {
+      return;
+    }
+    try (UntrustedFile source = UntrustedFile.tryOpen(disk, name)) {
+      BlockDigests digests =
+          source == null ? null : source.tryReadDigests(catalog.getOptions(), digest);
+      if (source != null && digests != null) {
+        runUnlessEnded(() -> createTarget(digests));
+        source.readIntactPieces(
+            digests,
+            index -> !hasEnded && !hasPiece(index),
+            (piece, index) ->
+                runUnlessEnded(() -> Objects.requireNonNull(target).writePiece(index, piece, 0)));
+      }
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.gridcast.storage.engine;
+
+import io.gridcast.storage.BackgroundTasks;
+import io.gridcast.storage.BoundedExecutor;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.blockfile.BlockCache;
+import java.util.concurrent.Executor;
+
+/**
+ * What the stores of a process share.
+ *
+ * @param transferThread runs an action in the transfer thread's next poll; called from any thread
+ */
+public record EngineContext(
+    Disk disk,
+    LsmOptions options,
+    BlockCache cache,
+    BackgroundTasks tasks,
+    FilePublisher publisher,
+    Executor compactionWorkers,
+    Executor transferThread,
+    Runnable wakeOrdering) {
+  /** Groups take turns by the slice, so compaction's load does not grow with their number. */
+  private static final int MAX_CONCURRENT_SLICES = 2;
+
+  public static EngineContext createContext(
+      Disk disk,
+      LsmOptions options,
+      int cacheBytes,
+      BackgroundTasks tasks,
+      Executor transferThread,
+      Runnable wakeOrdering) {
+    return new EngineContext(
+        disk,
+        options,
+        new BlockCache(cacheBytes),
+        tasks,
+        new FilePublisher(disk, tasks),
+        new BoundedExecutor(tasks, MAX_CONCURRENT_SLICES),
+        transferThread,
+        wakeOrdering);
+  }
+}

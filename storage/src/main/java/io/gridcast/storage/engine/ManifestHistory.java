@@ -1,0 +1,139 @@
+package io.gridcast.storage.engine;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.lsm.CompactionRecord;
+import io.gridcast.storage.lsm.CompactionStep;
+import io.gridcast.storage.lsm.Manifest;
+import io.gridcast.storage.table.TableInfo;
+import io.gridcast.wormhole.api.Checkpoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * A group's manifests and checkpoints that still matter. The newest manifest follows the log at
+ * once. Reads use an older one while the output of a committed step is missing: compaction changes
+ * no value, so with the later checkpoints' runs added it has the same content.
+ */
+final class ManifestHistory {
+  private final FileCatalog catalog;
+
+  /** From the readable manifest to the newest. Each follows the previous by one record. */
+  private final List<Manifest> manifests = new ArrayList<>();
+
+  /** The steps between the entries of {@code manifests}. */
+  private final List<CommittedStep> steps = new ArrayList<>();
+
+  private final List<RetainedCheckpoint> unsyncedCheckpoints = new ArrayList<>();
+  private final Map<Long, RetainedCheckpoint> syncedCheckpoints = new HashMap<>();
+  private RetainedCheckpoint newestCheckpoint;
+  private long recordCount;
+
+  record CommittedStep(CompactionStep step, CompactionRecord record) {}
+
+  /** A checkpoint, and the number of records that were applied before it. */
+  record RetainedCheckpoint(Checkpoint checkpoint, Manifest manifest, long recordCount) {}
+
+  ManifestHistory(FileCatalog catalog, Checkpoint restored, Manifest manifest) {
+    this.catalog = catalog;
+    manifests.add(manifest);
+    newestCheckpoint = new RetainedCheckpoint(restored, manifest, 0);
+    syncedCheckpoints.put(restored.index(), newestCheckpoint);
+  }
+
+  Manifest getNewestManifest() {
+    return manifests.get(manifests.size() - 1);
+  }
+
+  Manifest getReadableManifest() {
+    return manifests.get(0);
+  }
+
+  RetainedCheckpoint getNewestCheckpoint() {
+    return newestCheckpoint;
+  }
+
+  void addCheckpoint(Checkpoint checkpoint, List<TableInfo> tables) {
+    manifests.replaceAll(manifest -> manifest.addRun(tables, catalog.getOptions()));
+    newestCheckpoint = new RetainedCheckpoint(checkpoint, getNewestManifest(), recordCount);
+    unsyncedCheckpoints.add(newestCheckpoint);
+  }
+
+  void applyRecord(CompactionRecord record) {
+    CompactionStep step = getNewestManifest().getOpenStep();
+    if (step != null && step.id().equals(record.stepId())) {
+      manifests.add(getNewestManifest().applyRecord(record, catalog.getOptions()));
+      steps.add(new CommittedStep(step, record));
+      recordCount++;
+    }
+  }
+
+  void releaseCheckpoint(long index) {
+    if (syncedCheckpoints.remove(index) == null) {
+      throw new IllegalStateException("checkpoint index=" + index + " is not retained");
+    }
+  }
+
+  /**
+   * Returns the checkpoints whose last file has arrived. Older incomplete ones are dropped, so that
+   * a replica that lags does not rebuild files that the group has already merged again.
+   */
+  List<Checkpoint> takeSyncedCheckpoints() {
+    List<Checkpoint> synced = new ArrayList<>();
+    for (RetainedCheckpoint retained : List.copyOf(unsyncedCheckpoints)) {
+      if (catalog.hasAllFiles(retained.manifest.listFiles())) {
+        long index = retained.checkpoint.index();
+        unsyncedCheckpoints.removeIf(older -> older.checkpoint.index() <= index);
+        syncedCheckpoints.put(index, retained);
+        synced.add(retained.checkpoint);
+      }
+    }
+    return synced;
+  }
+
+  /**
+   * Makes the newest complete manifest the readable one. It does not pass an unsynced checkpoint:
+   * if no peer has that one's files, they can be computed only from the manifests before it.
+   */
+  void advanceReadableManifest() {
+    long blockedCount =
+        unsyncedCheckpoints.isEmpty() ? 0 : recordCount - unsyncedCheckpoints.get(0).recordCount;
+    for (int index = steps.size() - (int) blockedCount; index > 0; index--) {
+      if (catalog.hasAllFiles(manifests.get(index).listFiles())) {
+        manifests.subList(0, index).clear();
+        steps.subList(0, index).clear();
+        return;
+      }
+    }
+  }
+
+  /** Returns the committed steps whose output is missing. All inputs of the first are stored. */
+  List<CommittedStep> listIncompleteSteps() {
+    return steps.stream()
+        .filter(committed -> !catalog.hasAllFiles(committed.record.listOutputFiles()))
+        .toList();
+  }
+
+  /** Returns the files that the newest manifest and the unsynced checkpoints lack. */
+  Set<Digest> listMissingFiles() {
+    Set<Digest> files = new LinkedHashSet<>(getNewestManifest().listFiles());
+    unsyncedCheckpoints.forEach(retained -> files.addAll(retained.manifest.listFiles()));
+    files.removeIf(catalog::hasFile);
+    return files;
+  }
+
+  void addRetainedFiles(Set<Digest> files) {
+    manifests.forEach(manifest -> files.addAll(manifest.listFiles()));
+    Stream.concat(unsyncedCheckpoints.stream(), syncedCheckpoints.values().stream())
+        .forEach(
+            retained -> {
+              files.add(retained.checkpoint.root());
+              files.addAll(retained.manifest.listFiles());
+            });
+  }
+}

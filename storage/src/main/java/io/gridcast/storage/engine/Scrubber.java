@@ -1,0 +1,51 @@
+package io.gridcast.storage.engine;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.blockfile.BlockFile;
+import io.gridcast.storage.blockfile.FileCatalog;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** Verifies a group's files in turn, so that damage is found before a peer or a read needs them. */
+public final class Scrubber {
+  /** With one share every 10 s, each file of a state of up to 4 GiB is read every 43 minutes. */
+  private static final int SHARE_COUNT = 256;
+
+  private static final long MIN_SHARE_BYTES = 1 << 20;
+  private static final long MAX_SHARE_BYTES = 16 << 20;
+
+  private final FileCatalog catalog;
+  private final Queue<Digest> remainingFiles = new ArrayDeque<>();
+
+  public Scrubber(FileCatalog catalog) {
+    this.catalog = catalog;
+  }
+
+  /** Runs on one worker at a time. */
+  public void scrubNextShare() {
+    if (remainingFiles.isEmpty()) {
+      remainingFiles.addAll(catalog.listDigests());
+    }
+    long remainingBytes =
+        Math.max(
+            MIN_SHARE_BYTES, Math.min(MAX_SHARE_BYTES, catalog.getStoredBytes() / SHARE_COUNT));
+    while (remainingBytes > 0 && !remainingFiles.isEmpty()) {
+      BlockFile file = catalog.findFile(remainingFiles.remove());
+      if (file != null) {
+        scrubUnlessDeleted(file);
+        remainingBytes -= file.getFileBytes();
+      }
+    }
+  }
+
+  private void scrubUnlessDeleted(BlockFile file) {
+    try {
+      file.scrubFile();
+    } catch (UncheckedIOException e) {
+      if (file.equals(catalog.findFile(file.getDigest()))) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.gridcast.storage.lsm;
+
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.table.TableInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decides which runs are merged, and when writes must wait. Newer runs are merged in tiers of
+ * similar size, and all runs once the newer ones are a fraction of the oldest. Every decision is
+ * integer arithmetic on a manifest. journal/lsm-store.md compares the alternatives.
+ */
+public final class MergePolicy {
+  /**
+   * While a merge is in progress, this much merged input pays for one written byte. It exceeds the
+   * write amplification, so compaction cannot fall behind, and yet each step admits some writes.
+   */
+  static final int MERGED_BYTES_PER_WRITTEN_BYTE = 12;
+
+  /** Four full memtables, so that a burst is not slowed. */
+  private static final int MAX_BACKLOG_TABLES = 2;
+
+  /** Only steps that do not commit lead to this many, through many small checkpoints. */
+  private static final int MAX_OVERLAP_COUNT = 96;
+
+  private MergePolicy() {}
+
+  /** Returns how many more bytes may be written before the next step commits. */
+  public static long getWriteBudgetBytes(Manifest manifest, LsmOptions options) {
+    if (manifest.runs().stream().noneMatch(Run::isMerging)) {
+      return Long.MAX_VALUE;
+    }
+    return manifest.getOverlapCount() > MAX_OVERLAP_COUNT
+        ? 0
+        : (long) MAX_BACKLOG_TABLES * options.tableBytes() - manifest.backlogBytes();
+  }
+
+  /** Returns whether steps should run at full speed, since half of the write budget is used. */
+  public static boolean isCompactionUrgent(Manifest manifest, LsmOptions options) {
+    return getWriteBudgetBytes(manifest, options)
+        < MAX_BACKLOG_TABLES * (options.tableBytes() / 2L);
+  }
+
+  /** Starts at most one merge, among the runs that are newer than every merge in progress. */
+  static List<Run> startDueMerge(List<Run> runs, LsmOptions options) {
+    int idleCount = (int) runs.stream().takeWhile(run -> !run.isMerging()).count();
+    if (idleCount == runs.size() && isFullMergeDue(runs, options)) {
+      return List.of(Run.createMerge(runs));
+    }
+    long[] sizes =
+        runs.stream().mapToLong(run -> run.sumTables(TableInfo::getLogicalBytes)).toArray();
+    // From old to new, a tier reaches to the newest run that is similar to its largest one.
+    for (int endIndex = Math.min(idleCount, runs.size() - 1); endIndex > 0; ) {
+      long maxBytes = Arrays.stream(sizes, 0, endIndex).max().orElseThrow();
+      int startIndex = 0;
+      while (2 * maxBytes > sizes[startIndex] * (options.mergeFanIn() + 1)) {
+        startIndex++;
+      }
+      if (endIndex - startIndex >= options.mergeFanIn()) {
+        List<Run> newRuns = new ArrayList<>(runs);
+        newRuns.subList(startIndex, endIndex).clear();
+        newRuns.add(startIndex, Run.createMerge(runs.subList(startIndex, endIndex)));
+        return newRuns;
+      }
+      endIndex = startIndex;
+    }
+    return runs;
+  }
+
+  /** A tombstone counts as the average row that it frees, so that deletions return their space. */
+  private static boolean isFullMergeDue(List<Run> runs, LsmOptions options) {
+    if (runs.size() < 2) {
+      return false;
+    }
+    Run oldest = runs.get(runs.size() - 1);
+    long oldestBytes = oldest.sumTables(TableInfo::getLogicalBytes);
+    long rowBytes = oldestBytes / Math.max(1, oldest.sumTables(TableInfo::rowCount));
+    long newerBytes = 0;
+    for (Run run : runs.subList(0, runs.size() - 1)) {
+      newerBytes +=
+          run.sumTables(table -> table.getLogicalBytes() + table.tombstoneCount() * rowBytes);
+    }
+    // A small state would otherwise be rewritten after every checkpoint.
+    return newerBytes >= oldestBytes / options.fullMergeDivisor()
+        && (runs.size() >= options.mergeFanIn() || newerBytes >= options.tableBytes());
+  }
+}

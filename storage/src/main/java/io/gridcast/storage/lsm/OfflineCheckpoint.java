@@ -1,0 +1,78 @@
+package io.gridcast.storage.lsm;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.StoredState;
+import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.FileImport;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A group's checkpoint in a directory that no replica uses, on the calling thread. A backup imports
+ * into its own directory, and a restore imports from there.
+ */
+public final class OfflineCheckpoint implements AutoCloseable {
+  private static final int CACHE_BYTES = 8 << 20;
+
+  private final FileCatalog catalog;
+  private final Manifest manifest;
+
+  private OfflineCheckpoint(FileCatalog catalog, Manifest manifest) {
+    this.catalog = catalog;
+    this.manifest = manifest;
+  }
+
+  /**
+   * Makes the checkpoint of {@code root} complete, verified and durable in {@code target}, with
+   * what it lacks from the untrusted {@code sources}. An interrupted call resumes when repeated.
+   *
+   * @throws DamagedStateException if no directory holds an intact copy of some piece
+   */
+  public static OfflineCheckpoint importCheckpoint(
+      Disk target, int group, Digest root, List<Disk> sources, LsmOptions options) {
+    FileCatalog catalog = new FileCatalog(target, group, options);
+    try {
+      if (!root.equals(Digest.ZERO)) {
+        importFile(catalog, root, sources);
+      }
+      Manifest manifest = Objects.requireNonNull(Manifest.findManifest(catalog, root));
+      manifest.listFiles().forEach(digest -> importFile(catalog, digest, sources));
+      return new OfflineCheckpoint(catalog, manifest);
+    } catch (RuntimeException e) {
+      catalog.close();
+      throw e;
+    }
+  }
+
+  public Manifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the rows, which can be read until this checkpoint is closed. */
+  public StoredState openState() {
+    return new Snapshot(manifest.runs(), catalog, new BlockCache(CACHE_BYTES));
+  }
+
+  @Override
+  public void close() {
+    catalog.close();
+  }
+
+  private static void importFile(FileCatalog catalog, Digest digest, List<Disk> sources) {
+    FileImport fileImport = new FileImport(catalog, digest);
+    try {
+      fileImport.recoverStoredPieces();
+      sources.forEach(fileImport::copyFromDirectory);
+      if (!fileImport.isComplete()) {
+        throw new DamagedStateException("no state directory holds all of file=" + digest);
+      }
+      catalog.publishFiles(List.of(fileImport.finishImport()));
+    } finally {
+      fileImport.closePartialFile();
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package io.gridcast.storage.lsm;
+
+import io.gridcast.storage.StoredState;
+import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.FileCatalog;
+import io.gridcast.storage.blockfile.RangeReader;
+import io.gridcast.storage.table.BloomFilter;
+import io.gridcast.storage.table.MergingCursor;
+import io.gridcast.storage.table.Row;
+import io.gridcast.storage.table.SortedRun;
+import io.gridcast.storage.table.Table;
+import io.gridcast.storage.table.ValueReference;
+import io.gridcast.storage.tree.Memtable;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Thread-safe. */
+public final class Snapshot implements StoredState {
+  private final List<SortedRun> runs = new ArrayList<>();
+  private final FileCatalog catalog;
+  private final BlockCache cache;
+
+  public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
+    this.catalog = catalog;
+    this.cache = cache;
+    for (Run run : runsNewestFirst) {
+      runs.addAll(run.openInputs(catalog));
+      if (!run.tables().isEmpty()) {
+        runs.add(SortedRun.openRun(catalog, run.tables(), Run.MIN_KEY));
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    return readValue(key, cache);
+  }
+
+  @Override
+  public boolean containsKey(byte[] key) {
+    return findLiveRow(key, cache) != null;
+  }
+
+  @Override
+  public void prefetchKey(byte[] key) {
+    readValue(key, cache::prefetchRange);
+  }
+
+  @Override
+  public boolean isCached(byte[] key) {
+    long keyHash = BloomFilter.hashKey(key);
+    for (SortedRun run : runs) {
+      Table table = run.findCandidateTable(key, keyHash);
+      if (table != null && !table.isBlockCached(key, cache)) {
+        return false;
+      }
+      Row row = table == null ? null : table.findRow(key, cache);
+      if (row != null) {
+        return row.kind() != Row.Kind.REFERENCE || isValueCached(row.getReference());
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
+    MergingCursor cursor = new MergingCursor(runs, () -> cache, fromKey, toKey);
+    return new Iterator<>() {
+      /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
+      private boolean isKeyTaken;
+
+      @Override
+      public boolean hasNext() {
+        if (isKeyTaken) {
+          cursor.skipKey();
+          isKeyTaken = false;
+        }
+        return cursor.getVersionCount() > 0;
+      }
+
+      @Override
+      public Map.Entry<byte[], byte[]> next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        isKeyTaken = true;
+        Row row = cursor.getVersion(0);
+        return Map.entry(
+            row.copyKey(),
+            row.kind() == Row.Kind.TOMBSTONE
+                ? Memtable.getTombstone()
+                : row.readValue(catalog, cache));
+      }
+    };
+  }
+
+  private boolean isValueCached(ValueReference value) {
+    return cache.findRange(catalog.getFile(value.file()), value.position(), value.length()) != null;
+  }
+
+  private byte @Nullable [] readValue(byte[] key, RangeReader reader) {
+    Row row = findLiveRow(key, reader);
+    return row == null ? null : row.readValue(catalog, reader);
+  }
+
+  private @Nullable Row findLiveRow(byte[] key, RangeReader reader) {
+    long keyHash = BloomFilter.hashKey(key);
+    for (int index = 0; index < runs.size(); index++) {
+      Table table = runs.get(index).findCandidateTable(key, keyHash);
+      Row row = table == null ? null : table.findRow(key, reader);
+      if (row != null) {
+        return row.kind() == Row.Kind.TOMBSTONE ? null : row;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,234 @@
+package io.gridcast.storage.transfer;
+
+import io.gridcast.base.Digest;
+import io.gridcast.storage.BoundedExecutor;
+import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
+import io.gridcast.storage.blockfile.BlockFile;
+import io.gridcast.storage.blockfile.FileImport;
+import io.gridcast.storage.engine.GroupEngine;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains the files that the groups lack. During a restore it first verifies the own directory,
+ * into which the host has linked the predecessor's sealed files. The rest comes from all peers and,
+ * at the same time, from the predecessor's directory, so nothing ever waits for that directory.
+ */
+final class FileImporter {
+  /** Each reads and then hashes a piece, so about 3 reads are ahead of a sync on the device. */
+  private static final int MAX_VERIFYING_TASKS = 4;
+
+  /** The same for hashing and writing fetched pieces. */
+  private static final int MAX_STORING_TASKS = 5;
+
+  private final TransferContext context;
+  private final PieceQueue queue;
+  private final PeerFetcher peers;
+  private final Executor verifiers;
+  private final Map<GroupEngine, Map<Digest, PendingFile>> pendingFiles = new LinkedHashMap<>();
+
+  /** Copied from the end, while the peers supply the start. */
+  private final Deque<PendingFile> uncopiedFiles = new ArrayDeque<>();
+
+  /** A hostile directory can block a worker for ever, so it gets only one. */
+  private boolean isCopying;
+
+  private boolean isFetching;
+
+  FileImporter(TransferContext context, LsmOptions options) {
+    this.context = context;
+    queue = new PieceQueue(options);
+    verifiers = new BoundedExecutor(context.tasks(), MAX_VERIFYING_TASKS);
+    peers =
+        new PeerFetcher(context, queue, new BoundedExecutor(context.tasks(), MAX_STORING_TASKS), 0);
+  }
+
+  PieceQueue getQueue() {
+    return queue;
+  }
+
+  void updateView(View view, long nowNanos) {
+    peers.updateView(view, nowNanos);
+  }
+
+  @Nullable BlockFile findPartialFile(GroupEngine group, Digest digest) {
+    PendingFile pending = getPendingFiles(group).get(digest);
+    return pending == null ? null : pending.file.getPartialFile();
+  }
+
+  /** Starts and ends imports to match {@link GroupEngine#getMissingFiles}. */
+  void updateImports(GroupEngine group) {
+    Map<Digest, PendingFile> files = getPendingFiles(group);
+    files.values().forEach(PendingFile::discardIfUnneeded);
+    for (Digest digest : group.getMissingFiles()) {
+      if (!files.containsKey(digest)) {
+        PendingFile pending = new PendingFile(group, digest);
+        files.put(digest, pending);
+        pending.startImport();
+      }
+    }
+  }
+
+  /** Returns when to poll again. */
+  long poll(long nowNanos) {
+    startNextCopy();
+    if (queue.hasMissingItems()) {
+      isFetching = true;
+      if (peers.poll(nowNanos)) {
+        context.counters().isRestoreBlocked =
+            !isCopying && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
+      }
+      return nowNanos + PeerFetcher.TICK_NANOS;
+    }
+    context.counters().isRestoreBlocked = false;
+    if (isFetching && pendingFiles.values().stream().allMatch(Map::isEmpty)) {
+      isFetching = false;
+      peers.disconnectAll(nowNanos);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  void closeFiles() {
+    streamPendingFiles().forEach(pending -> pending.file.closePartialFile());
+  }
+
+  private Stream<PendingFile> streamPendingFiles() {
+    return pendingFiles.values().stream().flatMap(files -> files.values().stream());
+  }
+
+  private Map<Digest, PendingFile> getPendingFiles(GroupEngine group) {
+    return pendingFiles.computeIfAbsent(group, unused -> new LinkedHashMap<>());
+  }
+
+  private void startNextCopy() {
+    while (!isCopying && !uncopiedFiles.isEmpty()) {
+      PendingFile pending = uncopiedFiles.removeLast();
+      if (pending.stage == Stage.FETCHING) {
+        Disk predecessorDisk = Objects.requireNonNull(context.ports().predecessorDisk());
+        isCopying = true;
+        runTask(
+            context.tasks(),
+            () -> pending.file.copyFromDirectory(predecessorDisk),
+            () -> {
+              isCopying = false;
+              pending.updatePieces();
+            });
+      }
+    }
+  }
+
+  private void runTask(Executor workers, Runnable task, Runnable onDone) {
+    workers.execute(
+        () -> {
+          task.run();
+          context.mailbox().postAction(nowNanos -> onDone.run());
+        });
+  }
+
+  private enum Stage {
+    VERIFYING,
+    FETCHING,
+    /** The file is being published or deleted. Until then no other import may use its name. */
+    ENDING
+  }
+
+  private final class PendingFile {
+    final FileImport file;
+    Stage stage = Stage.VERIFYING;
+    private final GroupEngine group;
+    private final Map<Integer, MissingPiece> missingPieces = new HashMap<>();
+
+    PendingFile(GroupEngine group, Digest digest) {
+      this.group = group;
+      file = new FileImport(group.getDirectory().getCatalog(), digest);
+    }
+
+    void startImport() {
+      group.getDirectory().beginImport();
+      if (group.isRestoring()) {
+        runTask(verifiers, file::recoverStoredPieces, this::startFetching);
+      } else {
+        startFetching();
+      }
+    }
+
+    boolean blocksRestore() {
+      return group.isRestoring()
+          && missingPieces.values().stream().anyMatch(MissingItem::isUnsupplied);
+    }
+
+    void discardIfUnneeded() {
+      if (stage == Stage.FETCHING && !group.getMissingFiles().contains(file.getDigest())) {
+        stopFetching();
+        runTask(context.tasks(), file::discardImport, this::endImport);
+      }
+    }
+
+    /** Queues exactly the pieces that the file lacks, or publishes it. */
+    void updatePieces() {
+      if (stage != Stage.FETCHING) {
+        return;
+      }
+      for (int index = BlockFile.DIGEST_LIST_INDEX; index < file.getPieceCount(); index++) {
+        if (file.hasPiece(index)) {
+          removePiece(index);
+        } else if (!missingPieces.containsKey(index)) {
+          addPiece(index);
+        }
+      }
+      if (file.isComplete()) {
+        stopFetching();
+        group
+            .getDirectory()
+            .publishFiles(
+                () -> List.of(file.finishImport()),
+                () -> {
+                  group.onFileImported();
+                  endImport();
+                });
+      }
+    }
+
+    private void startFetching() {
+      stage = Stage.FETCHING;
+      updatePieces();
+      discardIfUnneeded();
+      if (group.isRestoring() && context.ports().predecessorDisk() != null) {
+        uncopiedFiles.add(this);
+      }
+    }
+
+    private void addPiece(int index) {
+      MissingPiece piece = new MissingPiece(group.getGroup(), file, index, this::updatePieces);
+      missingPieces.put(index, piece);
+      queue.addPiece(piece);
+    }
+
+    private void removePiece(int index) {
+      MissingPiece piece = missingPieces.remove(index);
+      if (piece != null) {
+        queue.removePiece(piece);
+      }
+    }
+
+    private void stopFetching() {
+      stage = Stage.ENDING;
+      List.copyOf(missingPieces.keySet()).forEach(this::removePiece);
+    }
+
+    private void endImport() {
+      getPendingFiles(group).remove(file.getDigest());
+      group.getDirectory().endImport();
+    }
+  }
+}

@@ -1,0 +1,265 @@
+package io.gridcast.storage.transfer;
+
+import static io.gridcast.storage.transfer.TestCluster.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.gridcast.base.Digest;
+import io.gridcast.base.MalformedDataException;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.MemoryDisk;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.engine.LsmStateStore;
+import io.gridcast.storage.transfer.TestCluster.Replica;
+import io.gridcast.wormhole.api.Checkpoint;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What checkpoints and compaction cost, and how they behave at their limits. */
+class LsmStoreTest {
+  private static final int GROUP_COUNT = 12;
+
+  private final TestCluster cluster = TestCluster.createLsmCluster(1, GROUP_COUNT);
+  private final MemoryDisk disk = new MemoryDisk();
+  private final Replica replica = cluster.restoreReplica(0, disk, Checkpoint.INITIAL);
+  private final LsmStateStore store = replica.getLsmStore(0);
+  private final Set<Digest> roots = new HashSet<>();
+  private long manifestBytes;
+  private long checkpointIndex;
+
+  @Test
+  void checkpointReadsNothingAndAnUnchangedOneWritesNothing() {
+    putRows(0, 2000, 20);
+    checkpointAndCompact();
+    long readBytes = disk.getReadBytes();
+    long writtenBytes = disk.getWrittenBytes();
+    IntStream.range(0, 10).forEach(index -> putRows(200 * index, 1, 20));
+    Digest root = writeCheckpoint();
+    assertThat(disk.getReadBytes()).isEqualTo(readBytes);
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000);
+
+    long changeCount = disk.getChangeCount();
+    assertThat(writeCheckpoint()).isEqualTo(root);
+    assertThat(disk.getWrittenBytes() - writtenBytes).isLessThan(3000);
+    assertThat(disk.getChangeCount() - changeCount)
+        .as("deletions of the older manifest")
+        .isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void groupsShareOneDirectorySyncAndKeepTheirRowsApart() {
+    List<LsmStateStore> stores =
+        IntStream.range(0, GROUP_COUNT).mapToObj(replica::getLsmStore).toList();
+    stores.stream().skip(1).forEach(each -> each.startRestore(Checkpoint.INITIAL));
+    cluster.runUntil(() -> stores.stream().allMatch(StateStore::isRestored));
+    cluster.runFor(SECOND);
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      stores.get(group).put(createKey(0), new byte[group / 2]); // Pairs of groups have equal files.
+      stores.get(group).startCheckpoint(1);
+    }
+    cluster.runFor(SECOND);
+    assertThat(disk.getDirectorySyncCount()).isOne();
+    List<Checkpoint> checkpoints = stores.stream().map(StateStore::pollSyncedCheckpoint).toList();
+
+    Replica joiner = cluster.restoreReplica(1, new MemoryDisk(), checkpoints.get(0));
+    for (int group = 1; group < GROUP_COUNT; group++) {
+      joiner.getLsmStore(group).startRestore(checkpoints.get(group));
+    }
+    for (int group = 0; group < GROUP_COUNT; group++) {
+      cluster.runUntil(joiner.getLsmStore(group)::isRestored);
+      assertThat(joiner.getLsmStore(group).get(createKey(0))).hasSize(group / 2);
+    }
+    cluster.runFor(SECOND);
+    assertThat(joiner.disk.listFiles()).isEqualTo(disk.listFiles());
+  }
+
+  @Test
+  void largeValuesStayOutOfCompactionUntilTheirFileIsSparse() {
+    int valueBytes = 8000;
+    for (int round = 0; round < 10; round++) {
+      for (int index = 0; index < 20; index++) {
+        putRows(10 * index + round, 1, index % 2 == 0 ? 10 : valueBytes);
+      }
+      checkpointAndCompact();
+    }
+    long liveBytes = 100L * valueBytes;
+    assertThat(disk.getWrittenBytes() - manifestBytes).isLessThan(liveBytes * 3 / 2);
+
+    for (int round = 0; round < 60; round++) {
+      cluster.random.ints(20, 0, 200).forEach(number -> putRows(number, 1, 1000));
+      checkpointAndCompact();
+    }
+    assertThat(disk.getTotalBytes()).isLessThan(200 * 1000 * 5 / 2);
+    IntStream.range(0, 200).forEach(number -> store.delete(createKey(number)));
+    assertThat(checkpointAndCompact()).isEqualTo(Digest.ZERO);
+    assertThat(disk.listFiles()).isEmpty();
+  }
+
+  @Test
+  void mergesDoNotRewriteColdTables() {
+    putRows(0, 1000, 20);
+    checkpointAndCompact();
+    List<String> coldFiles = new ArrayList<>(disk.listFiles());
+    for (int round = 0; round < 40; round++) {
+      putRows(1000 + 50 * round, 50, 20);
+      checkpointAndCompact();
+    }
+    assertThat(coldFiles).hasSizeGreaterThan(8);
+    coldFiles.removeAll(disk.listFiles());
+    assertThat(coldFiles).as("the manifest and the short last table").hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void queueBesideLargeStateLeavesNoTombstones() {
+    putRows(0, 20_000, 20);
+    checkpointAndCompact();
+    for (int number = 20_000; number < 21_000; number += 10) {
+      putRows(number + 10, 10, 20);
+      IntStream.range(number, number + 10).forEach(consumed -> store.delete(createKey(consumed)));
+      checkpointAndCompact();
+    }
+    assertThat(store.scan(createKey(20_000), createKey(30_000), 100)).hasSize(10);
+    assertThat(store.getSkippedKeyCount()).isLessThan(50);
+  }
+
+  @Test
+  void throttlesWritesWhileStepsDoNotCommitAndStillTakesThem() {
+    int rowCount = 0;
+    for (int round = 0; round < 12; round++) {
+      assertThat(round > 3 || !store.isWriteThrottled()).isTrue();
+      putRows(rowCount, 30, 20);
+      rowCount += 30;
+      writeCheckpoint();
+    }
+    assertThat(store.isWriteThrottled()).isTrue();
+    assertThat(store.scan(createKey(0), createKey(rowCount), 1000)).hasSize(rowCount);
+    checkpointAndCompact();
+    assertThat(store.isWriteThrottled()).isFalse();
+  }
+
+  @Test
+  void writerAtTheThrottleKeepsSpaceBoundedAndIsNeverStoppedForAWholeMerge() {
+    putRows(0, 20_000, 20);
+    checkpointAndCompact();
+    long loadedBytes = store.getStatistics().stateBytes();
+    for (int round = 0; round < 300; round++) {
+      cluster.random.ints(60, 0, 20_000).forEach(number -> putRows(number, 1, 20));
+      writeCheckpoint();
+      int stepCount = 0;
+      for (; store.isWriteThrottled(); stepCount++) {
+        assertThat(commitStep()).isTrue();
+      }
+      assertThat(stepCount).as("of about 150 in a full merge").isLessThan(20);
+      assertThat(store.getStatistics().stateBytes()).isLessThan(loadedBytes * 3 / 2);
+    }
+  }
+
+  @Test
+  void appliesRecordWithoutItsOutputAndWithholdsTheCheckpointUntilItIsFetched() {
+    Replica peer = cluster.restoreReplica(1, new MemoryDisk(), Checkpoint.INITIAL);
+    LsmStateStore leader = peer.getLsmStore(0);
+    for (int index = 1; index <= 3; index++) {
+      leader.put(createKey(index), new byte[index]);
+      cluster.writeCheckpoint(peer, index);
+    }
+    cluster.runFor(SECOND);
+    byte[] record = leader.pollCompactionRecord();
+    leader.applyCompactionRecord(record);
+    Checkpoint expected = cluster.writeCheckpoint(peer, 4);
+
+    peer.responseDelayNanos = SECOND / 2;
+    for (int index = 1; index <= 3; index++) {
+      store.put(createKey(index), new byte[index]);
+      store.startCheckpoint(index);
+    }
+    store.applyCompactionRecord(record);
+    store.startCheckpoint(4);
+    cluster.runFor(SECOND / 4);
+    assertThat(Stream.generate(store::pollSyncedCheckpoint).takeWhile(Objects::nonNull)).hasSize(3);
+    assertThat(store.canStartCheckpoint()).isTrue();
+    assertThat(store.get(createKey(1))).hasSize(1);
+    cluster.runFor(SECOND);
+    assertThat(store.pollSyncedCheckpoint()).isEqualTo(expected);
+    assertThat(store.getStatistics().fetchedBytes()).isPositive();
+    assertThat(store.pollCompactionRecord()).isNull();
+  }
+
+  @Test
+  void rejectsMalformedRecord() {
+    assertThatThrownBy(() -> store.applyCompactionRecord(new byte[] {1, 2}))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void prefetchedKeysNeedNoFurtherRead() {
+    putRows(0, 1000, 20);
+    putRows(1000, 1, 900);
+    checkpointAndCompact();
+    List<byte[]> keys = List.of(createKey(5), createKey(500), createKey(1000));
+    cluster.runUntil(store.startPrefetch(keys));
+    long readCount = store.getDeviceReadCount();
+    assertThat(readCount).isEqualTo(4);
+    assertThat(keys).allMatch(key -> store.get(key) != null);
+    assertThat(store.getDeviceReadCount()).isEqualTo(readCount);
+    assertThat(store.startPrefetch(keys).getAsBoolean()).isTrue();
+  }
+
+  @Test
+  void readAndScrubDetectDamage() {
+    putRows(0, 100, 20);
+    checkpointAndCompact();
+    disk.listFiles().forEach(name -> disk.corruptByte(name, 10));
+    assertThatThrownBy(() -> store.get(createKey(0))).isInstanceOf(DamagedStateException.class);
+    cluster.runFor(11 * SECOND);
+    assertThatThrownBy(store::pollSyncedCheckpoint).isInstanceOf(DamagedStateException.class);
+  }
+
+  private void putRows(int firstNumber, int rowCount, int valueBytes) {
+    for (int number = firstNumber; number < firstNumber + rowCount; number++) {
+      byte[] value = new byte[valueBytes];
+      cluster.random.nextBytes(value);
+      store.put(createKey(number), value);
+    }
+  }
+
+  private Digest writeCheckpoint() {
+    Digest root = cluster.writeCheckpoint(replica, ++checkpointIndex).root();
+    store.releaseCheckpoint(checkpointIndex - 1);
+    if (!root.equals(Digest.ZERO) && roots.add(root)) {
+      manifestBytes += disk.openImmutableFile("state-0-" + root).getSize();
+    }
+    return root;
+  }
+
+  private boolean commitStep() {
+    cluster.runFor(SECOND / 50);
+    byte[] record = store.pollCompactionRecord();
+    if (record != null) {
+      store.applyCompactionRecord(record);
+      cluster.runFor(1);
+      assertThat(store.pollSyncedCheckpoint()).isNull();
+    }
+    return record != null;
+  }
+
+  private Digest checkpointAndCompact() {
+    writeCheckpoint();
+    for (boolean hasOpenStep = true; hasOpenStep; ) {
+      hasOpenStep = commitStep();
+    }
+    Digest root = writeCheckpoint();
+    cluster.runFor(SECOND / 50);
+    return root;
+  }
+
+  private static byte[] createKey(int number) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(number).array();
+  }
+}
