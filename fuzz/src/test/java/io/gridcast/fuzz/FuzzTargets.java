@@ -3,6 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.cli.grid.JsonLinesTargets;
 import io.gridcast.grid.application.GridTargets;
 import io.gridcast.protocol.transport.FramingTargets;
+import io.gridcast.storage.transfer.LsmTargets;
 import io.gridcast.storage.transfer.StorageTargets;
 import io.gridcast.wormhole.core.CoreTargets;
 import io.gridcast.wormhole.log.LogTargets;
@@ -23,6 +24,7 @@ final class FuzzTargets {
             CoreTargets.listTargets(),
             FramingTargets.listTargets(),
             StorageTargets.listTargets(),
+            LsmTargets.listTargets(),
             GridTargets.listTargets(),
             JsonLinesTargets.listTargets())
         .flatMap(List::stream)

@@ -1,6 +1,7 @@
 package io.gridcast.storage.table;
 
 import io.gridcast.base.MalformedDataException;
+import io.gridcast.storage.StateStore;
 import java.util.Arrays;
 
 /**
@@ -23,14 +24,16 @@ final class RowBlock {
 
   static Row getRow(Table table, byte[] block, int rowIndex) {
     int startOffset = getStartOffset(block, rowIndex);
+    int keyOffset = startOffset + Short.BYTES;
     int payloadOffset = getKeyEndOffset(block, startOffset);
     int endOffset = getStartOffset(block, rowIndex + 1);
     int kindCode = getShort(block, startOffset) >>> KEY_LENGTH_BITS;
-    if (kindCode >= KINDS.length || payloadOffset > endOffset) {
+    if (kindCode >= KINDS.length
+        || payloadOffset > endOffset
+        || payloadOffset - keyOffset > StateStore.MAX_KEY_BYTES) {
       throw new MalformedDataException("the row at rowIndex=" + rowIndex + " is malformed");
     }
-    return new Row(
-        table, block, KINDS[kindCode], startOffset + Short.BYTES, payloadOffset, endOffset);
+    return new Row(table, block, KINDS[kindCode], keyOffset, payloadOffset, endOffset);
   }
 
   /** Returns the index of the first row whose key is at least {@code key}, or the row count. */
