@@ -44,7 +44,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The gateway's tests mostly wait for its timers, on ephemeral ports, so several can run at once. -->
+          <!-- The seeded tests use one core each, so several can run at once. -->
           <forkCount>${integration.forks}</forkCount>
         </configuration>
       </plugin>

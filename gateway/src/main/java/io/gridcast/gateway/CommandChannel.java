@@ -90,6 +90,14 @@ final class CommandChannel {
     finishExchange();
   }
 
+  /** Runs the timeout of a written command while the connection closes. */
+  void advanceSentCommand() {
+    if (exchange != null && exchange.isSent()) {
+      exchange.advanceTime(feedback);
+      finishExchange();
+    }
+  }
+
   void handleResponse(Asdu response) {
     boolean isSurplus = false;
     if (response.isConfirmation()) {

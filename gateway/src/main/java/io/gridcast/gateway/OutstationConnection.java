@@ -176,6 +176,8 @@ final class OutstationConnection {
                 "t2",
                 "the group has committed no received frame within t2, so the outstation may close the connection");
       }
+    } else {
+      commands.advanceSentCommand();
     }
     link.advanceTime(context.getNanos());
   }

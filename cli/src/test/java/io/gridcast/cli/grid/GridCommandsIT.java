@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.openmuc.j60870.ie.IeDoubleCommand;
 
 /** Runs the client commands against a local cell. Each test uses its own substation. */
 @Timeout(120)
@@ -171,22 +170,43 @@ class GridCommandsIT {
   }
 
   @Test
-  void gatewayPublishesPointsAndOperatesOutstation() throws Exception {
-    try (ConfirmingOutstation outstation = new ConfirmingOutstation();
-        CommandRun gateway =
-            startCommand("gateway --substation 6 --outstation 127.0.0.1:" + outstation.port)) {
+  void commandsThatOutstationPrintsOperateItThroughGateway() throws Exception {
+    CommandRun outstation = OutstationCommandTest.startOutstation("--trip-interval=0");
+    try (outstation;
+        CommandRun gateway = startCommand(findPrintedCommand(outstation, "gateway"))) {
       gateway.waitForNotice("interrogation complete");
+      runCommand(findPrintedCommand(outstation, "command") + " --expiry 60");
       runCommand(
-          "command --substation 6 2001 on --type double --select-before-operate --expiry 60");
+          "command --substation 6 2002 off --type double --select-before-operate --expiry 60");
+      startCommand("command --substation 6 2100 500 --type set-point --wait --expiry 60")
+          .expectExitCode(1);
 
-      assertThat(outstation.commands)
-          .map(
-              asdu ->
-                  (IeDoubleCommand) asdu.getInformationObjects()[0].getInformationElements()[0][0])
-          .map(element -> element.getCommandState() + " select=" + element.isSelect())
-          .containsExactly("ON select=true", "ON select=false");
-      assertThat(runCommand("read --substation 6 100").getLines()).containsExactly("49.98");
+      assertThat(outstation.getErrors().lines().filter(line -> line.contains("address=")))
+          .map(line -> line.substring(line.indexOf(' ') + 1))
+          .containsExactly(
+              "execute: type=double, address=2001, value=off, response=positive",
+              "select: type=double, address=2002, value=off, response=positive",
+              "execute: type=double, address=2002, value=off, response=positive",
+              "execute: type=set_point, address=2100, value=500.0, response=negative");
+      assertThat(runCommand("read --substation 6 501").getLines()).containsExactly("1");
+
+      outstation.close();
+      String history = "";
+      while (!history.contains("outstation_lost")) {
+        history = runCommand("read --substation 6 --history --json").getLines().toString();
+      }
+      assertThat(history).containsSubsequence("\"point\":501", "\"point\":502", "outstation_lost");
     }
+  }
+
+  /** Returns the line for {@code subcommand} that the outstation has printed, for substation 6. */
+  private static String findPrintedCommand(CommandRun outstation, String subcommand) {
+    String prefix = "  gridcast " + subcommand + " --dir /tmp/grid --substation 1";
+    return outstation.getLines().stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> subcommand + " --substation 6" + line.substring(prefix.length()))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

@@ -134,12 +134,12 @@ class OutstationCommandTest implements ConnectionEventListener {
     return asdu.getInformationObjects()[0];
   }
 
-  private static CommandRun startOutstation(String... options) throws InterruptedException {
+  static CommandRun startOutstation(String... options) throws InterruptedException {
     return new CommandRun("outstation --listen 127.0.0.1:0", options)
         .waitForNotice("waiting for a gateway");
   }
 
-  private static int getPort(CommandRun run) {
+  static int getPort(CommandRun run) {
     Matcher matcher = ENDPOINT.matcher(String.join("\n", run.getLines()));
     assertThat(matcher.find()).isTrue();
     return Integer.parseInt(matcher.group(1));

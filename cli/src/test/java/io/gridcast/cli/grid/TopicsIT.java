@@ -47,7 +47,7 @@ class TopicsIT {
     try (LocalCell cell =
             LocalCell.start(deployment, LaunchOptions.DEFAULT, Isolation.createLocal());
         ClientRuntime runtime = ClientRuntime.start();
-        ConfirmingOutstation outstation = new ConfirmingOutstation()) {
+        CommandRun outstation = OutstationCommandTest.startOutstation()) {
       cell.waitUntilReady(Duration.ofMinutes(2));
       GroupClient substation =
           runtime.connect(Deployment.openClientBundle(cellDirectory, ClientId.ofSubstation(0)), 0);
@@ -78,7 +78,9 @@ class TopicsIT {
                   .getLines())
           .satisfiesExactly(line -> assertThat(line).contains("\"type\":\"alarm\""));
       try (CommandRun gateway =
-          startCommand("gateway --substation 0 --outstation 127.0.0.1:" + outstation.port)) {
+          startCommand(
+              "gateway --substation 0 --confirmations single --outstation 127.0.0.1:"
+                  + OutstationCommandTest.getPort(outstation))) {
         gateway.waitForNotice("interrogation complete");
         while (startCommand("watch --substation 0 --from 1 --count 1")
             .expectExitCode(0)
@@ -87,8 +89,8 @@ class TopicsIT {
             .contains("application_event")) {
           Thread.sleep(50); // Until the gateway has acknowledged it.
         }
-        startCommand("command --substation 0 2001 on --wait --expiry 60").expectExitCode(0);
-        assertThat(outstation.commands).hasSize(1);
+        startCommand("command --substation 0 2020 on --wait --expiry 60").expectExitCode(0);
+        assertThat(outstation.getErrors()).containsOnlyOnce("execute:");
       }
     }
   }

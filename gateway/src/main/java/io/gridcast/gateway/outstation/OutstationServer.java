@@ -1,5 +1,6 @@
 package io.gridcast.gateway.outstation;
 
+import io.gridcast.base.BootClock;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -65,7 +66,7 @@ public final class OutstationServer implements AutoCloseable {
     try {
       while (!Thread.currentThread().isInterrupted()) {
         selector.select(POLL_INTERVAL_MILLIS);
-        long nowMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        long nowMillis = TimeUnit.NANOSECONDS.toMillis(BootClock.getNanos());
         outstation.setClockOffset(System.currentTimeMillis() - nowMillis);
         for (SelectionKey key : selector.selectedKeys()) {
           if (key.attachment() instanceof OutstationLink link) {

@@ -20,7 +20,7 @@ import org.openmuc.j60870.ie.InformationElement;
 import org.openmuc.j60870.ie.InformationObject;
 
 /** An outstation on loopback, built on the independent j60870 library and driven by the test. */
-public final class TestOutstation implements AutoCloseable {
+public final class J60870Outstation implements AutoCloseable {
   public static final int COMMON_ADDRESS = 513;
 
   private final BlockingQueue<ASdu> interrogations = new LinkedBlockingQueue<>();
@@ -30,7 +30,7 @@ public final class TestOutstation implements AutoCloseable {
   private final Server server;
   private final int port;
 
-  public TestOutstation() throws IOException {
+  public J60870Outstation() throws IOException {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     try (ServerSocket probe = new ServerSocket(0, 1, loopback)) {
       port = probe.getLocalPort();
@@ -56,8 +56,8 @@ public final class TestOutstation implements AutoCloseable {
     return Objects.requireNonNull(commands.poll(30, TimeUnit.SECONDS), "no command");
   }
 
-  public int getUntakenCommandCount() {
-    return commands.size();
+  public int getConnectionCount() {
+    return connections.size();
   }
 
   public void sendResponse(ASdu request, CauseOfTransmission cause, boolean negative)

@@ -1,0 +1,78 @@
+package io.gridcast.gateway.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.grid.message.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * Runs the gateway and the grid application under seeded outstation variants and faults. The
+ * properties {@code gateway.firstSeed} and {@code gateway.seedCount} select other seeds.
+ */
+class SeededGatewayTest {
+  private static final long FIRST_SEED = Long.getLong("gateway.firstSeed", 0);
+  private static final int SEED_COUNT = Integer.getInteger("gateway.seedCount", 500);
+  private static final int MAX_FAILURE_COUNT = 10;
+
+  @Test
+  @Timeout(value = 2, unit = TimeUnit.HOURS)
+  void holdsEveryOracleUnderFaults() throws IOException {
+    List<String> failures = new ArrayList<>();
+    Map<String, Integer> totals = new TreeMap<>();
+    for (long seed = FIRST_SEED;
+        seed < FIRST_SEED + SEED_COUNT && failures.size() < MAX_FAILURE_COUNT;
+        seed++) {
+      SeededRun run = new SeededRun(seed, UnaryOperator.identity());
+      try {
+        if (!run.runSimulation().isEmpty()) {
+          failures.add(reportFailure(seed, run));
+        }
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError(reportFailure(seed, run), e);
+      }
+      addCounts(run, totals);
+    }
+    System.out.println("firstSeed=" + FIRST_SEED + ", seedCount=" + SEED_COUNT + ": " + totals);
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void repeatsRunOfSameSeed() {
+    assertThat(collectLogLines(7)).isNotEmpty().isEqualTo(collectLogLines(7));
+  }
+
+  private static List<String> collectLogLines(long seed) {
+    SeededRun run = new SeededRun(seed, UnaryOperator.identity());
+    run.runSimulation();
+    return run.simulation.findings.formatTrace().stream()
+        .filter(line -> line.contains("logs:"))
+        .toList();
+  }
+
+  private static void addCounts(SeededRun run, Map<String, Integer> totals) {
+    Simulation simulation = run.simulation;
+    totals.merge("reported changes", simulation.alarmOracle.getChangeCount(), Integer::sum);
+    totals.merge("connections", simulation.substation.startedLinks.size(), Integer::sum);
+    totals.merge("faults", run.faults.getFaultCount(), Integer::sum);
+    for (CommandResult result : simulation.group.getResults()) {
+      totals.merge("commands " + result.status(), 1, Integer::sum);
+    }
+  }
+
+  private static String reportFailure(long seed, SeededRun run) throws IOException {
+    Path traceFile = Path.of("target", "gateway-seed-" + seed + ".txt").toAbsolutePath();
+    Files.write(traceFile, run.simulation.findings.formatTrace());
+    return "%nseed=%d: %s%n%s%ntrace: %s%nrepeat with -Dgateway.firstSeed=%d -Dgateway.seedCount=1"
+        .formatted(seed, run.simulation.findings.getFailures(), run.configuration, traceFile, seed);
+  }
+}

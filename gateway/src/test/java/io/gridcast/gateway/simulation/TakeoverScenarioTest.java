@@ -1,0 +1,99 @@
+package io.gridcast.gateway.simulation;
+
+import static io.gridcast.gateway.simulation.GatewayOption.SINGLE_CONFIRMATIONS;
+import static io.gridcast.grid.message.Command.Action.DIRECT_OPERATE;
+import static io.gridcast.grid.message.Command.Action.SELECT;
+import static io.gridcast.grid.message.CommandResult.Status.SUCCEEDED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.gateway.outstation.Equipment.Decision;
+import io.gridcast.gateway.outstation.Equipment.Response;
+import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
+import org.junit.jupiter.api.Test;
+
+/** Which of two gateways is connected, and how soon the other takes over. */
+class TakeoverScenarioTest extends ScenarioFixture {
+  @Test
+  void standbyLeavesOutstationAndSlowCommandsToLeaseHolder() {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startStandby();
+    scriptDecisions(new Decision(Response.POSITIVE, 8000));
+    assertThat(runCommand(DIRECT_OPERATE)).isEqualTo(SUCCEEDED);
+    assertThat(simulation.advanceUntil(() -> standby.socket.getLink() != null, 60_000)).isFalse();
+    assertThat(substation.startedLinks).hasSize(1);
+  }
+
+  @Test
+  void loserOfRaceForLeaseStartsNoDataTransfer() {
+    createSimulation(BUFFERED);
+    standby.startProcess();
+    startPrimary();
+    assertThat(substation.startedLinks).hasSize(1);
+  }
+
+  @Test
+  void standbyTakesOverAtOnceAfterStopWithSilentOutstation() {
+    startSettledGateway(BUFFERED);
+    startStandby();
+    primary.socket.cutConnection();
+    primary.requestStop();
+    waitUntil(standby::isConnected, 2000);
+  }
+
+  @Test
+  void standbyTakesOverAtEndOfLeaseAfterKill() {
+    startSettledGateway(BUFFERED);
+    startStandby();
+    primary.killProcess();
+    waitUntil(standby::isConnected, 20_500);
+  }
+
+  @Test
+  void waitingCommandShortensTakeover() {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    startStandby();
+    primary.killProcess();
+    long commandNumber = sendCommand(SELECT);
+    waitUntil(standby::isConnected, 5000);
+    assertThat(awaitResult(commandNumber).status()).isEqualTo(SUCCEEDED);
+  }
+
+  @Test
+  void restartedGatewayTakesOverAfter3Seconds() {
+    startSettledGateway(BUFFERED);
+    primary.killProcess();
+    primary.startProcess();
+    waitUntil(primary::isConnected, 4000);
+  }
+
+  @Test
+  void suspendedGatewayLosesLeaseAndStandsByAfterwards() {
+    startSettledGateway(PER_GATEWAY);
+    startStandby();
+    primary.pauseProcess(25_000);
+    waitUntil(standby::isConnected, 20_500);
+    advanceTime(10_000);
+    assertThat(primary.socket.getLink()).isNull();
+    assertThat(substation.startedLinks).hasSize(2);
+  }
+
+  /** bug-late-takeover-with-one-connection: the gateway cannot tell whose uplink is cut. */
+  @Test
+  void keepsOnlyConnectionFor8SecondsWithoutGroup() {
+    startSettledGateway(UNBUFFERED.withDeviation(Deviation.ONE_CONNECTION));
+    startStandby();
+    primary.uplink.setOutage(UNLIMITED_MILLIS);
+    sendCommand(SELECT);
+    assertThat(waitUntil(standby::isConnected, 11_000)).isGreaterThan(7000);
+  }
+
+  @Test
+  void reconnectsWithin8SecondsOfOutstationsReturn() {
+    startSettledGateway(BUFFERED);
+    substation.isReachable = false;
+    primary.socket.resetConnection();
+    advanceTime(100_000);
+    substation.isReachable = true;
+    waitUntil(primary::isConnected, 8500);
+  }
+}
