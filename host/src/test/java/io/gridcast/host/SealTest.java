@@ -1,0 +1,175 @@
+package io.gridcast.host;
+
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.provisioning.files.FileTrees;
+import java.io.IOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What seal.pl links from a predecessor's directory, and what it refuses. */
+@Timeout(60)
+class SealTest {
+  private static final int MAX_FILE_COUNT = 4;
+  private static final int MAX_BYTES = 1 << 20;
+
+  @TempDir Path directory;
+  private Path previous;
+  private Path successor;
+
+  @BeforeEach
+  void createDirectories() throws IOException {
+    previous = giveToReplica(Files.createDirectory(directory.resolve("previous")));
+    successor = Files.createDirectory(directory.resolve("successor"));
+    try (var script = Sandbox.class.getResourceAsStream("seal.pl")) {
+      Files.copy(script, directory.resolve("seal.pl"));
+    }
+  }
+
+  @Test
+  void linksFilesAsItsOwnAndReadOnlyThroughTwoRebuilds() throws Exception {
+    Path file = writeStateFile(1);
+    Files.setAttribute(file, "unix:mode", 06777);
+    giveToReplica(Files.writeString(previous.resolve(getName(2) + ".part"), "partial"));
+    try (FileChannel reader = FileChannel.open(file)) {
+      assertThat(startLauncher("exit 7").waitFor()).isEqualTo(7);
+      assertThat(reader.size()).isPositive();
+    }
+    assertThat(listLinks()).containsExactly(getName(1));
+    assertThat(Files.getOwner(file)).isEqualTo(Files.getOwner(directory));
+    assertThat((int) Files.getAttribute(file, "unix:mode") & 07777).isEqualTo(0444);
+
+    previous = giveToReplica(successor);
+    successor = Files.createDirectory(directory.resolve("next"));
+    sealFiles();
+    assertThat(Files.isSameFile(file, successor.resolve(getName(1)))).isTrue();
+  }
+
+  @Test
+  void refusesFilesWithAWritableDescriptorOrMapping() throws Exception {
+    writeStateFile(1);
+    MappedByteBuffer mapping;
+    try (FileChannel channel = FileChannel.open(writeStateFile(2), READ, WRITE)) {
+      mapping = channel.map(FileChannel.MapMode.READ_WRITE, 0, 1);
+    }
+    try (FileChannel writer = FileChannel.open(writeStateFile(3), WRITE)) {
+      sealFiles();
+      sealFiles(); // The files now look sealed.
+      writer.truncate(0);
+      mapping.put(0, (byte) 0);
+    }
+    assertThat(listLinks()).containsExactly(getName(1));
+  }
+
+  @Test
+  void followsNoLinkAndOpensNoSpecialFile() throws Exception {
+    Path outside = giveToReplica(Files.writeString(directory.resolve("outside"), "secret"));
+    var attributes = Files.readAttributes(outside, "unix:uid,mode,nlink");
+    Files.createSymbolicLink(previous.resolve(getName(1)), outside);
+    giveToReplica(Files.createDirectory(previous.resolve(getName(2))));
+    Path fifo = previous.resolve(getName(3));
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    giveToReplica(fifo);
+    sealFiles();
+    assertThat(listLinks()).isEmpty();
+    assertThat(Files.readAttributes(outside, "unix:uid,mode,nlink")).isEqualTo(attributes);
+  }
+
+  @Test
+  void keepsTheSuccessorWithinItsLimitsOverSeveralLaunches() throws Exception {
+    Files.write(writeStateFile(0), new byte[MAX_BYTES + 1]);
+    for (int number = 1; number < 10; number++) {
+      writeStateFile(number);
+    }
+    sealFiles();
+    sealFiles();
+    assertThat(listLinks()).hasSize(MAX_FILE_COUNT).doesNotContain(getName(0));
+  }
+
+  @Test
+  void killsTheSuccessorBeforeALateWriterOpensASealedFile() throws Exception {
+    Path file = writeStateFile(1);
+    Process launcher = startLauncher("echo; exec sleep 50");
+    try {
+      assertThat(launcher.getInputStream().read()).isEqualTo('\n');
+      List<ProcessHandle> commands = launcher.children().toList();
+      openDespiteSeal(file).close();
+      assertThat(commands).hasSize(1).noneMatch(ProcessHandle::isAlive);
+      assertThat(listLinks()).isEmpty();
+      assertThat(launcher.waitFor()).isNotZero();
+    } finally {
+      launcher.children().forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  @Test
+  void unlinksFileThatGotAWriterBetweenTwoLaunches() throws Exception {
+    Path file = writeStateFile(1);
+    writeStateFile(2);
+    Files.createLink(successor.resolve(getName(3)), Files.createFile(directory.resolve("backup")));
+    sealFiles();
+    try (FileChannel writer = openDespiteSeal(file)) {
+      sealFiles();
+      writer.truncate(0);
+    }
+    assertThat(listLinks()).containsExactlyInAnyOrder(getName(2), getName(3));
+  }
+
+  /** Stands for an open() that passed its permission check before the file was sealed. */
+  private static FileChannel openDespiteSeal(Path file) throws IOException {
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    FileChannel writer = FileChannel.open(file, WRITE);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+    return writer;
+  }
+
+  private void sealFiles() throws Exception {
+    assertThat(startLauncher("true").waitFor()).isZero();
+  }
+
+  private Process startLauncher(String script) throws IOException {
+    Stream<Object> words =
+        Stream.of(
+            "perl",
+            directory.resolve("seal.pl"),
+            previous,
+            successor,
+            MAX_FILE_COUNT,
+            MAX_BYTES,
+            "sh",
+            "-c",
+            script);
+    return new ProcessBuilder(words.map(Object::toString).toList())
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  private Path writeStateFile(int number) throws IOException {
+    return giveToReplica(Files.writeString(previous.resolve(getName(number)), "content"));
+  }
+
+  private List<String> listLinks() throws IOException {
+    try (Stream<Path> paths = Files.list(successor)) {
+      return paths.map(path -> path.getFileName().toString()).toList();
+    }
+  }
+
+  private static Path giveToReplica(Path path) throws IOException {
+    return FileTrees.isRoot() ? Files.setAttribute(path, "unix:uid", 65_534) : path;
+  }
+
+  private static String getName(int number) {
+    return "state-0-%064x".formatted(number);
+  }
+}
