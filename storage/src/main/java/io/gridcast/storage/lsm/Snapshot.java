@@ -12,6 +12,7 @@ import io.gridcast.storage.table.Table;
 import io.gridcast.storage.table.ValueReference;
 import io.gridcast.storage.tree.Memtable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Thread-safe. */
 public final class Snapshot implements StoredState {
+  private static final int LOCATION_COUNT = 8192;
+
   private final List<SortedRun> runs = new ArrayList<>();
   private final FileCatalog catalog;
   private final BlockCache cache;
+
+  /**
+   * By key hash, where keys were last found, so that a hot one is not sought in every run. Threads
+   * may race, since an entry is immutable and always true.
+   */
+  private final @Nullable Location[] locations = new Location[LOCATION_COUNT];
+
+  private record Location(byte[] key, Table table, int blockIndex) {}
 
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
@@ -55,10 +66,14 @@ public final class Snapshot implements StoredState {
     long keyHash = BloomFilter.hashKey(key);
     for (SortedRun run : runs) {
       Table table = run.findCandidateTable(key, keyHash);
-      if (table != null && !table.isBlockCached(key, cache)) {
+      if (table == null) {
+        continue;
+      }
+      int blockIndex = table.findBlockIndex(key);
+      if (!table.isBlockCached(blockIndex, cache)) {
         return false;
       }
-      Row row = table == null ? null : table.findRow(key, cache);
+      Row row = table.findRow(blockIndex, key, cache);
       if (row != null) {
         return row.kind() != Row.Kind.REFERENCE || isValueCached(row.getReference());
       }
@@ -108,12 +123,26 @@ public final class Snapshot implements StoredState {
   }
 
   private @Nullable Row findLiveRow(byte[] key, RangeReader reader) {
+    Row row = findNewestRow(key, reader);
+    return row == null || row.kind() == Row.Kind.TOMBSTONE ? null : row;
+  }
+
+  private @Nullable Row findNewestRow(byte[] key, RangeReader reader) {
     long keyHash = BloomFilter.hashKey(key);
+    int locationIndex = (int) keyHash & (LOCATION_COUNT - 1);
+    Location location = locations[locationIndex];
+    if (location != null && Arrays.equals(location.key, key)) {
+      return location.table.findRow(location.blockIndex, key, reader);
+    }
     for (int index = 0; index < runs.size(); index++) {
       Table table = runs.get(index).findCandidateTable(key, keyHash);
-      Row row = table == null ? null : table.findRow(key, reader);
-      if (row != null) {
-        return row.kind() == Row.Kind.TOMBSTONE ? null : row;
+      if (table != null) {
+        int blockIndex = table.findBlockIndex(key);
+        Row row = table.findRow(blockIndex, key, reader);
+        if (row != null) {
+          locations[locationIndex] = new Location(row.copyKey(), table, blockIndex);
+          return row;
+        }
       }
     }
     return null;

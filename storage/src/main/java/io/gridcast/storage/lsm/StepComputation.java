@@ -55,7 +55,7 @@ public final class StepComputation {
     this.catalog = catalog;
     options = catalog.getOptions();
     List<Run> runs = step.input().runs();
-    output = new RunWriter(catalog, runs.size() == 1, isPaced);
+    output = new RunWriter(catalog, isFullMerge(), isPaced);
     olderRuns =
         new Snapshot(runs.subList(1, runs.size()), catalog, new BlockCache(options.pieceBytes()));
     input =
@@ -108,6 +108,7 @@ public final class StepComputation {
     Table table = input.getVersion(0).table();
     if (!input.isAtDisjointTable()
         || table.getInfo().fileBytes() < options.tableBytes() / 2
+        || (table.hasFilters() && isFullMerge()) // They would stay in memory.
         || table.refersToAny(sparseFiles)) {
       return false;
     }
@@ -115,6 +116,10 @@ public final class StepComputation {
     skippedBytes += table.getInfo().getLogicalBytes();
     input.skipTable();
     return true;
+  }
+
+  private boolean isFullMerge() {
+    return step.input().runs().size() == 1;
   }
 
   private void mergeKey() {

@@ -27,7 +27,7 @@ public final class MergingCursor {
     cursors = new RunCursor[runsNewestFirst.size()];
     cursorCount = cursors.length;
     for (int age = cursors.length - 1; age >= 0; age--) {
-      cursors[age] = new RunCursor(runsNewestFirst.get(age), age, readers.get(), fromKey, toKey);
+      cursors[age] = new RunCursor(runsNewestFirst.get(age), age, readers.get(), fromKey);
       restoreOrder(age);
     }
     countVersions();
@@ -80,13 +80,22 @@ public final class MergingCursor {
     return order > 0 || (order == 0 && cursor.age > other.age);
   }
 
+  /** A run is read only once its lower bound is the smallest key. */
   private void countVersions() {
     versionCount = 0;
-    if (cursorCount > 0 && (toKey == null || getVersion(0).compareKey(toKey) < 0)) {
-      do {
+    while (versionCount < cursorCount && isAtCurrentKey(versionCount)) {
+      if (cursors[versionCount].isRowRead()) {
         versionCount++;
-      } while (versionCount < cursorCount
-          && getVersion(versionCount).compareKey(getVersion(0)) == 0);
+      } else {
+        cursors[versionCount].readFirstRow();
+        restoreOrder(versionCount);
+      }
     }
+  }
+
+  private boolean isAtCurrentKey(int index) {
+    return index == 0
+        ? toKey == null || getVersion(0).compareKey(toKey) < 0
+        : getVersion(index).compareKey(getVersion(0)) == 0;
   }
 }

@@ -23,11 +23,10 @@ final class RowBlock {
   }
 
   static Row getRow(Table table, byte[] block, int rowIndex) {
-    int startOffset = getStartOffset(block, rowIndex);
-    int keyOffset = startOffset + Short.BYTES;
-    int payloadOffset = getKeyEndOffset(block, startOffset);
+    int keyOffset = getKeyOffset(block, rowIndex);
+    int payloadOffset = getKeyEndOffset(block, keyOffset);
     int endOffset = getStartOffset(block, rowIndex + 1);
-    int kindCode = getShort(block, startOffset) >>> KEY_LENGTH_BITS;
+    int kindCode = getShort(block, keyOffset - Short.BYTES) >>> KEY_LENGTH_BITS;
     if (kindCode >= KINDS.length
         || payloadOffset > endOffset
         || payloadOffset - keyOffset > StateStore.MAX_KEY_BYTES) {
@@ -41,10 +40,9 @@ final class RowBlock {
     int low = 0;
     for (int high = getRowCount(block); low < high; ) {
       int middle = (low + high) >>> 1;
-      int startOffset = getStartOffset(block, middle);
-      int keyEndOffset = getKeyEndOffset(block, startOffset);
-      if (Arrays.compareUnsigned(block, startOffset + Short.BYTES, keyEndOffset, key, 0, key.length)
-          < 0) {
+      int keyOffset = getKeyOffset(block, middle);
+      int keyEndOffset = getKeyEndOffset(block, keyOffset);
+      if (Arrays.compareUnsigned(block, keyOffset, keyEndOffset, key, 0, key.length) < 0) {
         low = middle + 1;
       } else {
         high = middle;
@@ -72,9 +70,13 @@ final class RowBlock {
     return rowIndex == 0 ? 0 : checkOffset(block, getShort(block, getSlotOffset(block, rowIndex)));
   }
 
-  private static int getKeyEndOffset(byte[] block, int startOffset) {
-    int keyBytes = getShort(block, startOffset) & ((1 << KEY_LENGTH_BITS) - 1);
-    return checkOffset(block, startOffset + Short.BYTES + keyBytes);
+  static int getKeyOffset(byte[] block, int rowIndex) {
+    return getStartOffset(block, rowIndex) + Short.BYTES;
+  }
+
+  static int getKeyEndOffset(byte[] block, int keyOffset) {
+    int keyBytes = getShort(block, keyOffset - Short.BYTES) & ((1 << KEY_LENGTH_BITS) - 1);
+    return checkOffset(block, keyOffset + keyBytes);
   }
 
   private static int getSlotOffset(byte[] block, int rowIndex) {

@@ -6,36 +6,48 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A position in a {@link SortedRun}, which moves forward. */
+/**
+ * A position in a {@link SortedRun}, which moves forward. It reads nothing before {@link
+ * #readFirstRow}: until then its row is only a lower bound of the first key.
+ */
 final class RunCursor {
   /** Of two rows with equal keys, that of the lower age is newer. */
   final int age;
 
   private final List<Table> tables;
   private final RangeReader reader;
-  private final byte @Nullable [] toKey;
   private int tableIndex;
   private int blockIndex;
   private int rowIndex;
   private byte @Nullable [] block;
   private @Nullable Row row;
 
-  /** Starts at {@code fromKey}, and reads no table that begins at or after {@code toKey}. */
-  RunCursor(SortedRun run, int age, RangeReader reader, byte[] fromKey, byte @Nullable [] toKey) {
+  RunCursor(SortedRun run, int age, RangeReader reader, byte[] fromKey) {
     this.age = age;
     this.reader = reader;
-    this.toKey = toKey;
     tables = run.tables();
     byte[] key = Arrays.compareUnsigned(fromKey, run.startKey()) < 0 ? run.startKey() : fromKey;
     tableIndex = run.findTableIndex(key);
     Table table = tables.get(tableIndex);
-    if (isBeyondRange(key) || Arrays.compareUnsigned(key, table.getInfo().lastKey()) > 0) {
-      tableIndex = tables.size();
-    } else if (Arrays.compareUnsigned(key, table.getInfo().firstKey()) > 0) {
+    if (Arrays.compareUnsigned(key, table.getInfo().lastKey()) <= 0) {
       blockIndex = table.findBlockIndex(key);
-      block = table.readBlock(blockIndex, reader);
-      rowIndex = RowBlock.findRowIndex(block, key);
+      byte[] bound =
+          Arrays.compareUnsigned(key, table.getInfo().firstKey()) <= 0
+              ? table.getInfo().firstKey()
+              : table.getIndex().findLowerBound(blockIndex, key);
+      row = new Row(table, bound, Row.Kind.TOMBSTONE, 0, bound.length, bound.length);
     }
+  }
+
+  boolean isRowRead() {
+    return block != null;
+  }
+
+  void readFirstRow() {
+    byte[] bound = getRow().block();
+    blockIndex = getRow().table().findBlockIndex(bound);
+    block = getRow().table().readBlock(blockIndex, reader);
+    rowIndex = RowBlock.findRowIndex(block, bound);
     loadRow();
   }
 
@@ -66,14 +78,11 @@ final class RunCursor {
     while (row == null && tableIndex < tables.size()) {
       Table table = tables.get(tableIndex);
       if (block == null) {
-        if (isBeyondRange(table.getInfo().firstKey())) {
-          return;
-        }
         block = table.readBlock(blockIndex, reader);
       }
       if (rowIndex < RowBlock.getRowCount(block)) {
         row = RowBlock.getRow(table, block, rowIndex);
-      } else if (blockIndex + 1 < table.getBlockCount()) {
+      } else if (blockIndex + 1 < table.getIndex().getBlockCount()) {
         moveToBlock(tableIndex, blockIndex + 1);
       } else {
         moveToBlock(tableIndex + 1, 0);
@@ -86,9 +95,5 @@ final class RunCursor {
     blockIndex = newBlockIndex;
     rowIndex = 0;
     block = null;
-  }
-
-  private boolean isBeyondRange(byte[] key) {
-    return toKey != null && Arrays.compareUnsigned(key, toKey) >= 0;
   }
 }

@@ -20,7 +20,7 @@ public record SortedRun(List<Table> tables, byte[] startKey) {
   /** Returns the only table that may hold {@code key}, or null. It reads nothing. */
   public @Nullable Table findCandidateTable(byte[] key, long keyHash) {
     Table table = tables.get(findTableIndex(key));
-    return table.mayContain(keyHash)
+    return table.getIndex().mayContain(keyHash)
             && Arrays.compareUnsigned(key, table.getInfo().firstKey()) >= 0
             && Arrays.compareUnsigned(key, table.getInfo().lastKey()) <= 0
             && Arrays.compareUnsigned(key, startKey) >= 0

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 
 /** Writes one {@link Table} from rows in ascending key order. Its bytes depend on them alone. */
 public final class TableWriter {
@@ -22,32 +21,29 @@ public final class TableWriter {
 
   private final LsmOptions options;
   private final BlockFileWriter file;
-  private final boolean hasFilter;
-  private final LongStream.Builder keyHashes = LongStream.builder();
-  private final Encoder indexEntries = new Encoder(64);
-  private final Encoder separators = new Encoder(64);
+  private final TableIndexWriter index;
   private final Map<Digest, Integer> valueFileIndexes = new LinkedHashMap<>();
 
   /** They are written a piece at a time, so that large values between them need little padding. */
   private final List<PendingBlock> pendingBlocks = new ArrayList<>();
 
   private byte[] block = EMPTY;
+  private byte[] blockLowKey = EMPTY;
   private byte[] firstKey = EMPTY;
   private int lastKeyOffset;
   private int lastKeyEndOffset;
-  private int blockCount;
   private int rowCount;
   private int tombstoneCount;
   private int ownValueBytes;
   private long referencedValueBytes;
 
-  private record PendingBlock(byte[] block, int separatorEndOffset) {}
+  private record PendingBlock(byte[] block, byte[] lowKey, byte[] highKey) {}
 
   /** A complete table that is not yet published. */
   public record Result(TableInfo info, BlockFile file) {}
 
-  public TableWriter(FileCatalog catalog, boolean hasFilter, BooleanSupplier isPaced) {
-    this.hasFilter = hasFilter;
+  public TableWriter(FileCatalog catalog, boolean hasFilters, BooleanSupplier isPaced) {
+    index = new TableIndexWriter(hasFilters);
     options = catalog.getOptions();
     file = new BlockFileWriter(catalog, isPaced);
   }
@@ -93,19 +89,10 @@ public final class TableWriter {
 
   /** Writes the rest of a table that has at least one row. */
   public Result finishTable() {
+    byte[] lastKey = Arrays.copyOfRange(block, lastKeyOffset, lastKeyEndOffset);
+    pendingBlocks.add(new PendingBlock(block, blockLowKey, lastKey));
     writePendingBlocks();
-    byte[] filter = BloomFilter.buildFilter(keyHashes.build().toArray());
-    Encoder trailer =
-        new Encoder(64 + indexEntries.getSize() + separators.getSize() + filter.length);
-    trailer
-        .putByte(Table.VERSION)
-        .putInt(blockCount)
-        .putInt(separators.getSize())
-        .putInt(filter.length);
-    trailer.putFixedBytes(indexEntries.toBytes()).putFixedBytes(separators.toBytes());
-    trailer.putFixedBytes(filter);
-    valueFileIndexes.keySet().forEach(trailer::put);
-    BlockFile finished = file.finishFile(trailer.toBytes());
+    BlockFile finished = file.finishFile(index.finishIndex(valueFileIndexes.keySet()));
     TableInfo info =
         new TableInfo(
             finished.getDigest(),
@@ -115,7 +102,7 @@ public final class TableWriter {
             ownValueBytes,
             referencedValueBytes,
             firstKey,
-            Arrays.copyOfRange(block, lastKeyOffset, lastKeyEndOffset));
+            lastKey);
     return new Result(info, finished);
   }
 
@@ -140,31 +127,29 @@ public final class TableWriter {
     lastKeyEndOffset = offset + keyBytes;
     rowCount++;
     tombstoneCount += kind == Row.Kind.TOMBSTONE ? 1 : 0;
-    if (hasFilter) {
-      keyHashes.add(BloomFilter.hashKey(source, keyOffset, keyBytes));
-    }
   }
 
   /** The block's separator is the shortest prefix of {@code key} above the previous key. */
   private void startBlock(byte[] key) {
     if (rowCount == 0) {
       firstKey = key;
+      blockLowKey = key;
     } else {
       int commonBytes = Arrays.mismatch(block, lastKeyOffset, lastKeyEndOffset, key, 0, key.length);
-      separators.putFixedBytes(Arrays.copyOf(key, commonBytes + 1));
+      byte[] separator = Arrays.copyOf(key, commonBytes + 1);
+      pendingBlocks.add(new PendingBlock(block, blockLowKey, separator));
+      blockLowKey = separator;
     }
     if (pendingBlocks.size() * options.blockBytes() >= options.pieceBytes()) {
       writePendingBlocks();
     }
     block = new byte[options.blockBytes()];
-    pendingBlocks.add(new PendingBlock(block, separators.getSize()));
-    blockCount++;
   }
 
   private void writePendingBlocks() {
     file.padToBlockBoundary();
     for (PendingBlock pending : pendingBlocks) {
-      indexEntries.putInt(file.getPosition()).putInt(pending.separatorEndOffset);
+      index.addBlock(file.getPosition(), pending.block, pending.lowKey, pending.highKey);
       file.appendBytes(pending.block);
     }
     pendingBlocks.clear();

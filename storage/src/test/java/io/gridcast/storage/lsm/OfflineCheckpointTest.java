@@ -39,7 +39,7 @@ class OfflineCheckpointTest {
   @Test
   void loadsRowsWithTheRootOfFormatVersionOne() {
     assertThat(loadRows(openDisk("state")).toString())
-        .isEqualTo("d5bcee0cb3fbe0b15db3d4e50a1fc874f07a87d17514a8293165a5a2c1716a96");
+        .isEqualTo("1f0825d68bc22be59ec90b572d7485fee2c42c6958442410555254536350047e");
   }
 
   @Test

@@ -104,11 +104,13 @@ class LsmStoreTest {
 
   @Test
   void mergesDoNotRewriteColdTables() {
-    putRows(0, 1000, 20);
+    putRows(0, 700, 20);
+    writeCheckpoint();
+    putRows(700, 700, 20);
     checkpointAndCompact();
     List<String> coldFiles = new ArrayList<>(disk.listFiles());
     for (int round = 0; round < 40; round++) {
-      putRows(1000 + 50 * round, 50, 20);
+      putRows(1400 + 50 * round, 50, 20);
       checkpointAndCompact();
     }
     assertThat(coldFiles).hasSizeGreaterThan(8);
@@ -189,6 +191,22 @@ class LsmStoreTest {
     assertThat(store.pollSyncedCheckpoint()).isEqualTo(expected);
     assertThat(store.getStatistics().fetchedBytes()).isPositive();
     assertThat(store.pollCompactionRecord()).isNull();
+  }
+
+  @Test
+  void scanReadsOnlyTheRunsThatHaveARowInItsRange() {
+    putRows(0, 20_000, 20);
+    for (int run = 0; run < 10; run++) {
+      writeCheckpoint();
+      for (int number = run; number < 20_000; number += 400) {
+        putRows(number, 1, 21);
+      }
+    }
+    writeCheckpoint();
+    assertThat(store.scan(createKey(4009), createKey(20_000), 2))
+        .extracting(row -> row.getValue().length)
+        .containsExactly(21, 20);
+    assertThat(store.getDeviceReadCount()).isEqualTo(2);
   }
 
   @Test
