@@ -24,6 +24,7 @@ import io.gridcast.cli.operations.StatusCommand;
 import io.gridcast.cli.operations.UpgradeCommand;
 import io.gridcast.host.ToolCommand;
 import io.gridcast.protocol.log.NonBlockingLog;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -55,13 +56,35 @@ public final class GridcastCommand {
   private GridcastCommand() {}
 
   public static void main(String[] arguments) {
-    NonBlockingLog.replaceStandardError();
-    CommandLine commandLine = createCommandLine(arguments);
-    CommandLine watch = commandLine.getSubcommands().get("watch");
-    if (watch != null) {
-      watch.setOut(new StandardOutput());
+    int exitCode = EXIT_ERROR;
+    try {
+      NonBlockingLog log = NonBlockingLog.replaceStandardError();
+      exitCode = executeCommand(arguments, StandardOutput.open(log::awaitRecentLines));
+    } catch (RuntimeException | Error e) { // The JVM would exit with 1, which is an answer.
+      System.err.print("gridcast: ");
+      e.printStackTrace();
+    } finally {
+      System.exit(exitCode);
     }
-    System.exit(commandLine.execute(arguments));
+  }
+
+  private static int executeCommand(String[] arguments, StandardOutput output) {
+    CommandLine commandLine = createCommandLine(arguments).setOut(output);
+    int exitCode = commandLine.execute(arguments);
+    if (exitCode == EXIT_ERROR) {
+      return exitCode;
+    }
+    try {
+      output.checkFileWrites();
+      return exitCode;
+    } catch (IOException e) {
+      reportError(commandLine, e);
+      // A script that took a committed command for a failed one could operate the device again.
+      return commandLine.getParseResult().asCommandLineList().stream()
+              .anyMatch(command -> command.getCommand() instanceof ControlCommand)
+          ? exitCode
+          : EXIT_ERROR;
+    }
   }
 
   /** Registers only the subcommand that {@code arguments} names, which shortens the start. */
@@ -74,6 +97,7 @@ public final class GridcastCommand {
             .toList();
     CommandLine commandLine = new CommandLine(new GridcastCommand());
     (selected.isEmpty() ? subcommands : selected).forEach(commandLine::addSubcommand);
+    IntegerConverters.registerConverters(commandLine);
     return commandLine
         .registerConverter(double.class, new DecimalConverter())
         .registerConverter(Double.class, new DecimalConverter())

@@ -85,6 +85,11 @@ final class ClientOptions {
     return directory;
   }
 
+  /** Returns --substation, unless that is the connected client itself. */
+  @Nullable Integer findTargetSubstation(Connection connection) {
+    return connection.getGroupClient().getClientId().role() == Role.SUBSTATION ? null : substation;
+  }
+
   private ClientId getConsole() {
     return ClientId.ofConsole(console == null ? 0 : console);
   }

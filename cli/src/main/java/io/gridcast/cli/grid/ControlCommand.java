@@ -86,8 +86,8 @@ public final class ControlCommand extends GridSubcommand {
       throw new IllegalArgumentException(
           "--select-before-operate cannot be combined with --action");
     }
-    boolean isOn = value.equalsIgnoreCase("on");
-    boolean isState = isOn || value.equalsIgnoreCase("off");
+    boolean isOn = Values.cleanText(value).equalsIgnoreCase("on");
+    boolean isState = isOn || Values.cleanText(value).equalsIgnoreCase("off");
     Command.Type defaultType = isState ? Command.Type.SINGLE : Command.Type.SET_POINT;
     Command.Type parsedType =
         type == null ? defaultType : Values.parseEnum("--type", type, Command.Type.values());

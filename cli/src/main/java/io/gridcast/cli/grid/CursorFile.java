@@ -12,6 +12,7 @@ import io.gridcast.protocol.StreamId;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.wormhole.api.HistoryId;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -145,7 +146,31 @@ final class CursorFile {
           .add(range.firstSequence())
           .add(range.nextSequence());
     }
-    FileTrees.writePrivateFile(file.toAbsolutePath(), json + "\n");
+    replaceContent((json + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Fails before any event is printed, since each restart would otherwise print it again. */
+  void checkReplaceable() throws IOException {
+    if (Files.exists(file)) {
+      replaceContent(Files.readAllBytes(file));
+    } else if (Files.isSymbolicLink(file)) {
+      replaceContent(new byte[0]);
+    } else if (!Files.isWritable(file.toAbsolutePath().resolveSibling("."))) {
+      throw new IOException("cursor file " + file + ": its directory is not writable");
+    }
+  }
+
+  private void replaceContent(byte[] content) throws IOException {
+    try {
+      FileTrees.replaceContent(file, content);
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot replace cursor file "
+              + file
+              + ", which needs a writable directory with free space, and must not be a mount point: "
+              + e.getMessage(),
+          e);
+    }
   }
 
   private HistoryId parseHistoryId(JsonNode json) throws IOException {

@@ -30,7 +30,7 @@ final class EventPrinter implements EventListener {
   private static final int MAX_ATOMIC_WRITE_BYTES = 4096;
 
   private final JsonOutput output;
-  private final @Nullable String topic;
+  private final EventFilter filter;
   private final boolean keepsEvents;
   private final long firstGapSequence;
   private final List<Long> pendingSequences;
@@ -46,7 +46,7 @@ final class EventPrinter implements EventListener {
   private final List<CursorFile.Range> closedRanges = new ArrayList<>();
 
   /**
-   * Prints only the events of {@code topic}, or all if it is null.
+   * Prints views, gaps, and the events that {@code filter} accepts.
    *
    * @param firstGapSequence earlier events that were removed before the start are no gap
    * @param pendingSequences the earlier events that the stream held at the start, in ascending
@@ -54,7 +54,7 @@ final class EventPrinter implements EventListener {
    */
   EventPrinter(
       JsonOutput output,
-      @Nullable String topic,
+      EventFilter filter,
       long maxLineCount,
       boolean keepsEvents,
       long firstGapSequence,
@@ -63,7 +63,7 @@ final class EventPrinter implements EventListener {
     this.firstGapSequence = firstGapSequence;
     this.keepsEvents = keepsEvents;
     this.output = output;
-    this.topic = topic;
+    this.filter = filter;
     this.remainingCount = maxLineCount;
   }
 
@@ -179,7 +179,7 @@ final class EventPrinter implements EventListener {
 
   private void printEvent(ObjectNode json, Event event) {
     StreamCursor next = getPosition().advancePast(event);
-    if (topic == null || topic.equals(event.topic())) {
+    if (filter.acceptsEvent(event, json)) {
       printLine(json, next, event);
     } else {
       skipEvent(next.withFirstSequence(next.nextSequence()));

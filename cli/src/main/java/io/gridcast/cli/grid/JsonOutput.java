@@ -33,9 +33,11 @@ final class JsonOutput {
     writer.write(line);
   }
 
-  /** Flushes, and reports the write errors that a {@link PrintWriter} and its stream hide. */
+  /** Flushes, and reports the write errors that a {@link PrintWriter} hides. */
   void flushLines() throws IOException {
-    if (writer.checkError() || System.out.checkError()) {
+    if (writer instanceof StandardOutput output) {
+      output.checkWrites();
+    } else if (writer.checkError()) {
       throw new IOException("standard output is closed or cannot be written");
     }
   }

@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.gridcast.grid.message.CommandClaim;
 import io.gridcast.grid.message.CommandResult;
-import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
 import java.nio.charset.StandardCharsets;
@@ -94,7 +93,7 @@ final class PublicationParser {
       throw createTypeError("alarm", alarm, "true or false");
     }
     return new PointUpdate(
-        PointId.parse(point.asText()),
+        Values.parsePoint(point.asText()),
         Values.parseNumber(value.isValueNode() ? value.asText() : value.toString()),
         parseQuality(json.path("quality")),
         json.hasNonNull("source_time") ? Values.parseTimeMicros(getText(json, "source_time")) : 0,

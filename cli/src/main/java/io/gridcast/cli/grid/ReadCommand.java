@@ -6,9 +6,13 @@ import io.gridcast.grid.message.HistoryEntry;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.PointState;
 import java.io.IOException;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -35,24 +39,47 @@ public final class ReadCommand extends GridSubcommand {
     if (history && point != null) {
       throw new IllegalArgumentException("--history cannot be combined with POINT");
     }
-    PointId pointId = point == null ? null : Values.parsePoint(point);
+    List<PointId> spellings = point == null ? List.of() : listSpellings(point);
     try (Connection connection = client.connectAsNamedClient()) {
       GridClient grid = connection.getGridClient();
       int substation = client.getSubstation(connection);
       if (history) {
         printJson(connection.awaitResult(grid.readHistory(substation)), ReadCommand::describeEntry);
-      } else if (pointId == null) {
+      } else if (spellings.isEmpty()) {
         printPoints(connection.awaitResult(grid.listPoints(substation)));
       } else {
-        Optional<PointState> state = connection.awaitResult(grid.readPoint(substation, pointId));
+        Optional<PointState> state = readNewestPoint(connection, substation, spellings);
         if (state.isEmpty()) {
-          printNotice("substation-" + substation + " has never published point=" + pointId);
+          printNotice(
+              "substation-" + substation + " has never published point=" + spellings.get(0));
           return EXIT_NEGATIVE;
         }
         printPoints(List.of(state.get()));
       }
       return 0;
     }
+  }
+
+  /** Also returns the exact name, since a stored one can contain invisible characters. */
+  private static List<PointId> listSpellings(String text) {
+    PointId normalizedPoint = Values.parsePoint(text);
+    try {
+      PointId exactPoint = new PointId(-1, Normalizer.normalize(text.strip(), Normalizer.Form.NFC));
+      return Stream.of(normalizedPoint, exactPoint).distinct().toList();
+    } catch (IllegalArgumentException e) { // The text is a number, or no valid name.
+      return List.of(normalizedPoint);
+    }
+  }
+
+  private static Optional<PointState> readNewestPoint(
+      Connection connection, int substation, List<PointId> spellings) throws IOException {
+    List<PointState> states = new ArrayList<>();
+    for (PointId spelling : spellings) {
+      connection
+          .awaitResult(connection.getGridClient().readPoint(substation, spelling))
+          .ifPresent(states::add);
+    }
+    return states.stream().max(Comparator.comparingLong(PointState::timestampMicros));
   }
 
   private void printPoints(List<PointState> states) throws IOException {

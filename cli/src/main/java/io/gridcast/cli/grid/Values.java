@@ -1,6 +1,7 @@
 package io.gridcast.cli.grid;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import io.gridcast.grid.message.InputText;
 import io.gridcast.grid.message.PointId;
 import io.gridcast.grid.message.Quality;
 import java.math.BigDecimal;
@@ -39,9 +40,14 @@ final class Values {
 
   private Values() {}
 
+  /** Removes what a spreadsheet or a web page adds to a value, such as a byte order mark. */
+  static String cleanText(String text) {
+    return InputText.normalizeText(text);
+  }
+
   /** Parses a decimal number, and refuses one that a 64-bit float would silently change. */
   static double parseNumber(String text) {
-    String stripped = text.strip();
+    String stripped = cleanText(text);
     if (stripped.length() > MAX_NUMBER_LENGTH || !DECIMAL.matcher(stripped).matches()) {
       throw new IllegalArgumentException(
           "value="
@@ -105,7 +111,7 @@ final class Values {
           name
               + "="
               + quoteText(text)
-              + " contains undecodable bytes; use a UTF-8 locale, such as LC_ALL=C.UTF-8");
+              + " contains undecodable bytes; use UTF-8 text and a UTF-8 locale, such as LC_ALL=C.UTF-8");
     }
     return text;
   }
@@ -114,7 +120,7 @@ final class Values {
   static Quality parseQuality(List<String> names) {
     Quality quality = Quality.GOOD;
     for (String name : names) {
-      if (!name.strip().equalsIgnoreCase("good")) {
+      if (!cleanText(name).equalsIgnoreCase("good")) {
         quality = quality.withFlag(parseEnum("quality", name, Quality.Flag.values()));
       }
     }
@@ -123,7 +129,8 @@ final class Values {
 
   static long parseTimeMicros(String text) {
     try {
-      Instant time = OffsetDateTime.parse(text.strip().replace(' ', 'T'), TIME_FORMAT).toInstant();
+      Instant time =
+          OffsetDateTime.parse(cleanText(text).replace(' ', 'T'), TIME_FORMAT).toInstant();
       return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time));
     } catch (DateTimeException e) {
       throw new IllegalArgumentException(
@@ -141,7 +148,7 @@ final class Values {
   /** Parses a constant's name in either case, with '-' or '_'. */
   static <E extends Enum<E>> E parseEnum(String name, String text, E[] constants) {
     for (E constant : constants) {
-      if (constant.name().equalsIgnoreCase(text.strip().replace('-', '_'))) {
+      if (constant.name().equalsIgnoreCase(cleanText(text).replace('-', '_'))) {
         return constant;
       }
     }
@@ -174,6 +181,6 @@ final class Values {
   static String quoteText(String text) {
     String prefix =
         text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text;
-    return "'" + prefix.replaceAll("\\p{Cc}", "?") + "'";
+    return "'" + prefix.replaceAll("[\\p{Cc}\\p{Cf}]", "?") + "'";
   }
 }

@@ -30,7 +30,8 @@ import picocli.CommandLine.Option;
     name = "watch",
     description = {
       "Print a stream of a group as JSON Lines, until interrupted.",
-      "A console (default: 0) follows all messages and views; a substation follows its commands."
+      "A console (default: 0) follows all messages and views; a substation follows its commands.",
+      "A console with --substation S skips the events of other substations."
     })
 public final class WatchCommand extends GridSubcommand {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
@@ -89,7 +90,10 @@ public final class WatchCommand extends GridSubcommand {
       CursorFile cursor =
           cursorPath == null ? null : new CursorFile(cursorPath, connection.getAccess(), stream);
       Optional<StreamCursor> saved = cursor == null ? Optional.empty() : cursor.readCursor();
-      StreamStart position = saved.map(StreamStart::at).orElseGet(() -> parseStart(stream));
+      StreamStart position = saved.map(StreamStart::at).orElse(parseStart(stream));
+      if (cursor != null) {
+        cursor.checkReplaceable();
+      }
       waitUntilReady(connection);
       // Between an outbox's pending events lie those that were acknowledged.
       long firstGapSequence =
@@ -104,7 +108,9 @@ public final class WatchCommand extends GridSubcommand {
       EventPrinter printer =
           new EventPrinter(
               new JsonOutput(getOutput()),
-              topic,
+              new EventFilter(
+                  topic == null ? null : Values.cleanText(topic),
+                  client.findTargetSubstation(connection)),
               maxLineCount == null ? Long.MAX_VALUE : maxLineCount,
               acknowledge,
               firstGapSequence,
@@ -168,11 +174,7 @@ public final class WatchCommand extends GridSubcommand {
           if (acknowledge) {
             acknowledger.acknowledgeEarlier(printer.getStart());
           }
-          printNotice(
-              "following group "
-                  + connection.getAccess().getGroup()
-                  + " as "
-                  + connection.getGroupClient().getClientId());
+          printNotice(describeSubscription(connection));
         }
         acknowledger.acknowledgeEvents(next.printedEvents(), next.closedRanges());
         saved = next.position();
@@ -183,6 +185,15 @@ public final class WatchCommand extends GridSubcommand {
     } finally {
       finished.countDown();
     }
+  }
+
+  private String describeSubscription(Connection connection) {
+    Integer substation = client.findTargetSubstation(connection);
+    return "following group "
+        + connection.getAccess().getGroup()
+        + " as "
+        + connection.getGroupClient().getClientId()
+        + (substation == null ? "" : ", skipping all substations but substation-" + substation);
   }
 
   /** Lets the last position be saved, so that a signal does not cause duplicates. */
@@ -231,10 +242,11 @@ public final class WatchCommand extends GridSubcommand {
     if (start == null) {
       return stream == StreamId.OUTBOX ? StreamStart.OLDEST : StreamStart.NOW;
     }
-    if (start.matches("[0-9]{1,18}")) {
-      return StreamStart.at(Long.parseLong(start));
+    String text = Values.cleanText(start);
+    if (text.matches("[0-9]{1,18}")) {
+      return StreamStart.at(Long.parseLong(text));
     }
-    return switch (start.toLowerCase(Locale.ROOT)) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
       case "oldest" -> StreamStart.OLDEST;
       case "now" -> StreamStart.NOW;
       default ->

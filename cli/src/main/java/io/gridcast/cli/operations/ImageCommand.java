@@ -2,6 +2,7 @@ package io.gridcast.cli.operations;
 
 import io.gridcast.base.Digest;
 import io.gridcast.cli.DeploymentOption;
+import io.gridcast.grid.message.InputText;
 import io.gridcast.host.ImageCaches;
 import io.gridcast.host.Sandbox;
 import io.gridcast.monitoring.status.DeploymentStatus;
@@ -25,7 +26,8 @@ import picocli.CommandLine.Parameters;
 public final class ImageCommand {
   private ImageCommand() {}
 
-  private static Digest parseDigest(String name, String text) {
+  private static Digest parseDigest(String name, String argument) {
+    String text = InputText.normalizeText(argument);
     if (!text.matches("\\p{XDigit}{64}")) {
       throw new ConfigurationException(name + "=" + text + ": expected 64 hexadecimal digits");
     }

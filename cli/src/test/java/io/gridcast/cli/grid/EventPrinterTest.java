@@ -77,7 +77,7 @@ class EventPrinterTest {
   private EventPrinter startPrinter(long firstGapSequence, List<Long> pendingSequences) {
     JsonOutput output = new JsonOutput(new PrintWriter(new BufferedWriter(pipe)));
     EventPrinter printer =
-        new EventPrinter(output, null, 10, true, firstGapSequence, pendingSequences);
+        new EventPrinter(output, EventFilter.NONE, 10, true, firstGapSequence, pendingSequences);
     printer.onStart(
         StreamCursor.parse(
             "v2/0000000000000000/" + HistoryId.UPGRADED + "/0/substation-0/OUTBOX/1/1/1/0/0/0"));

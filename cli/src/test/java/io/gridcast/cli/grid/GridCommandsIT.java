@@ -6,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.api.ClientId;
 import io.gridcast.cli.GridcastCommand;
+import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
+import io.gridcast.client.SendOptions;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandClaim;
@@ -97,6 +99,44 @@ class GridCommandsIT {
   }
 
   @Test
+  void byteOrderMarkNamesNoOtherPointAndStoredOneStaysReadable() throws Exception {
+    String mark = Character.toString(0xfeff);
+    runCommand("publish --substation 61 1001 1");
+    ClientBundle bundle = cell.getDeployment().getClientBundle(ClientId.ofSubstation(61));
+    try (Connection connection = new Connection(bundle, 0, SendOptions.DEFAULT)) {
+      connection.getGridClient().publishPoint(new PointId(-1, mark + "1001"), 2).join();
+    }
+    assertThat(runCommand("read --substation 61", mark + "1001").getLines()).containsExactly("2");
+
+    runCommand("publish --substation", mark + "61", mark + "1001", "3\r");
+
+    assertThat(runCommand("read --substation 61", mark + "1001").getLines()).containsExactly("3");
+    assertThat(runCommand("read --substation 61").getLines())
+        .containsExactly("1001\t3\tgood", mark + "1001\t2\tgood");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"group, 62, 2", "alarms, 64, 1"})
+  void consoleWatchesOnlyTheNamedSubstation(String stream, int substation, int expectedCount)
+      throws Exception {
+    String arguments = "watch --console 0 --stream " + stream + " --substation " + substation;
+    try (CommandRun watch = startCommand(arguments).waitForNotice("but substation-" + substation)) {
+      for (int sender : List.of(substation + 1, substation)) {
+        runCommand("command --substation " + sender + " point-" + sender + " on");
+        runCommand("publish --alarm --substation " + sender + " point-" + sender + " 1");
+      }
+      while (!watch.getLines().toString().contains("\"substation-" + substation)) {
+        Thread.sleep(10);
+      }
+
+      assertThat(watch.getLines())
+          .filteredOn(line -> !line.contains("\"type\":\"view\""))
+          .hasSize(expectedCount)
+          .allMatch(line -> line.contains("\"point-" + substation));
+    }
+  }
+
+  @Test
   void watchResumesFromCursor() throws Exception {
     String cursor = directory.resolve("alarms.cursor").toString();
     CommandRun first =
@@ -117,6 +157,11 @@ class GridCommandsIT {
             line -> assertThat(line).contains("\"value\":3,"));
     assertThat(startCommand("watch --cursor", cursor).expectExitCode(2).getErrors())
         .contains("has stream=");
+    assertThat(
+            startCommand("watch --stream alarms --from old --cursor", cursor)
+                .expectExitCode(2)
+                .getErrors())
+        .contains("--from='old'");
   }
 
   @Test

@@ -34,9 +34,12 @@ public record PointId(int number, String name) implements Encodable {
     return new PointId(number, "");
   }
 
-  /** Parses decimal digits as a number, and any other text as a name in Unicode form NFC. */
+  /**
+   * Parses decimal digits as a number, and any other text as a name, both after {@link
+   * InputText#normalizeText}. The constructor takes a name exactly as it is.
+   */
   public static PointId parse(String text) {
-    String stripped = text.strip();
+    String stripped = InputText.normalizeText(text);
     if (stripped.isEmpty()) {
       throw new IllegalArgumentException("point is empty; expected a number or a name");
     }

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Objects;
@@ -37,10 +38,40 @@ public final class FileTrees {
   }
 
   public static void writePrivateFile(Path file, byte[] content) throws IOException {
+    replaceFile(file, content, false);
+  }
+
+  /**
+   * Replaces the content of a file that the user has named, atomically and durably. It follows a
+   * symbolic link, and keeps the mode and, where permitted, the owner. A new file is private.
+   */
+  public static void replaceContent(Path file, byte[] content) throws IOException {
+    if (Files.isSymbolicLink(file)) { // Creates a missing target, under the kernel's link checks.
+      FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE).close();
+    }
+    boolean exists = Files.exists(file);
+    replaceFile(exists ? file.toRealPath() : file, content, exists);
+  }
+
+  private static void replaceFile(Path file, byte[] content, boolean keepsAttributes)
+      throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
-    Path temporary = Files.write(Files.createTempFile(directory, ".", ".tmp"), content);
-    syncPath(temporary);
-    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    Path temporary = Files.createTempFile(directory, ".", ".tmp");
+    try {
+      if (keepsAttributes) {
+        Files.copy(
+            file,
+            temporary,
+            StandardCopyOption.REPLACE_EXISTING,
+            StandardCopyOption.COPY_ATTRIBUTES);
+      }
+      Files.write(
+          temporary, content, StandardOpenOption.TRUNCATE_EXISTING, LinkOption.NOFOLLOW_LINKS);
+      syncPath(temporary);
+      Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporary);
+    }
     syncPath(directory);
   }
 
