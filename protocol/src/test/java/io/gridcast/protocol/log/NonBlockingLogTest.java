@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Timeout;
 class NonBlockingLogTest {
   private static final int LINE_COUNT = 500_000;
 
-  private final StringBuffer output = new StringBuffer();
+  private final StringBuilder output = new StringBuilder();
   private final CompletableFuture<Void> resumption = new CompletableFuture<>();
 
   private interface WriteHook {
