@@ -2,8 +2,6 @@ package io.gridcast.monitoring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.gridcast.monitoring.dashboard.Dashboard;
 import io.gridcast.monitoring.http.ListenAddress;
 import io.gridcast.monitoring.http.ReadOnlyServer;
@@ -14,8 +12,6 @@ import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.StatusCollector;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
-import io.gridcast.wormhole.api.Thresholds;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,7 +40,7 @@ class DashboardTest {
     }
     try (ReadOnlyServer server =
         StatusFixtures.startServer(
-            Dashboard.createResources(() -> StatusCollector.mergeReports(reports)))) {
+            new Dashboard(() -> StatusCollector.mergeReports(reports)).createResources())) {
       String page = renderPage(ListenAddress.toUri(server.getAddress(), "/").toString());
       assertThat(
               Pattern.compile("<tr id=\"group-(\\d+)\"")
@@ -68,32 +64,12 @@ class DashboardTest {
               0);
       assertThat(page)
           .contains(
-              "10 unavailable · 1 degraded · 1 rebuilding · 288 healthy",
+              "10 unknown · 1 degraded · 1 rebuilding · 288 healthy",
               "<span>&lt;img src=x",
               "slot 0: &lt;img src=x",
               "<strong>silent</strong>",
               "203 of 210 healthy");
     }
-  }
-
-  @Test
-  void twoLiarsDoNotChangeDisplayedLatency() throws IOException {
-    Inventory inventory = StatusFixtures.createInventory(1, 1);
-    List<HostReport> reports = new ArrayList<>();
-    for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
-      reports.add(
-          StatusFixtures.createReport(
-              StatusFixtures.createBundle(inventory, slot, directory),
-              slot < 2 ? Long.MAX_VALUE : 4000));
-    }
-    JsonNode overview =
-        new ObjectMapper()
-            .readTree(
-                Dashboard.createResources(() -> StatusCollector.mergeReports(reports))
-                    .get("/overview.json")
-                    .source()
-                    .createBody());
-    assertThat(overview.at("/groups/0/p99_us").asLong()).isEqualTo(4000);
   }
 
   @ParameterizedTest

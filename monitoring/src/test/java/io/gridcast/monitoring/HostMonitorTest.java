@@ -87,15 +87,18 @@ class HostMonitorTest {
   }
 
   @Test
-  void exportsStalledGroupAsUnavailable() throws IOException {
+  void exportsStalledGroupAsUnavailableAndWithoutLatency() throws IOException {
     host =
         StatusFixtures.createBundle(
             StatusFixtures.createInventory(StatusFixtures.STALLED_GROUP + 1, 1), 0, directory);
+    String latencySeries = "latency_seconds{cell=\"0\",group=\"%s\"";
     String series = "gridcast_group_available{cell=\"0\",group=\"%s\",host=\"host-0\"} %s";
     try (HostMonitor monitor = createMonitor(0)) {
       assertThat(scrapeMetrics(monitor))
           .contains(
-              series.formatted(StatusFixtures.STALLED_GROUP, "0.0"), series.formatted(0, "1.0"));
+              series.formatted(StatusFixtures.STALLED_GROUP, "0.0"), series.formatted(0, "1.0"))
+          .contains(latencySeries.formatted(0))
+          .doesNotContain(latencySeries.formatted(StatusFixtures.STALLED_GROUP));
     }
   }
 

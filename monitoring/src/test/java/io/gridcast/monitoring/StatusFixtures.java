@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** Statuses of hosts that do not run. */
@@ -68,9 +69,29 @@ final class StatusFixtures {
 
   /** Returns the report of a host whose replicas give {@code counterValue} for every counter. */
   static HostReport createReport(HostBundle host, long counterValue) {
-    LogStatus log =
-        new LogStatus(
-            0, false, true, false, false, 1, 9, Digest.ZERO, 9, List.of(), true, 0, Map.of());
+    return createReport(host, counterValue, createLog(0, 7), slot -> 1);
+  }
+
+  static LogStatus createLog(int coordinatorHost, int reachableCount) {
+    List<Integer> reachableHosts = IntStream.range(0, reachableCount).boxed().toList();
+    return new LogStatus(
+        coordinatorHost,
+        false,
+        true,
+        false,
+        false,
+        1,
+        9,
+        Digest.ZERO,
+        9,
+        reachableHosts,
+        true,
+        0,
+        Map.of());
+  }
+
+  static HostReport createReport(
+      HostBundle host, long counterValue, LogStatus log, IntToLongFunction incarnations) {
     List<CellStatus.Alarm> alarms =
         host.getGroups().contains(SUSPECT_GROUP)
             ? List.of(
@@ -84,7 +105,9 @@ final class StatusFixtures {
             1_360_000,
             new RolloutStatus(Digest.ZERO, Digest.ZERO, false, 1, false, ""),
             alarms,
-            host.getGroups().stream().map(group -> createGroup(group, counterValue)).toList(),
+            host.getGroups().stream()
+                .map(group -> createGroup(group, counterValue, incarnations, host.getSlot()))
+                .toList(),
             new Diagnostics(0, 500, "", "", Map.of(), "", List.of(), List.of()));
     return new HostReport(
         host,
@@ -111,7 +134,8 @@ final class StatusFixtures {
         ListenAddress.parseAddress("127.0.0.1", 0), List.of("ops.example"), resources);
   }
 
-  private static GroupStatus createGroup(int group, long counterValue) {
+  private static GroupStatus createGroup(
+      int group, long counterValue, IntToLongFunction incarnations, int localSlot) {
     List<GroupStatus.Slot> slots = new ArrayList<>();
     for (int slot = 0; slot < Thresholds.SLOT_COUNT; slot++) {
       boolean rebuilding = group == REBUILDING_GROUP && slot == 3;
@@ -119,7 +143,7 @@ final class StatusFixtures {
           new GroupStatus.Slot(
               slot,
               rebuilding ? Member.State.JOINING : Member.State.MEMBER,
-              1,
+              incarnations.applyAsLong(slot),
               (group + slot) % 7 * 180_000L,
               0,
               rebuilding ? RebuildKind.PLANNED : RebuildKind.NONE,
@@ -144,7 +168,7 @@ final class StatusFixtures {
         -1,
         0,
         slots,
-        new GroupStatus.Local(1, 0, Digest.ZERO, counters, 0, 0),
+        new GroupStatus.Local(incarnations.applyAsLong(localSlot), 0, Digest.ZERO, counters, 0, 0),
         Optional.empty());
   }
 }

@@ -26,6 +26,7 @@ import picocli.CommandLine.Option;
     description = "Serve a read-only web page of all groups, and print its URL.")
 public final class DashboardCommand extends OperatorCommand {
   private static final int DEFAULT_PORT = 7380;
+  private static final long POLL_INTERVAL_MILLIS = 1000;
 
   @Option(
       names = "--dir",
@@ -76,14 +77,18 @@ public final class DashboardCommand extends OperatorCommand {
 
   private int serveDashboard(InetSocketAddress address, Supplier<DeploymentStatus> statusSource)
       throws IOException, InterruptedException {
+    Dashboard dashboard = new Dashboard(statusSource);
     try (ReadOnlyServer server =
-        ReadOnlyServer.start(address, allowedHosts, Dashboard.createResources(statusSource))) {
+        ReadOnlyServer.start(address, allowedHosts, dashboard.createResources())) {
       if (!server.getAddress().getAddress().isLoopbackAddress()) {
         printNote(
             "warning: the page has no authentication, and --listen is not a loopback address");
       }
       printLine(ListenAddress.toUri(server.getAddress(), "/").toString());
-      return Foreground.waitForSignal();
+      while (true) {
+        dashboard.pollStatus();
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
     }
   }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
       "0:Healthy, or rebuilding within the deadline.",
       "1:Degraded: serving, with a failure or an alarm.",
       "2:The command could not run.",
-      "3:Unavailable: a group commits nothing, or no wormhole answers."
+      "3:Unavailable: a group commits nothing. Or unknown: the hosts of D are down or cut off."
     })
 public final class StatusCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();
@@ -38,7 +38,7 @@ public final class StatusCommand extends OperatorCommand {
     return switch (status.getHealth()) {
       case HEALTHY, REBUILDING -> 0;
       case DEGRADED -> 1;
-      case UNAVAILABLE -> 3;
+      case UNKNOWN, UNAVAILABLE -> 3;
     };
   }
 }

@@ -11,9 +11,21 @@ import java.util.function.Supplier;
 
 /** The dashboard's resources: a static page, and the JSON document that its script polls. */
 public final class Dashboard {
-  private Dashboard() {}
+  private final Supplier<DeploymentStatus> statusSource;
+  private final LateRequestTotals lateTotals = new LateRequestTotals();
 
-  public static Map<String, Resource> createResources(Supplier<DeploymentStatus> statusSource) {
+  public Dashboard(Supplier<DeploymentStatus> statusSource) {
+    this.statusSource = statusSource;
+  }
+
+  /** Call it regularly, so that a replica's counters are recorded while no browser is open. */
+  public synchronized DeploymentStatus pollStatus() {
+    DeploymentStatus status = statusSource.get();
+    lateTotals.recordStatus(status);
+    return status;
+  }
+
+  public Map<String, Resource> createResources() {
     return Map.of(
         "/", createAsset("index.html", "text/html"),
         "/dashboard.css", createAsset("dashboard.css", "text/css"),
@@ -22,7 +34,7 @@ public final class Dashboard {
             new Resource(
                 "application/json",
                 () ->
-                    OverviewJson.toJson(statusSource.get(), Instant.now())
+                    OverviewJson.toJson(pollStatus(), lateTotals, Instant.now())
                         .toString()
                         .getBytes(StandardCharsets.UTF_8)));
   }

@@ -11,7 +11,6 @@ import io.gridcast.monitoring.status.StatusJson;
 import io.gridcast.protocol.ReplicaCounter;
 import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.RebuildKind;
-import io.gridcast.wormhole.api.Thresholds;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +29,7 @@ final class OverviewJson {
 
   private OverviewJson() {}
 
-  static ObjectNode toJson(DeploymentStatus status, Instant now) {
+  static ObjectNode toJson(DeploymentStatus status, LateRequestTotals lateTotals, Instant now) {
     ObjectNode root =
         StatusJson.toJson(new DeploymentStatus(status.hosts(), status.cells(), List.of()));
     root.put("version", VERSION);
@@ -38,7 +37,7 @@ final class OverviewJson {
         "health",
         status.groups().stream()
             .map(OverviewJson::getDisplayedHealth)
-            .reduce(status.getHealth(), (a, b) -> a.compareTo(b) > 0 ? a : b)
+            .reduce(status.getHealth(), Health::getWorse)
             .getLabel());
     ArrayNode groups = root.putArray("groups");
     // A cell in which no wormhole answers has no report, but its groups are the most urgent.
@@ -53,11 +52,11 @@ final class OverviewJson {
                     .addObject()
                     .put("group", group)
                     .put("cell", status.hosts().get(0).bundle().inventory().getCell(group))
-                    .put("health", Health.UNAVAILABLE.getLabel())
+                    .put("health", Health.UNKNOWN.getLabel())
                     .putArray("slots"));
     status.groups().stream()
         .sorted(UNHEALTHY_FIRST)
-        .forEach(group -> writeGroup(group, now, groups.addObject()));
+        .forEach(group -> writeGroup(group, lateTotals, now, groups.addObject()));
     return root;
   }
 
@@ -65,39 +64,31 @@ final class OverviewJson {
   private static Health getDisplayedHealth(GroupReport group) {
     boolean hasSuspect =
         group.committed().slots().stream().anyMatch(slot -> !slot.suspicion().isEmpty());
-    return hasSuspect && group.getHealth() != Health.UNAVAILABLE
-        ? Health.DEGRADED
-        : group.getHealth();
+    return hasSuspect && group.isServing() ? Health.DEGRADED : group.getHealth();
   }
 
-  private static void writeGroup(GroupReport group, Instant now, ObjectNode node) {
+  private static void writeGroup(
+      GroupReport group, LateRequestTotals lateTotals, Instant now, ObjectNode node) {
     node.put("group", group.getGroup()).put("cell", group.cell());
     node.put("health", getDisplayedHealth(group).getLabel());
     node.put("view", group.committed().view().number());
-    node.put("tolerable_faults", group.getTolerableFaultCount());
+    node.put("tolerable_faults", group.findTolerableFaultCount());
     long nextTurnMicros = group.committed().nextTurnMicros();
     if (nextTurnMicros != 0) {
       node.put("next_rebuild_s", nextTurnMicros / 1e6 - now.toEpochMilli() / 1e3);
     }
-    node.put("p50_us", findCorroboratedValue(group, ReplicaCounter.LATENCY_P50_MICROS));
-    node.put("p99_us", findCorroboratedValue(group, ReplicaCounter.LATENCY_P99_MICROS));
-    node.put("late_requests", findCorroboratedValue(group, ReplicaCounter.LATE_REQUESTS));
+    node.put("p50_us", findLatency(group, ReplicaCounter.LATENCY_P50_MICROS));
+    node.put("p99_us", findLatency(group, ReplicaCounter.LATENCY_P99_MICROS));
+    node.put("late_requests", lateTotals.findTotal(group.getGroup()));
     ArrayNode slots = node.putArray("slots");
     group.replicas().forEach(replica -> writeSlot(replica, slots.addObject()));
   }
 
-  /**
-   * Returns the (f+1)-th highest report of a member, which f liars cannot raise above every correct
-   * one.
-   */
-  private static @Nullable Long findCorroboratedValue(GroupReport group, ReplicaCounter counter) {
-    return group.replicas().stream()
-        .filter(replica -> replica.isMember() && replica.local() != null)
-        .map(replica -> Math.max(0, replica.getCounter(counter)))
-        .sorted(Comparator.reverseOrder())
-        .skip(Thresholds.MAX_HOSTILE)
-        .findFirst()
-        .orElse(null);
+  private static @Nullable Long findLatency(GroupReport group, ReplicaCounter counter) {
+    return ReplicaReport.findCorroboratedValue(
+        group.replicas().stream()
+            .filter(group::hasCurrentLatency)
+            .map(replica -> Math.max(0, replica.getCounter(counter))));
   }
 
   private static void writeSlot(ReplicaReport replica, ObjectNode node) {

@@ -4,7 +4,6 @@ import static io.gridcast.monitoring.Labels.formatLabel;
 
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.GroupReport;
-import io.gridcast.monitoring.status.Health;
 import io.gridcast.monitoring.status.HostReport;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.protocol.ReplicaCounter;
@@ -46,11 +45,15 @@ final class HostMetrics {
       for (GroupReport group : status.groups()) {
         Labels groupLabels = labels.add("group", String.valueOf(group.getGroup()));
         // Without a coordinator the views are stale, and would contradict the other hosts'.
-        if (group.current()) {
+        if (group.isCurrent()) {
           addGroup(metrics, groupLabels, group);
         }
         addEvents(metrics, groupLabels, group.getGroup());
-        addReplica(metrics, groupLabels, group.replicas().get(host.bundle().getSlot()));
+        ReplicaReport replica = group.replicas().get(host.bundle().getSlot());
+        addReplica(metrics, groupLabels, replica);
+        if (group.hasCurrentLatency(replica)) {
+          addLatency(metrics, groupLabels, replica);
+        }
       }
     }
     return metrics.buildSnapshots();
@@ -144,10 +147,7 @@ final class HostMetrics {
         labels,
         group.getActiveMemberCount());
     metrics.addFlag(
-        "group_available",
-        "1 if the group can serve its clients.",
-        labels,
-        group.getHealth() != Health.UNAVAILABLE);
+        "group_available", "1 if the group can serve its clients.", labels, group.isServing());
     metrics.addGauge(
         "group_tolerable_faults",
         "How many more members may turn hostile or fail.",
@@ -186,6 +186,19 @@ final class HostMetrics {
     }
   }
 
+  private static void addLatency(MetricsBuilder metrics, Labels labels, ReplicaReport replica) {
+    metrics.addGauge(
+        "replica_median_latency_seconds",
+        "Median request latency over 5 s, as the replica reports.",
+        labels,
+        replica.getCounter(ReplicaCounter.LATENCY_P50_MICROS) / 1e6);
+    metrics.addGauge(
+        "replica_p99_latency_seconds",
+        "99th percentile of request latency over 5 s, as the replica reports.",
+        labels,
+        replica.getCounter(ReplicaCounter.LATENCY_P99_MICROS) / 1e6);
+  }
+
   private static void addReplica(MetricsBuilder metrics, Labels labels, ReplicaReport replica) {
     metrics.addFlag(
         "replica_up",
@@ -212,16 +225,6 @@ final class HostMetrics {
         "Accusations made, as the replica reports.",
         labels,
         replica.getCounter(ReplicaCounter.ACCUSATIONS));
-    metrics.addGauge(
-        "replica_median_latency_seconds",
-        "Median request latency over 5 s, as the replica reports.",
-        labels,
-        replica.getCounter(ReplicaCounter.LATENCY_P50_MICROS) / 1e6);
-    metrics.addGauge(
-        "replica_p99_latency_seconds",
-        "99th percentile of request latency over 5 s, as the replica reports.",
-        labels,
-        replica.getCounter(ReplicaCounter.LATENCY_P99_MICROS) / 1e6);
     metrics.addGauge(
         "replica_state_bytes",
         "The size of the state, as the replica reports.",

@@ -28,14 +28,16 @@ public record DeploymentStatus(
   }
 
   public Health getHealth() {
+    return groups.stream().map(GroupReport::getHealth).reduce(getHostHealth(), Health::getWorse);
+  }
+
+  private Health getHostHealth() {
     if (hosts.stream().anyMatch(host -> !cells.containsKey(host.getCell()))) {
-      return Health.UNAVAILABLE;
+      return Health.UNKNOWN;
     }
     boolean degraded =
         !getAlarms().isEmpty() || !hosts.stream().allMatch(HostReport::hasCoordinator);
-    return groups.stream()
-        .map(GroupReport::getHealth)
-        .reduce(degraded ? Health.DEGRADED : Health.HEALTHY, (a, b) -> a.compareTo(b) > 0 ? a : b);
+    return degraded ? Health.DEGRADED : Health.HEALTHY;
   }
 
   /**

@@ -7,21 +7,39 @@ import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One group, from the most advanced wormhole of its cell that answered.
  *
- * @param current whether that wormhole hears a coordinator; if not, the view may be stale
+ * @param logState the view may be stale unless this is {@code CURRENT}
  * @param replicas the slots in order
  */
 public record GroupReport(
     int cell,
     GroupStatus committed,
-    boolean current,
+    CellLogState logState,
     List<ReplicaReport> replicas,
     List<CellStatus.Alarm> alarms) {
   public int getGroup() {
     return committed.group();
+  }
+
+  public boolean isCurrent() {
+    return logState == CellLogState.CURRENT;
+  }
+
+  /** Returns whether the group is known to serve its clients. */
+  public boolean isServing() {
+    return getHealth().compareTo(Health.DEGRADED) <= 0;
+  }
+
+  /** A wormhole keeps a replica's last report, however old, and a stall completes no request. */
+  public boolean hasCurrentLatency(ReplicaReport replica) {
+    return isServing()
+        && replica.isMember()
+        && replica.local() != null
+        && replica.committed().progress() != Progress.SILENT;
   }
 
   public int getMemberCount() {
@@ -40,7 +58,7 @@ public record GroupReport(
 
   /** Returns how many more members may stop before the group does. */
   public int getSpareMemberCount() {
-    return current ? Math.max(0, getActiveMemberCount() - Thresholds.QUORUM) : 0;
+    return isCurrent() ? Math.max(0, getActiveMemberCount() - Thresholds.QUORUM) : 0;
   }
 
   /**
@@ -61,8 +79,16 @@ public record GroupReport(
     return (int) Math.max(0, Math.min(getSpareMemberCount(), Thresholds.MAX_HOSTILE - faultyCount));
   }
 
+  /** Like {@link #getTolerableFaultCount}, but null if the group's state is unknown. */
+  public @Nullable Integer findTolerableFaultCount() {
+    return logState == CellLogState.UNKNOWN ? null : getTolerableFaultCount();
+  }
+
   public Health getHealth() {
-    if (!current
+    if (logState == CellLogState.UNKNOWN) {
+      return Health.UNKNOWN;
+    }
+    if (!isCurrent()
         || getMemberCount() < Thresholds.QUORUM
         || committed.stalled()
         || committed.throttled()) {

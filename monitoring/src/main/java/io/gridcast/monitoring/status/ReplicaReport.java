@@ -5,7 +5,10 @@ import io.gridcast.wormhole.admin.GroupStatus;
 import io.gridcast.wormhole.admin.Progress;
 import io.gridcast.wormhole.admin.RebuildKind;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.Thresholds;
 import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +65,15 @@ public record ReplicaReport(
   /** Returns the replica's own word for a counter, or 0 if it has reported none. */
   public long getCounter(ReplicaCounter counter) {
     return readCounter(local, counter);
+  }
+
+  /** Returns the (f+1)-th highest value, which f liars cannot raise above every correct one. */
+  public static @Nullable Long findCorroboratedValue(Stream<Long> values) {
+    return values
+        .sorted(Comparator.reverseOrder())
+        .skip(Thresholds.MAX_HOSTILE)
+        .findFirst()
+        .orElse(null);
   }
 
   private static long readCounter(GroupStatus.@Nullable Local local, ReplicaCounter counter) {

@@ -87,7 +87,7 @@ public final class StatusCollector {
                 new GroupReport(
                     cell,
                     group,
-                    status.log().isCurrent(),
+                    CellLogState.classifyLog(status.log(), hostsBySlot.size()),
                     group.slots().stream()
                         .map(
                             slot ->

@@ -96,7 +96,7 @@ public final class StatusJson {
     node.put("members", group.getMemberCount());
     node.put("active_members", group.getActiveMemberCount());
     node.put("spare_members", group.getSpareMemberCount());
-    node.put("tolerable_faults", group.getTolerableFaultCount());
+    node.put("tolerable_faults", group.findTolerableFaultCount());
     node.put("committed_index", group.committed().lastIndex());
     node.put("application", formatDigest(group.getApplication()));
     ArrayNode replicas = node.putArray("replicas");

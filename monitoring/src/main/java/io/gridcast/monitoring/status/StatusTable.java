@@ -23,6 +23,11 @@ public final class StatusTable {
   public static List<String> formatLines(DeploymentStatus status) {
     List<String> lines = new ArrayList<>();
     lines.add(formatSummary(status));
+    if (status.getHealth() == Health.UNKNOWN) {
+      lines.add(
+          "A cell may serve its clients while its hosts in this directory are down or cut off:"
+              + " run status on another host.");
+    }
     status.cells().values().stream().findFirst().ifPresent(cell -> lines.add(formatSchedule(cell)));
     status
         .cells()
@@ -134,7 +139,7 @@ public final class StatusTable {
         group.getHealth().getLabel(),
         group.committed().view().number(),
         group.getMemberCount() + "/" + Thresholds.SLOT_COUNT,
-        group.getTolerableFaultCount(),
+        Objects.toString(group.findTolerableFaultCount(), "-"),
         group.replicas().stream()
             .map(replica -> "%-6s".formatted(formatSlot(replica)))
             .collect(Collectors.joining(" "))

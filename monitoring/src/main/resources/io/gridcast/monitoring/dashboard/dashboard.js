@@ -4,7 +4,7 @@ const TIMEOUT_MILLIS = 5000;
 const MAX_ALARM_COUNT = 100;
 const LATE_MICROS = 200_000;
 const COLUMN_COUNT = 15;
-const HEALTH_LABELS = ["unavailable", "degraded", "rebuilding", "healthy"];
+const HEALTH_LABELS = ["unavailable", "unknown", "degraded", "rebuilding", "healthy"];
 
 const getElement = (id) => document.getElementById(id);
 
@@ -83,8 +83,9 @@ function createGroupRow(group, exposureBoundSeconds) {
     createElement("th", { scope: "row" }, `${group.group} `, createElement("span", { className: "muted" }, `cell ${group.cell}`)),
     createElement("td", {}, createBadge(group.health, group.health)),
   );
-  if (group.slots.length === 0) {
-    row.append(createElement("td", { colSpan: COLUMN_COUNT - 2 }, "No wormhole of this cell answers."));
+  if (group.health === "unknown") {
+    const cause = group.slots.length === 0 ? "No wormhole of this cell answers" : "The wormholes that answer are cut off or behind";
+    row.append(createElement("td", { colSpan: COLUMN_COUNT - 2 }, `${cause}. The group may still serve its clients.`));
     return row;
   }
   row.append(

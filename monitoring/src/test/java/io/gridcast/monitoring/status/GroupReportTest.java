@@ -72,7 +72,10 @@ class GroupReportTest {
 
     ReplicaReport local =
         new ReplicaReport(remote.replicas().get(6).committed(), null, Path.of("d"), null, null);
-    assertThat(isReady(new GroupReport(0, remote.committed(), true, List.of(local), List.of())))
+    assertThat(
+            isReady(
+                new GroupReport(
+                    0, remote.committed(), CellLogState.CURRENT, List.of(local), List.of())))
         .isFalse();
   }
 
@@ -87,7 +90,8 @@ class GroupReportTest {
       replicas.set(
           slot, new ReplicaReport(replicas.get(slot).committed(), 1L, Path.of("d"), running, null));
     }
-    GroupReport group = new GroupReport(0, remote.committed(), true, replicas, List.of());
+    GroupReport group =
+        new GroupReport(0, remote.committed(), CellLogState.CURRENT, replicas, List.of());
 
     assertThat(new DeploymentStatus(List.of(), new TreeMap<>(), List.of(group, group)).isReady())
         .isEqualTo(expected);
@@ -133,7 +137,7 @@ class GroupReportTest {
             slots,
             null,
             Optional.empty()),
-        current,
+        current ? CellLogState.CURRENT : CellLogState.STOPPED,
         slots.stream().map(slot -> new ReplicaReport(slot, null, null, null, null)).toList(),
         List.of());
   }
