@@ -176,13 +176,8 @@ final class ReplicaSocket {
     } catch (IOException e) {
       return false;
     } catch (MalformedDataException e) {
-      System.err.println(
-          "wormhole: malformed call from group="
-              + endpoint.group()
-              + " incarnation="
-              + incarnation
-              + ": "
-              + e.getMessage());
+      String caller = "group=" + endpoint.group() + " incarnation=" + incarnation;
+      SystemPorts.enqueueLogLine("malformed call from " + caller + ": " + e.getMessage());
       core.onMalformedCall(endpoint.group(), incarnation);
       return false;
     }

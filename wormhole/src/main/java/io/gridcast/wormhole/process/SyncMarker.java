@@ -88,8 +88,8 @@ public final class SyncMarker {
   private void handleFailure(IOException failure) {
     hasFailed = true;
     boolean isDeleted = file.toFile().delete();
-    System.err.println(
-        "wormhole: cannot use file=%s (isDeleted=%b), so a restart counts as a reboot: %s"
+    SystemPorts.enqueueLogLine(
+        "cannot use file=%s (isDeleted=%b), so a restart counts as a reboot: %s"
             .formatted(file, isDeleted, failure));
   }
 }

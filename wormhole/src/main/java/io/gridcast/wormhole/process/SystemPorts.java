@@ -32,7 +32,8 @@ final class SystemPorts implements WormholePorts {
   /** Beyond this backlog a certificate is dropped, and its clients ask again. */
   private static final int MAX_QUEUED_SIGNATURES = 2048;
 
-  private final Executor logExecutor = EventLoop.startWorker("log");
+  private static final Executor LOG_WORKER = EventLoop.startWorker("log");
+
   private final HostImages images;
   private final EventLoop loop;
   private final ControlChannel channel;
@@ -201,8 +202,12 @@ final class SystemPorts implements WormholePorts {
 
   @Override
   public void logMessage(String message) {
+    enqueueLogLine(message);
+  }
+
+  static void enqueueLogLine(String message) {
     Instant time = Instant.now();
-    logExecutor.execute(() -> System.err.println("wormhole: " + time + " " + message));
+    LOG_WORKER.execute(() -> System.err.println("wormhole: " + time + " " + message));
   }
 
   private void deliverCertificate(int endpoint, long incarnation, ViewCertificate certificate) {
