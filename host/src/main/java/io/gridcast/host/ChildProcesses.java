@@ -48,15 +48,31 @@ final class ChildProcesses {
   }
 
   /**
-   * Returns the prefix that kills a command and its process group with its parent. A daemon with a
+   * Returns the prefix that kills a command and its whole session with its parent. A daemon with a
    * session of its own survives, and so does any process once the command has exited.
    */
-  static List<String> getParentDeathGroupPrefix() {
+  static List<String> getParentDeathSessionPrefix() {
     // Bash runs no trap during a foreground command, and ignores 2 signals in a background one.
-    // A command such as timeout moves itself into a new process group, whose ID is $!.
-    // Otherwise kill reports a missing group, and SIGPIPE from that write would end the shell.
+    // A program such as timeout leaves its process group, and no system call signals a session.
+    // The scan repeats until it finds no new process. SIGPIPE from an error would end the shell.
     String script =
-        "trap 'kill -KILL -- $! -$! 0 2>/dev/null' TERM; (trap - INT QUIT; exec \"$@\") & wait $!";
+        """
+        kill_session() {
+          local -A killed=([$$]=1)
+          local previous_count=0 file stat pid
+          while ((previous_count < ${#killed[@]})); do
+            previous_count=${#killed[@]}
+            for file in /proc/[0-9]*/stat; do
+              stat=
+              read -r -d '' stat <"$file"
+              pid=${stat%% *}
+              set -- ${stat##*) }
+              [[ $4 == $$ && -z ${killed[$pid]} ]] && killed[$pid]=1 && kill -KILL "$pid"
+            done
+          done
+        } 2>/dev/null
+        trap 'kill_session; exit 137' TERM
+        (trap - INT QUIT; exec "$@") & wait $!""";
     return isInstalled("setpriv")
         ? List.of("setpriv", "--pdeathsig", "TERM", "setsid", "bash", "-c", script, "hook")
         : List.of();

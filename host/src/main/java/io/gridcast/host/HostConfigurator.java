@@ -89,7 +89,7 @@ final class HostConfigurator {
     List<String> command = new ArrayList<>(isolation.getChildPrefix());
     if (!recovery.reimageCommand().isEmpty()) {
       // A hook that outlived its wormhole would destroy the guest of the slot's next member.
-      List<String> hook = new ArrayList<>(ChildProcesses.getParentDeathGroupPrefix());
+      List<String> hook = new ArrayList<>(ChildProcesses.getParentDeathSessionPrefix());
       hook.addAll(recovery.reimageCommand());
       String wordCount = Integer.toString(hook.size());
       command.addAll(List.of("bash", "-c", REIMAGE_SCRIPT, "reimage", wordCount));

@@ -52,6 +52,11 @@ class HostConfiguratorTest {
     assertHookExitsWithLauncher("timeout", "60");
   }
 
+  @Test
+  void killsTimeoutInsideReimageScriptWithTheLauncher() throws Exception {
+    assertHookExitsWithLauncher("bash", "-c", "timeout 60 \"$@\"; true", "script");
+  }
+
   private void assertHookExitsWithLauncher(String... prefix) throws Exception {
     List<String> hook =
         Stream.concat(
