@@ -23,6 +23,20 @@ differ between replicas. So the gateway decodes, and an object takes a flag byte
 An append has at most 512 objects. The most expensive one, alarms at scattered addresses that each get a named point, is priced at 34.6 ms of the
 call's 50 ms (`GridLimitsTest`). A whole window of 1,524 objects would exceed the limit on every retry, and block the log.
 
+An interrogation of 6,000 points took these times on a `gridcast dev` cell, from the request to the gateway's receipt of the termination, with k=12.
+Three alternating runs, on the same machine at a load average of 35 to 90:
+
+| seconds | 0.3.0 | appends |
+| --- | --- | --- |
+| floats, the cell's first interrogation | 0.85, 0.89, 0.63 | 0.52, 0.44, 0.67 |
+| single points | 0.28, 0.72, 0.40 | 0.24, 0.19, 0.20 |
+| floats | 1.04, 0.84, 0.73 | 0.45, 0.41, 0.38 |
+| scattered floats, beside another substation's 80 updates/s | 0.77, 0.96, 0.92 | 0.38, 0.53, 0.42 |
+| single points, 64 kbit/s and 50 ms | 25.7, 30.6, 25.8 | 3.3, 3.3, 3.2 |
+| floats, 64 kbit/s and 50 ms | 28.6, 29.4, 27.7 | 9.0, 9.4, 9.0 |
+
+We expected a loss in the busy group, since 0.3.0 got 20 µs of free work for each point and an append gets it once. It did not show at this size.
+
 ## One stream event for each object
 
 The design published a frame's updates through `setStreamPayload`, as one event. The manual tells readers of `watch` to compare `sequence` after a
