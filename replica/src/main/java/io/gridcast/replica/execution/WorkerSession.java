@@ -21,9 +21,6 @@ public final class WorkerSession {
   /** The limits on operations cover a call of up to this much work. */
   private static final long INCLUDED_WORK_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
-  /** A new worker's first CPU time goes to linking and interpreting, and is charged to nobody. */
-  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** The worker's end of its connection. Both methods block. */
   public interface Channel {
     void send(byte[] message);
@@ -45,8 +42,8 @@ public final class WorkerSession {
   private final Channel channel;
   private final LongSupplier threadCpuNanos;
   private final WorkMeter meter = new WorkMeter();
+  private final WarmUpQuota warmUp = new WarmUpQuota();
   private OverlayState state;
-  private long remainingWarmUpNanos = WARM_UP_NANOS;
 
   // Shared with the thread that calls reportProgress, under this object's lock.
   private final List<WorkerMessages.Result> unsentResults = new ArrayList<>();
@@ -157,8 +154,7 @@ public final class WorkerSession {
   private long priceCall(long cpuNanos) {
     long excessNanos = Math.max(0, cpuNanos - INCLUDED_WORK_NANOS);
     // A call that damages its worker would otherwise earn the next one's warm-up too.
-    long warmUpNanos = isDamaged.getAsBoolean() ? 0 : Math.min(excessNanos, remainingWarmUpNanos);
-    remainingWarmUpNanos -= warmUpNanos;
+    long warmUpNanos = isDamaged.getAsBoolean() ? 0 : warmUp.takeNanos(excessNanos);
     return Math.max(excessNanos - warmUpNanos, meter.getUsedNanos() - WorkLedger.INCLUDED_NANOS);
   }
 

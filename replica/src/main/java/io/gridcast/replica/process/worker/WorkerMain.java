@@ -39,9 +39,11 @@ public final class WorkerMain {
               application, application::isDamaged, channel, createCpuClock(application));
       channel.endPreamble();
       session.reportLoaded();
-      startProgressReports(session);
       // Without the constants, which a replacement would load again.
       long maxUsedBytes = (getUsedHeapBytes() + Runtime.getRuntime().maxMemory()) / 2;
+      byte[] firstMessage = channel.receive(); // A spare waits here, and has no timer.
+      startProgressReports(session);
+      session.handleMessage(firstMessage);
       while (application.isDamaged() || getUsedHeapBytes() < maxUsedBytes) {
         session.handleMessage(channel.receive());
       }
