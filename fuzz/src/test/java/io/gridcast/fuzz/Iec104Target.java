@@ -40,7 +40,7 @@ final class Iec104Target {
 
   private static void receiveFrames(byte[] input) throws IOException {
     LinkLayer link = new LinkLayer(LinkParameters.DEFAULT, (frame, deadlineNanos) -> true);
-    link.startDataTransfer(0);
+    link.startDataTransfer(0, Long.MAX_VALUE);
     link.receiveAsdu(ByteBuffer.wrap(HexFormat.of().parseHex("68040b000000")), 0);
     ByteBuffer buffer = ByteBuffer.wrap(input);
     for (Asdu asdu; (asdu = link.receiveAsdu(buffer, 0)) != null; ) {

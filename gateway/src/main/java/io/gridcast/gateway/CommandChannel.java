@@ -8,14 +8,10 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Instant;
 import java.util.HexFormat;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The commands of one connection: it writes one at a time, and routes the responses. */
 final class CommandChannel {
-  /** The lease must be exclusive for this long after the write, to verify the frame's delivery. */
-  private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   /** The capacity of an outbox, whose commands can all have one expiry. */
   private static final int TIME_TAG_MODULUS_MILLIS = 256;
 
@@ -28,6 +24,9 @@ final class CommandChannel {
   private final ConfirmedSelections selections = new ConfirmedSelections();
   private @Nullable CommandExchange exchange;
   private long lastFrameNumber = LinkLayer.NOT_SENT;
+
+  /** The last write at which no earlier command was unanswered. */
+  private long unansweredSinceNanos;
 
   CommandChannel(
       GatewayContext context, LinkLayer link, LeaseHolder lease, FeedbackReader feedback) {
@@ -65,6 +64,7 @@ final class CommandChannel {
   boolean needsReconnection() {
     return exchange == null
         && ledger.hasUnansweredCommand()
+        && context.getNanos() - unansweredSinceNanos >= settings.confirmationTimeout().toNanos()
         && !selections.hasSelection(context.clock().getMinAgreedMicros());
   }
 
@@ -159,7 +159,7 @@ final class CommandChannel {
     if (unsent.completeIfExpired() || !link.canSendAsdu()) {
       return;
     }
-    if (nowNanos >= expiryNanos || exclusionEndNanos - nowNanos <= DELIVERY_TIMEOUT_NANOS) {
+    if (nowNanos >= expiryNanos || !lease.permitsWrite()) {
       lease.requestRenewal(); // The grant came late. The answer also gives a better sample of the
       // time.
       return;
@@ -172,6 +172,9 @@ final class CommandChannel {
       unsent.markUnsent();
     } else {
       lastFrameNumber = frameNumber;
+      if (!ledger.hasUnansweredCommand()) {
+        unansweredSinceNanos = nowNanos;
+      }
       ledger.recordWrite(request);
       feedback.recordWrite();
     }

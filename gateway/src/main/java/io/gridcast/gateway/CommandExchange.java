@@ -177,14 +177,20 @@ final class CommandExchange {
               : "the outstation both confirmed and refused the command");
     } else if (isTermination && findFeedbackPoint() != null) {
       phase = Phase.FEEDBACK;
-    } else if (isTermination) {
+    } else if (isTermination && isAttributed(response)) {
       completeWith(Status.SUCCEEDED, "");
+    } else if (isTermination) {
+      completeWith(Status.UNKNOWN, "the outstation terminated the command" + AMBIGUITY_DETAIL);
     }
   }
 
+  /** Returns whether {@code response} can only answer this write. */
+  private boolean isAttributed(Asdu response) {
+    return isUnambiguous || (hasUniqueTimeTag && response.hasSameObjects(getRequest()));
+  }
+
   private void handleConfirmation(Asdu response) {
-    boolean isAttributed =
-        isUnambiguous || (hasUniqueTimeTag && response.hasSameObjects(getRequest()));
+    boolean isAttributed = isAttributed(response);
     String refusal = response.describeRefusal();
     if (refusal != null) {
       String detail = "the outstation refused the command: " + refusal;

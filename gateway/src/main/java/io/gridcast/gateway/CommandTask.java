@@ -181,6 +181,7 @@ final class CommandTask {
    */
   private State handleFirstClaim(Claiming claiming) {
     OutstationConnection connection = connections.getConnection();
+    Status statusAtFailure = Status.UNKNOWN;
     try {
       if (context.spool().containsCommand(issued)) {
         return reportResult(
@@ -189,6 +190,7 @@ final class CommandTask {
                 Status.UNKNOWN,
                 "the group has lost an earlier claim of this command, which is not repeated"));
       }
+      statusAtFailure = Status.FAILED;
       if (claiming.call().getValue().status() == CommandClaim.Status.EXPIRED) {
         return reportResult(new CommandResult(issued, Status.EXPIRED, ""));
       }
@@ -210,7 +212,8 @@ final class CommandTask {
         connection.beginClose(DisconnectCause.GATEWAY_FAILED, "the spool cannot record commands");
       }
       return reportResult(
-          new CommandResult(issued, Status.FAILED, "not sent: the gateway's spool is unusable"));
+          new CommandResult(
+              issued, statusAtFailure, "not sent in this attempt: the spool is unusable"));
     }
   }
 

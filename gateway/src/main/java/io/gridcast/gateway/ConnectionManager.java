@@ -51,6 +51,7 @@ final class ConnectionManager {
    */
   private long disconnectedSinceNanos = NEVER;
 
+  private long nextLeaseId;
   private boolean isStopping;
 
   ConnectionManager(
@@ -60,6 +61,7 @@ final class ConnectionManager {
     this.leaseIdGenerator = leaseIdGenerator;
     stalePoints = new StalePointPublisher(context.group());
     endedLogs = new EndedLogs(context, stalePoints);
+    generateLeaseId();
   }
 
   /** Returns the connection whose lease this gateway holds, or null. */
@@ -154,14 +156,19 @@ final class ConnectionManager {
       boolean isDue =
           !isStopping && context.getNanos() >= waiting.endNanos() && endedLogs.isEmpty();
       return isDue
-          ? checkSpool().orElseGet(() -> new Watching(new LeaseWatcher(context, stalePoints)))
+          ? checkSpool()
+              .orElseGet(() -> new Watching(new LeaseWatcher(context, stalePoints, nextLeaseId)))
           : state;
     } else if (state instanceof Watching watching) {
       return watching.watcher().pollVacancy() ? openConnection(watching.watcher()) : state;
     } else if (state instanceof Connecting connecting) {
       return finishConnection(connecting);
     } else if (state instanceof Acquiring acquiring) {
-      return switch (acquiring.call().pollOutcome()) {
+      GroupCall.Outcome outcome = acquiring.call().pollOutcome();
+      if (outcome == GroupCall.Outcome.COMMITTED || outcome == GroupCall.Outcome.FENCED) {
+        generateLeaseId();
+      }
+      return switch (outcome) {
         case PENDING -> state;
         case COMMITTED -> startConnection(acquiring.call());
         default ->
@@ -210,12 +217,11 @@ final class ConnectionManager {
 
   private State finishConnection(Connecting connecting) throws IOException {
     if (outstation.finishConnection()) {
-      // It is random, since a counter in the group would repeat after a restore.
-      long leaseId = leaseIdGenerator.nextLong(1, GatewayLeaseState.NO_LEASE_ID);
       return new Acquiring(
           context
               .group()
-              .submitUpdate(new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, leaseId)));
+              .submitUpdate(
+                  new GatewayLeaseUpdate(GatewayLeaseUpdate.Action.ACQUIRE, nextLeaseId)));
     }
     if (context.getNanos() >= connecting.deadlineNanos()) {
       throw new SocketTimeoutException(
@@ -224,6 +230,11 @@ final class ConnectionManager {
               + " ms");
     }
     return connecting;
+  }
+
+  /** It is random, since a counter in the group would repeat after a restore. */
+  private void generateLeaseId() {
+    nextLeaseId = leaseIdGenerator.nextLong(1, GatewayLeaseState.NO_LEASE_ID);
   }
 
   private State startConnection(GroupCall<GatewayLeaseState> acquisition) {

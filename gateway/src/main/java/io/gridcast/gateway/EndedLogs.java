@@ -21,6 +21,7 @@ final class EndedLogs {
   private final GatewayContext context;
   private final StalePointPublisher stalePoints;
   private final Deque<LogUploader> uploaders = new ArrayDeque<>();
+  private final Deque<Long> undeletedLeaseIds = new ArrayDeque<>();
   private @Nullable ConnectionLog unwrittenLog;
   private long writeAtNanos;
   private boolean hasSentRelease;
@@ -36,6 +37,7 @@ final class EndedLogs {
 
   /** Adds the logs that an earlier process, or another with the same spool, has left. */
   void loadLogs() throws IOException {
+    deleteCommittedLogs();
     List<SpooledLog> logs = new ArrayList<>(context.spool().readLogs());
     logs.sort(Comparator.comparingLong(SpooledLog::connectionId));
     for (SpooledLog log : logs) {
@@ -69,13 +71,19 @@ final class EndedLogs {
         uploader.submitRecords();
         return;
       }
+      undeletedLeaseIds.add(uploaders.remove().getRecords().getLeaseId());
       try {
-        context.spool().deleteLog(uploader.getRecords().getLeaseId());
+        deleteCommittedLogs();
       } catch (IOException e) {
         context.log().reportSpoolFailure(e);
-        return;
       }
-      uploaders.remove();
+    }
+  }
+
+  private void deleteCommittedLogs() throws IOException {
+    while (!undeletedLeaseIds.isEmpty()) {
+      context.spool().deleteLog(undeletedLeaseIds.element());
+      undeletedLeaseIds.remove();
     }
   }
 

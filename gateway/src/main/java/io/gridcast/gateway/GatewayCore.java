@@ -104,6 +104,15 @@ public final class GatewayCore {
     isStopRequested = true;
   }
 
+  /**
+   * Stops at once, after {@link #advanceTime} has thrown. It spools or reports what is uncommitted.
+   */
+  public void abortRun() {
+    isStopped = true;
+    connections.requestStop(DisconnectCause.GATEWAY_FAILED);
+    connections.finishStop();
+  }
+
   public boolean isStopped() {
     return isStopped;
   }

@@ -22,6 +22,7 @@ final class Heartbeats {
 
   private final GatewayContext context;
   private final LinkLayer link;
+  private final OutstationWindow window;
   private final ConnectionLog records;
   private final long settlingCount;
   private @Nullable TestFrame test;
@@ -32,7 +33,13 @@ final class Heartbeats {
   private long lastIndex;
 
   /** The connection is settled after {@code settlingCount} heartbeats. */
-  Heartbeats(GatewayContext context, LinkLayer link, ConnectionLog records, long settlingCount) {
+  Heartbeats(
+      GatewayContext context,
+      LinkLayer link,
+      OutstationWindow window,
+      ConnectionLog records,
+      long settlingCount) {
+    this.window = window;
     this.context = context;
     this.link = link;
     this.records = records;
@@ -75,8 +82,7 @@ final class Heartbeats {
    * heartbeat.
    */
   boolean appendHeartbeat() {
-    int window = context.settings().link().receiveWindow();
-    if (link.getReceivedCount() - link.getAcknowledgedCount() >= window) {
+    if (window.pollFull()) {
       fullAtNanos = context.getNanos();
     }
     TestFrame confirmed = test;
@@ -84,9 +90,9 @@ final class Heartbeats {
       return false;
     }
     test = null;
-    // The outstation saw no later acknowledgement before it confirmed, and its k is at least 1.5 w.
+    // The outstation saw no later acknowledgement before it confirmed.
     boolean mayHaveBeenFull =
-        2 * (link.getReceivedCount() - confirmed.acknowledgedCount()) >= 3L * window;
+        link.getReceivedCount() - confirmed.acknowledgedCount() >= window.getMinSize();
     if (fullAtNanos >= confirmed.sendNanos() || mayHaveBeenFull) {
       return false;
     }
@@ -108,13 +114,18 @@ final class Heartbeats {
           new TestFrame(
               nowNanos, context.clock().getMinAgreedMicros(), link.getAcknowledgedCount());
       link.sendTestFrame(nowNanos);
-    } else if (nowNanos - dueNanos >= SATURATION_REPORT_NANOS) {
+      return;
+    }
+    if (nowNanos - dueNanos > MIN_OPEN_NANOS) {
+      window.requestProbe(nowNanos);
+    }
+    if (nowNanos - dueNanos >= SATURATION_REPORT_NANOS) {
       context
           .log()
           .writeLimitedLine(
               "saturation",
-              "all points are not_topical: uncommitted frames keep filling the window of w="
-                  + context.settings().link().receiveWindow());
+              "all points are not_topical: uncommitted frames keep filling the window of frameCount="
+                  + window.getFullCount());
     }
   }
 }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 final class LeaseHolder {
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** The margin covers the time until the connection is reset. */
   private static final long EXCLUSION_NANOS =
       TimeUnit.MICROSECONDS.toNanos(GatewayLeaseState.PROBE_TIMEOUT_MICROS - 250_000);
@@ -38,6 +40,15 @@ final class LeaseHolder {
   /** Returns the time before which no other gateway can hold the lease, even by a probe. */
   long getExclusionEndNanos() {
     return records.getExtendedAtNanos() + EXCLUSION_NANOS;
+  }
+
+  /** Returns whether the lease stays exclusive for long enough to verify a frame's delivery. */
+  boolean permitsWrite() {
+    return getExclusionEndNanos() - context.getNanos() > DELIVERY_TIMEOUT_NANOS;
+  }
+
+  boolean isRenewalRequested() {
+    return isRenewalRequested;
   }
 
   /**

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaseWatcher {
   private final GatewayContext context;
   private final StalePointPublisher stalePoints;
+  private final long ownLeaseId;
   private @Nullable GroupCall<GatewayLeaseState> call;
   private boolean isProbing;
   private boolean isProbeRequested;
@@ -22,7 +23,9 @@ final class LeaseWatcher {
   private boolean isStandby;
   private boolean hasSeenOtherLease;
 
-  LeaseWatcher(GatewayContext context, StalePointPublisher stalePoints) {
+  /** The lease {@code ownLeaseId}, from an acquisition whose answer was lost, counts as vacant. */
+  LeaseWatcher(GatewayContext context, StalePointPublisher stalePoints, long ownLeaseId) {
+    this.ownLeaseId = ownLeaseId;
     this.context = context;
     this.stalePoints = stalePoints;
   }
@@ -77,8 +80,11 @@ final class LeaseWatcher {
 
   private boolean handleState(GatewayLeaseState state) {
     stalePoints.recordAnswer(state.hasStalePoints());
+    if (state.leaseId() == ownLeaseId) {
+      return true;
+    }
     hasSeenOtherLease |= state.leaseId() != 0;
-    // An expired lease is probed too, which keeps its holder from renewing it.
+    // An expired lease is probed too, which ends it and raises its alarm.
     if (state.remainingMicros() == 0 && (state.leaseId() == 0 || isProbing)) {
       return true;
     }

@@ -13,7 +13,7 @@ import java.util.List;
  */
 final class LogUploader {
   /** Each message has a fixed cost in both directions, so further records wait and share one. */
-  private static final int MAX_IN_FLIGHT_COUNT = 4;
+  private static final int MAX_IN_FLIGHT_COUNT = 2;
 
   private record Batch(
       GroupCall<ConnectionAppend.Receipt> call,

@@ -9,6 +9,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutstationConnection {
   /** Bounds the log, and thus the spool, for an outstation with a large window. */
-  static final int MAX_UNCOMMITTED_COUNT = 256;
+  private static final int MAX_UNCOMMITTED_COUNT = 256;
 
   /** How long an orderly close waits for commits, whose acknowledgement prevents a replay. */
   private static final long DRAIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -44,6 +45,7 @@ final class OutstationConnection {
   private final ConnectionLog records;
   private final LinkLayer link;
   private final LeaseHolder lease;
+  private final OutstationWindow window;
   private final Heartbeats heartbeats;
   private final TelemetryReceiver telemetry;
   private final CommandChannel commands;
@@ -72,7 +74,8 @@ final class OutstationConnection {
             (frame, deadlineNanos) ->
                 phase != Phase.OUTPUT_SHUT_DOWN && outstation.writeFrame(frame, deadlineNanos));
     lease = new LeaseHolder(context, records);
-    heartbeats = new Heartbeats(context, link, records, settlingCount);
+    window = new OutstationWindow(link, context.settings().link().receiveWindow());
+    heartbeats = new Heartbeats(context, link, window, records, settlingCount);
     telemetry = new TelemetryReceiver(context, records, heartbeats);
     commands =
         new CommandChannel(context, link, lease, new FeedbackReader(context, records, heartbeats));
@@ -116,16 +119,9 @@ final class OutstationConnection {
   /** Returns false once the connection has ended, and the caller must reset it. */
   boolean advanceConnection(boolean hasPendingCommand) {
     try {
-      if (phase == Phase.NEW) {
-        phase = Phase.STARTING;
-        link.startDataTransfer(context.getNanos());
-      }
       receiveFrames();
-      if (phase == Phase.STARTING && link.isStarted()) {
-        phase = Phase.ACTIVE;
-        startNanos = context.getNanos();
-        heartbeats.recordStart();
-        context.log().writeLine("connected to outstation " + context.settings().formatAddress());
+      if (phase == Phase.NEW || phase == Phase.STARTING) {
+        advanceStart();
       }
       if (isActive() && heartbeats.appendHeartbeat()) {
         handleHeartbeat(hasPendingCommand);
@@ -143,6 +139,23 @@ final class OutstationConnection {
     return phase != Phase.ENDED;
   }
 
+  /** STARTDT can stop a successor's data transfer, so the lease fences it like a command. */
+  private void advanceStart() throws IOException {
+    long nowNanos = context.getNanos();
+    if (link.isStarted()) {
+      phase = Phase.ACTIVE;
+      startNanos = nowNanos;
+      heartbeats.recordStart();
+      context.log().writeLine("connected to outstation " + context.settings().formatAddress());
+    } else if (phase == Phase.NEW) {
+      if (lease.permitsWrite() && link.startDataTransfer(nowNanos, lease.getExclusionEndNanos())) {
+        phase = Phase.STARTING;
+      }
+    } else if (nowNanos >= lease.getExclusionEndNanos()) {
+      throw new SocketTimeoutException("STARTDT was not confirmed while the lease was exclusive");
+    }
+  }
+
   private void handleHeartbeat(boolean hasPendingCommand) {
     telemetry.handleHeartbeat();
     if (!hasPendingCommand && commands.needsReconnection()) {
@@ -151,14 +164,18 @@ final class OutstationConnection {
   }
 
   private void sendFrames() throws IOException {
-    while (!requiredCommitCounts.isEmpty()
+    boolean isProbing = isActive() && window.isProbing(context.getNanos());
+    while (!isProbing
+        && !requiredCommitCounts.isEmpty()
         && requiredCommitCounts.element() <= records.getCommittedCount()) {
       requiredCommitCounts.remove();
       link.releaseFrame();
     }
     link.sendAcknowledgement(context.getNanos());
-    // Until STARTDT is confirmed the lease is not renewed, so a probe moves it to another gateway.
-    if (isActive()) {
+    // While STARTDT is unconfirmed, a probe gets no answer, and moves the lease to another gateway.
+    if (isActive()
+        || phase == Phase.NEW
+        || (phase == Phase.STARTING && !lease.isRenewalRequested())) {
       lease.renewLease();
     }
     String failure = records.getFailure();

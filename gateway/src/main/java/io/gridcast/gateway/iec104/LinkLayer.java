@@ -69,10 +69,12 @@ public final class LinkLayer {
     this.writer = writer;
   }
 
-  /** Asks the outstation to start data transfer. */
-  public void startDataTransfer(long nowNanos) throws IOException {
+  /**
+   * Asks the outstation to start data transfer. Returns false, unsent, after {@code deadlineNanos}.
+   */
+  public boolean startDataTransfer(long nowNanos, long deadlineNanos) throws IOException {
     lastReceiveNanos = nowNanos;
-    sendActivation(STARTDT_ACT, STARTDT_CON, nowNanos);
+    return sendActivation(STARTDT_ACT, STARTDT_CON, nowNanos, deadlineNanos);
   }
 
   public boolean isStarted() {
@@ -125,7 +127,7 @@ public final class LinkLayer {
   /** Requires that {@link #isTestPending} is false, since confirmations have no number. */
   public void sendTestFrame(long nowNanos) throws IOException {
     testedSentCount = sentCount;
-    sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos);
+    sendActivation(TESTFR_ACT, TESTFR_CON, nowNanos, Long.MAX_VALUE);
   }
 
   /**
@@ -195,7 +197,8 @@ public final class LinkLayer {
       throw new SocketTimeoutException(
           "no acknowledgement within t1=" + parameters.acknowledgementTimeout().toMillis() + " ms");
     }
-    if (!isTestPending()
+    if (started
+        && !isTestPending()
         && (!isDelivered(deliveryTargetCount - 1)
             || nowNanos - lastReceiveNanos >= parameters.idleTimeout().toNanos())) {
       sendTestFrame(nowNanos);
@@ -251,10 +254,14 @@ public final class LinkLayer {
     }
   }
 
-  private void sendActivation(int activation, int confirmation, long nowNanos) throws IOException {
+  private boolean sendActivation(
+      int activation, int confirmation, long nowNanos, long deadlineNanos) throws IOException {
+    if (!writeFrame(activation, 0, NO_ASDU, deadlineNanos)) {
+      return false;
+    }
     awaitedConfirmation = confirmation;
     activationSendNanos = nowNanos;
-    writeFrame(activation, 0, NO_ASDU, Long.MAX_VALUE);
+    return true;
   }
 
   /** The narrowing to 16 bits reduces a shifted sequence number modulo 2^15. */

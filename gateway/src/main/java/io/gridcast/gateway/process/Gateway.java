@@ -98,7 +98,7 @@ public final class Gateway implements AutoCloseable {
 
   private void runCore() {
     Throwable failure;
-    try (selector) {
+    try {
       while (!core.isStopped()) {
         for (Runnable input = inputs.poll(); input != null; input = inputs.poll()) {
           input.run();
@@ -113,8 +113,17 @@ public final class Gateway implements AutoCloseable {
       failure = core.getFailure();
     } catch (IOException | RuntimeException | Error e) {
       failure = e;
+      try {
+        core.abortRun();
+      } catch (RuntimeException | Error abortFailure) {
+        log.accept("unacknowledged frames may be missing from the spool: " + abortFailure);
+      }
     }
-    outstation.closeConnection();
+    try (selector) {
+      outstation.closeConnection();
+    } catch (IOException e) {
+      log.accept("cannot close the selector: " + e);
+    }
     if (failure == null) {
       termination.complete(null);
     } else {

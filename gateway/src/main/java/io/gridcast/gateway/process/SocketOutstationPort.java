@@ -176,9 +176,7 @@ final class SocketOutstationPort implements OutstationPort {
     try {
       if (channel != null) {
         channel.close();
-        if (selector.isOpen()) {
-          selector.selectNow(); // A registered socket is closed only when its key is deregistered.
-        }
+        selector.selectNow(); // A registered socket is closed only when its key is deregistered.
       }
     } catch (IOException e) {
       log.accept("cannot close the connection: " + e);

@@ -23,7 +23,7 @@ class LinkLayerTest {
 
   @BeforeEach
   void startDataTransfer() throws IOException {
-    link.startDataTransfer(0);
+    link.startDataTransfer(0, Long.MAX_VALUE);
     assertThat(link.canSendAsdu()).isFalse();
     receiveFrame("68040b000000", 0);
     assertThat(sentFrames).containsExactly("680407000000");

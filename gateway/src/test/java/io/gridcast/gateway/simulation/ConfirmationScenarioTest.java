@@ -210,6 +210,13 @@ class ConfirmationScenarioTest extends ScenarioFixture {
     assertThat(runCommand(OPERATE)).isEqualTo(UNKNOWN);
   }
 
+  @Test
+  void outstandingTerminationKeepsConnectionUntilTimeout() {
+    startSettledGateway(BUFFERED.withDeviation(Deviation.NO_TERMINATIONS), AWAIT_TERMINATION);
+    assertThat(runCommand(DIRECT_OPERATE)).isEqualTo(UNKNOWN);
+    assertThat(waitUntil(() -> substation.startedLinks.size() > 1, 13_000)).isGreaterThan(9000);
+  }
+
   private List<Status> runCommands(Command.Action action, int commandCount) {
     return IntStream.range(0, commandCount).mapToObj(unused -> runCommand(action)).toList();
   }

@@ -56,10 +56,14 @@ final class Simulation {
 
   SetPointFormat setPointFormat = SetPointFormat.FLOAT;
 
+  /** The w of gateways that start from now on. */
+  int receiveWindow;
+
   Simulation(Random random, OutstationVariant variant, Set<GatewayOption> gatewayOptions) {
     this.random = random;
     this.variant = variant;
     this.gatewayOptions = gatewayOptions;
+    receiveWindow = 2 * variant.sendWindow() / 3;
     alarmAddresses.set(500, 600);
     substation = new SimulatedSubstation(this, variant);
     gateways = List.of(new SimulatedGateway(this, 0), new SimulatedGateway(this, 1));
@@ -75,7 +79,7 @@ final class Simulation {
             defaults.acknowledgementDelay(),
             defaults.idleTimeout(),
             defaults.sendWindow(),
-            2 * variant.sendWindow() / 3),
+            receiveWindow),
         new CommandEncoder(
             SimulatedSubstation.COMMON_ADDRESS,
             setPointFormat,

@@ -1,0 +1,50 @@
+package io.gridcast.gateway.simulation;
+
+import static io.gridcast.gateway.simulation.SimulatedSubstation.STATUS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.gateway.iec104.LinkParameters;
+import io.gridcast.gateway.outstation.OutstationVariant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The gateway has the default w, and does not know the outstation's k. */
+class WindowScenarioTest extends ScenarioFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 7, 8})
+  void changeBehindBacklogOfSmallWindowLeavesNoGoodValue(int sendWindow) {
+    startGateway(sendWindow);
+    for (int index = 0; index < 200 * sendWindow; index++) {
+      queueScan(SimulatedSubstation.MEASUREMENT);
+    }
+    reportValues(STATUS, 1);
+    waitUntil(() -> !isGood(STATUS), 4000);
+    assertThat(readPoint(STATUS).value()).isZero();
+
+    waitUntil(() -> isGood(STATUS), 120_000);
+    assertThat(readPoint(STATUS).value()).isEqualTo(1);
+  }
+
+  /** Each burst is as large as any that the outstation has sent, as if its window were full. */
+  @Test
+  void regularBurstsWithinWindowLeavePointsGood() {
+    createSimulation(BUFFERED);
+    simulation.workload =
+        () -> substation.queueTelemetry(simulation.clock.getMillis() % 200 == 0 ? 6 : 0);
+    startPrimary();
+    assertThat(simulation.advanceUntil(() -> !isGood(STATUS), 60_000)).isFalse();
+  }
+
+  private void startGateway(int sendWindow) {
+    createSimulation(
+        new OutstationVariant(
+            BUFFERED.eventBuffer(),
+            BUFFERED.timeTags(),
+            BUFFERED.confirmations(),
+            sendWindow,
+            BUFFERED.deviations()));
+    simulation.receiveWindow = LinkParameters.DEFAULT.receiveWindow();
+    startPrimary();
+  }
+}
