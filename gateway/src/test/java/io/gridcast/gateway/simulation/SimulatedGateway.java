@@ -73,7 +73,7 @@ final class SimulatedGateway {
   /** Sends SIGTERM, and SIGCONT if the process is paused. */
   void requestStop() {
     if (core != null) {
-      pauseEndMillis = Math.min(pauseEndMillis, clock.getMillis());
+      pauseEndMillis = Math.min(pauseEndMillis, clock.getMillis() + SimulatedClock.TICK_MILLIS);
       stopDeadlineMillis = Math.min(stopDeadlineMillis, clock.getMillis() + MAX_STOP_MILLIS);
       core.requestStop();
     }
