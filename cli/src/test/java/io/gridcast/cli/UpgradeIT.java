@@ -71,6 +71,10 @@ class UpgradeIT {
       assertPrints(
           readExpected("alarms").subList(12, 21),
           watch + "9 --stream alarms --cursor alarms.cursor");
+      if (fixture == ReleaseFixture.V0_3_0) {
+        assertOnlyWithdrawnCursorsAreRefused();
+        assertGatewayDataIsKept();
+      }
       assertRecordsAreIntact();
       assertRevokedBundleIsRefused();
       assertThat(gridcast.getOutput("command", "--dir", "grid", "--substation", 0, 2001, "on"))
@@ -85,8 +89,7 @@ class UpgradeIT {
   @EnumSource
   void devUpgradesACellWithAnOperatorsApplication(ReleaseFixture fixture) throws Exception {
     unpackFixture(fixture);
-    try (Run dev =
-            gridcast.startCommand("dev", "--dir", "permits", "--base-port", findBasePort(1));
+    try (Run dev = startWithReplicasJvm("dev", "--dir", "permits", "--base-port", findBasePort(1));
         ClientRuntime runtime = ClientRuntime.start()) {
       dev.waitUntilReady();
       GroupClient client =
@@ -117,7 +120,7 @@ class UpgradeIT {
   @Test
   void eachGroupKeepsItsResultsInAnUnfinishedRollout() throws Exception {
     unpackFixture(ReleaseFixture.V0_2_0);
-    assertThat(gridcast.runCommand("upgrade", "--dir", "rollout").errors())
+    assertThat(startWithReplicasJvm("upgrade", "--dir", "rollout").waitForExit().errors())
         .contains("groups with different applications");
     try (Run dev =
             gridcast.startCommand("dev", "--dir", "rollout", "--base-port", findBasePort(2));
@@ -135,6 +138,41 @@ class UpgradeIT {
   private void unpackFixture(ReleaseFixture fixture) throws Exception {
     fixture.unpackInto(scratch);
     gridcast = Installation.unpack(scratch);
+  }
+
+  private Run startWithReplicasJvm(Object... arguments) throws IOException {
+    List<Object> command = new ArrayList<>(List.of("env"));
+    ReleaseFixture.ENVIRONMENT.forEach((name, value) -> command.add(name + "=" + value));
+    command.add("bin/gridcast");
+    command.addAll(List.of(arguments));
+    return gridcast.startProgram(command, scratch.toFile());
+  }
+
+  /** The release has had a forced cold start, and then a restore that withdrew the third alarm. */
+  private void assertOnlyWithdrawnCursorsAreRefused() throws Exception {
+    String watch = "watch --console 0 --group 1 --stream alarms --count 3 --cursor ";
+    List<String> alarms = readExpected("gateway-alarms");
+    assertPrints(alarms.subList(2, 5), watch + "before-fork.cursor");
+    assertPrints(alarms.subList(3, 6), watch + "after-fork.cursor");
+    for (String name : List.of("withdrawn", "earlier-history")) {
+      Outcome outcome =
+          gridcast.runCommand((Object[]) (watch + name + ".cursor --dir grid").split(" ", -1));
+      assertThat(outcome.exitCode()).as(outcome.toString()).isNotZero();
+      assertThat(outcome.output()).doesNotContain("\"alarm\"");
+      assertThat(outcome.errors()).contains("history");
+    }
+  }
+
+  /** Its points are no longer topical, since its lease has ended. */
+  private void assertGatewayDataIsKept() throws Exception {
+    assertPrints(
+        readExpected("points-5").stream()
+            .map(line -> line.replace("\"quality\":[]", "\"quality\":[\"not_topical\"]"))
+            .toList(),
+        "read --json --substation 5");
+    assertPrints(readExpected("history-5"), "read --history --substation 5");
+    List<String> events = readExpected("gateway-group");
+    assertPrints(events, "watch --console 0 --group 1 --from oldest --count " + events.size());
   }
 
   private void assertLoadAndPendingCommandsAreKept() throws Exception {

@@ -8,16 +8,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Merges sorted layers of the state. The newest layer that has a key decides its value. */
-final class LayeredScan {
+public final class LayeredScan {
   private final List<Layer> layers = new ArrayList<>();
 
   /** Adds a layer that is older than those added before. */
-  void addLayer(Iterator<Map.Entry<byte[], byte[]>> entries) {
+  public void addLayer(Iterator<Map.Entry<byte[], byte[]>> entries) {
     layers.add(new Layer(entries));
   }
 
   /** Returns the next key with its value or tombstone, or null at the end. */
-  Map.@Nullable Entry<byte[], byte[]> takeEntry() {
+  public Map.@Nullable Entry<byte[], byte[]> takeEntry() {
     Map.Entry<byte[], byte[]> first = findFirstEntry();
     if (first != null) {
       for (Layer layer : layers) {

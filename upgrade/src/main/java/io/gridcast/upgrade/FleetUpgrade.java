@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /**
  * Converts an administrator's directory. It only adds files, so a host bundle serves both the
@@ -21,14 +20,14 @@ import java.util.function.Consumer;
 final class FleetUpgrade {
   private final Deployment deployment;
   private final ImageStore store;
-  private final Consumer<String> progress;
+  private final UpgradeOptions options;
 
   /** By each application version of an earlier release, the image that its hosts convert to. */
   private final Map<Digest, Digest> convertedImages = new LinkedHashMap<>();
 
-  FleetUpgrade(Deployment deployment, Consumer<String> progress) {
+  FleetUpgrade(Deployment deployment, UpgradeOptions options) {
     this.deployment = deployment;
-    this.progress = progress;
+    this.options = options;
     store = new ImageStore(deployment.getDirectory().resolve("images"));
   }
 
@@ -47,7 +46,7 @@ final class FleetUpgrade {
           convertApplications(image.get());
         }
       } catch (ConfigurationException e) { // It may be a build that was abandoned.
-        progress.accept("warning: skipping image=" + digest + ": " + e.getMessage());
+        options.progress().accept("warning: skipping image=" + digest + ": " + e.getMessage());
       }
     }
     boolean hasChanged = false;
@@ -59,7 +58,9 @@ final class FleetUpgrade {
           hasChanged = true;
         }
       }
-      Optional<ReleasedImage> configured = ReleasedImage.findImage(bundleStore, bundle.image());
+      Optional<ReleasedImage> configured =
+          ReleasedImage.findImage(
+              bundleStore, ReleasedImage.resolveEarlierUpgrade(bundleStore, bundle.image()));
       if (configured.isPresent()) {
         convertApplications(configured.get());
         Digest version = configured.get().listApplications().get(0);
@@ -75,7 +76,7 @@ final class FleetUpgrade {
     for (Digest version : image.listApplications()) {
       if (!convertedImages.containsKey(version)) {
         image.store().verifyImage(image.digest());
-        Digest converted = image.convertApplication(version, progress);
+        Digest converted = image.convertApplication(version, options);
         convertedImages.put(version, image.store().buildImageOfVersions(List.of(converted)));
       }
     }

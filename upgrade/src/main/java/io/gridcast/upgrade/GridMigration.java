@@ -13,6 +13,7 @@ import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.Quality;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,9 @@ final class GridMigration {
 
   // The first byte of a row's key.
   private static final int POINTS_TABLE = 0;
-  private static final int LEASES_TABLE = 8;
+  static final int LEASES_TABLE = 8;
   private static final int REPORTS_TABLE = 9;
+  static final List<Integer> CHANGED_TABLES = List.of(POINTS_TABLE, LEASES_TABLE, REPORTS_TABLE);
 
   // The source of a new point row.
   private static final int UNVERIFIED_READING = 1;

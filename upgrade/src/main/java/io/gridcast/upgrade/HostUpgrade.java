@@ -2,11 +2,11 @@ package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.storage.DamagedStateException;
-import io.gridcast.storage.StateStore;
 import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -36,11 +36,13 @@ final class HostUpgrade {
   private final Map<Integer, Path> directories = new LinkedHashMap<>();
 
   private final Consumer<String> progress;
+  private final UpgradeOptions options;
 
-  HostUpgrade(HostBundle bundle, List<Path> stateDirectories, Consumer<String> progress)
+  HostUpgrade(HostBundle bundle, List<Path> stateDirectories, UpgradeOptions options)
       throws IOException {
     this.bundle = bundle;
-    this.progress = line -> progress.accept(bundle.host().name() + ": " + line);
+    progress = line -> options.progress().accept(bundle.host().name() + ": " + line);
+    this.options = options.withProgress(progress);
     Path localDirectory = FileTrees.createPrivateDirectory(bundle.getStateDirectory()).toRealPath();
     directories.put(bundle.getSlot(), localDirectory);
     for (Path directory : stateDirectories) {
@@ -99,8 +101,10 @@ final class HostUpgrade {
    * log decides, since the release may have served again after an interrupted upgrade.
    */
   Optional<Release> findRelease() throws IOException {
+    ImageStore store = bundle.getImageStore();
     Optional<Release> bundleRelease =
-        ReleasedImage.findImage(bundle.getImageStore(), bundle.image()).map(ReleasedImage::release);
+        ReleasedImage.findImage(store, ReleasedImage.resolveEarlierUpgrade(store, bundle.image()))
+            .map(ReleasedImage::release);
     Optional<Release> newestRelease = Optional.empty();
     for (Release release : Release.values()) {
       ReleasedHost localHost = listHosts(release).get(0);
@@ -125,24 +129,28 @@ final class HostUpgrade {
     try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
       log = reader.readLatestLog(hosts);
     }
-    ReleasedApplications applications = new ReleasedApplications(log, bundleImage, progress);
-    List<String> javaOptions =
-        ReleasedJavaOptions.readOptions(bundle, release, System.getenv(), progress);
-    if (!javaOptions.isEmpty()) {
-      progress.accept("applying the last entries with the replicas' options=" + javaOptions);
-    }
+    log.groups().forEach(group -> checkDivergence(group, release));
+    ReleasedApplications applications = new ReleasedApplications(log, bundleImage, options);
+    ReleasedJvm jvm = ReleasedJvm.readJvm(bundle, bundleImage, options.environment());
+    progress.accept(
+        "applying the last entries of release %s with JDK=%s and options=%s"
+            .formatted(release, jvm.javaHome(), jvm.options()));
     localHost.archiveLog(bundleImage.digest());
     List<InitialGroup> groups = new ArrayList<>();
     List<Path> stagedDirectories = new ArrayList<>();
     for (ReleasedLog.Group group : log.groups()) {
       Path directory = localHost.stageReplica(group.id());
       stagedDirectories.add(directory);
+      Replay replay =
+          new Replay(
+              bundle.inventory().isolation(), jvm, applications.getCode(group.id()), group.id());
       groups.add(
           new InitialGroup(
               group.id(),
               group.view(),
-              convertGroup(group, applications.getCode(group.id()), javaOptions, hosts, directory),
-              applications.getConvertedVersion(group.id())));
+              convertGroup(group, replay, hosts, directory),
+              applications.getConvertedVersion(group.id()),
+              group.forks()));
       progress.accept(
           "converted group %d (%d of %d)"
               .formatted(group.id(), groups.size(), log.groups().size()));
@@ -155,7 +163,11 @@ final class HostUpgrade {
     byte[] state = InitialGroup.encodeCell(log.cellMicros(), groups, image, rolloutFailure);
     localHost.installReplicas(stagedDirectories);
     // The bundle's own files stay valid for the release, in case a backup of its state is restored.
-    bundle.getImageStore().recordUpgrade(bundleImage.digest(), image.digest());
+    bundleImage.store().recordUpgrade(bundleImage.digest(), image.digest());
+    if (ReleasedImage.resolveEarlierUpgrade(bundleImage.store(), bundle.readConfiguredImage())
+        .equals(bundleImage.digest())) {
+      bundleImage.store().recordUpgrade(bundle.readConfiguredImage(), image.digest());
+    }
     // A cell that has never started has no history to continue.
     Genesis genesis =
         log.cellMicros() == 0 ? null : new Genesis(log.historyId(), log.cellMicros(), state);
@@ -169,22 +181,26 @@ final class HostUpgrade {
    */
   private Digest selectBundleImage(ReleasedHost localHost) throws IOException {
     Digest configuredImage = bundle.readConfiguredImage();
-    if (isImageOfRelease(configuredImage, localHost.release())) {
-      return configuredImage;
+    ImageStore store = bundle.getImageStore();
+    for (Digest image :
+        List.of(configuredImage, ReleasedImage.resolveEarlierUpgrade(store, configuredImage))) {
+      if (ReleasedImage.isOfRelease(localHost.release(), store, image)) {
+        return image;
+      }
     }
     if (localHost.isArchived()) {
       return localHost.readArchivedImage();
     }
     List<Digest> candidates = new ArrayList<>();
     for (Digest image : bundle.listUpgradedImages()) {
-      if (isImageOfRelease(image, localHost.release())) {
+      if (ReleasedImage.isOfRelease(localHost.release(), store, image)) {
         candidates.add(image);
       }
     }
     if (candidates.size() == 1) {
       return candidates.get(0);
     }
-    if (bundle.getImageStore().findStateVersion(configuredImage).isPresent()) {
+    if (store.findStateVersion(configuredImage).isPresent()) {
       throw new ConfigurationException(
           ("directory=%s has state of release %s, but its host.toml names image=%s of another release;"
                   + " restore the host.toml and the images that release %2$s used")
@@ -193,10 +209,18 @@ final class HostUpgrade {
     return configuredImage;
   }
 
-  private boolean isImageOfRelease(Digest digest, Release release) throws IOException {
-    return ReleasedImage.findImage(bundle.getImageStore(), digest)
-        .filter(image -> image.release() == release)
-        .isPresent();
+  /** The replicas of a diverged group gave different answers, of which a replay would pick one. */
+  private void checkDivergence(ReleasedLog.Group group, Release release) {
+    String alarm = "group=%d has the alarm diverged: %s".formatted(group.id(), group.divergence());
+    if (group.divergence().startsWith("confirmed_results_may_be_lost,")) {
+      progress.accept("warning: " + alarm); // It concerns a checkpoint that has been committed.
+    } else if (!group.divergence().isEmpty() && !group.divergence().startsWith("undecided,")) {
+      throw new ConfigurationException(
+          alarm
+              + ". Start release "
+              + release
+              + " again, and repair the group as its runbook says");
+    }
   }
 
   private List<ReleasedHost> listHosts(Release release) {
@@ -205,32 +229,41 @@ final class HostUpgrade {
         .toList();
   }
 
+  /**
+   * Returns whether the group gets the running release's grid application. Only an upgrade converts
+   * a gateway's rows, so a group that has some cannot get it by a later rollout.
+   */
+  private boolean checkGridConversion(Replay replay, ReleasedState state) throws IOException {
+    ReleasedImage image = replay.code().image();
+    Digest version = replay.code().lastVersion();
+    if (!image.containsGridClasses(version)) {
+      return false;
+    }
+    boolean isReplaced = image.isBundledGrid(version) || options.gridApplication() != null;
+    if (!isReplaced && StateMigration.hasGatewayRows(state)) {
+      throw new ConfigurationException(
+          ("group=%d has a gateway's data, which only the upgrade can convert, under a modified grid application."
+                  + " Build that with the new gridcast-grid.jar, and name the result with --application on every"
+                  + " host; if you never modified it, name gridcast-grid.jar itself")
+              .formatted(replay.group()));
+    }
+    return isReplaced;
+  }
+
   /** Writes the group's state into {@code directory}, and returns its checkpoint. */
   private Checkpoint convertGroup(
-      ReleasedLog.Group group,
-      ReleasedApplications.GroupCode code,
-      List<String> javaOptions,
-      List<ReleasedHost> hosts,
-      Path directory)
+      ReleasedLog.Group group, Replay replay, List<ReleasedHost> hosts, Path directory)
       throws IOException, InterruptedException {
-    Map<Digest, byte[]> batches = ReleasedBatches.readBatches(group, hosts);
-    List<Path> stateFiles = new ArrayList<>();
-    for (ReleasedHost host : hosts) {
-      stateFiles.addAll(host.listReplicaFiles(group.id(), NodeFile.FILE_NAME));
-    }
-    try (OfflineState state = new OfflineState(directory, stateFiles)) {
-      StateStore store = state.restoreRoot(group.checkpoint().root());
-      Replay.applyEntries(
-          bundle.inventory().isolation(),
-          javaOptions,
-          code,
-          group,
-          batches,
-          store,
-          state::flushWrites);
-      StateMigration.migrateState(store, state::flushWrites);
-      return new Checkpoint(
-          group.checkpoint().index() + group.entries().size(), state.flushWrites());
+    try (ReleasedNodes nodes =
+        new ReleasedNodes(
+            ReleasedHost.listStateFiles(hosts, group.id()), hosts.get(0).prepareScratchPath())) {
+      Digest root = new CheckedReplay(group, replay, hosts).computeRoot(nodes);
+      boolean convertsGrid = checkGridConversion(replay, new ReleasedState(nodes, root));
+      try (OfflineState state = new OfflineState(directory, nodes)) {
+        StateMigration.migrateState(
+            state.restoreRoot(root, group.tail().start().root()), convertsGrid, state::flushWrites);
+        return new Checkpoint(group.tail().getLastIndex(), state.flushWrites());
+      }
     } catch (DamagedStateException e) {
       throw new ConfigurationException(
           "%s; add another host's %s of group=%d to its copy"

@@ -3,8 +3,6 @@ package io.gridcast.upgrade;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.CheckpointWriter;
-import io.gridcast.storage.DamagedStateException;
-import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.MerkleStateStore;
 import io.gridcast.storage.StateStore;
@@ -12,37 +10,38 @@ import io.gridcast.storage.StateTransfer;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.file.NodeFile;
-import io.gridcast.storage.file.NodeSlice;
 import io.gridcast.storage.tree.NodeCache;
 import io.gridcast.storage.tree.NodeRef;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.View;
 import java.nio.file.Path;
-import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** A stopped replica's state. The checkpoint that it starts from stays intact in the file. */
+/** A replica's state in the present format, which the upgrade writes. */
 final class OfflineState implements StateTransfer, AutoCloseable {
   private final NodeFile file;
   private final CheckpointWriter writer;
   private final StateStore store;
-  private final List<Path> sourceFiles;
-  private final List<NodeFile> openSources = new ArrayList<>();
+  private final ReleasedNodes source;
   private long checkpointCount;
 
-  /** Nodes that {@code directory} lacks are copied from {@code sourceFiles}. */
-  OfflineState(Path directory, List<Path> sourceFiles) {
-    this.sourceFiles = sourceFiles;
-    file = scanFile(FileSystemDisk.openWritable(directory));
+  /** Nodes that {@code directory} lacks are copied from {@code source}. */
+  OfflineState(Path directory, ReleasedNodes source) {
+    this.source = source;
+    file = ReleasedNodes.scanFile(FileSystemDisk.openWritable(directory));
     NodeCache cache = new NodeCache(file, StoreOptions.DEFAULT.cacheBytes());
     BackgroundTasks tasks = new BackgroundTasks(Runnable::run, () -> {});
     writer = new CheckpointWriter(file, cache, StoreOptions.DEFAULT, tasks, () -> {});
     store = new MerkleStateStore(file, cache, tasks, writer, this);
   }
 
-  StateStore restoreRoot(Digest root) {
+  /**
+   * Returns a store with the rows of {@code root}. The release's replica shares the file, so the
+   * tree of {@code committedRoot} stays intact in it, for that release or a repeated upgrade.
+   */
+  StateStore restoreRoot(Digest root, Digest committedRoot) {
+    file.retainTree(copyTree(committedRoot));
     store.startRestore(new Checkpoint(0, root));
     if (!store.isRestored()) {
       throw new IllegalStateException("root=" + root + " was not restored by the calling thread");
@@ -58,10 +57,7 @@ final class OfflineState implements StateTransfer, AutoCloseable {
 
   @Override
   public void startRestore(Checkpoint checkpoint) {
-    if (!checkpoint.root().equals(Digest.ZERO)) {
-      copyNode(checkpoint.root());
-      copyDescendants(file.readNode(checkpoint.root()).createRef(checkpoint.root()));
-    }
+    copyTree(checkpoint.root());
     writer.adoptCheckpoint(checkpoint);
   }
 
@@ -94,7 +90,16 @@ final class OfflineState implements StateTransfer, AutoCloseable {
   @Override
   public void close() {
     file.close();
-    openSources.forEach(NodeFile::close);
+  }
+
+  private NodeRef copyTree(Digest root) {
+    if (root.equals(Digest.ZERO)) {
+      return NodeRef.EMPTY;
+    }
+    copyNode(root);
+    NodeRef rootRef = file.readNode(root).createRef(root);
+    copyDescendants(rootRef);
+    return rootRef;
   }
 
   private void copyDescendants(NodeRef node) {
@@ -107,24 +112,8 @@ final class OfflineState implements StateTransfer, AutoCloseable {
   }
 
   private void copyNode(Digest digest) {
-    for (int index = 0; file.findExtent(digest) == null; index++) {
-      if (index == sourceFiles.size()) {
-        throw new DamagedStateException("no state directory holds node=" + digest);
-      }
-      if (index == openSources.size()) {
-        openSources.add(
-            scanFile(FileSystemDisk.openReadOnly(sourceFiles.get(index).resolveSibling(""))));
-      }
-      NodeSlice node = openSources.get(index).tryReadNode(digest);
-      if (node != null) {
-        file.writeVerifiedNodes(List.of(node));
-      }
+    if (file.findExtent(digest) == null) {
+      file.writeVerifiedNodes(List.of(source.readSlice(digest)));
     }
-  }
-
-  private static NodeFile scanFile(Disk disk) {
-    NodeFile file = new NodeFile(disk, StoreOptions.DEFAULT, new SecureRandom().nextLong());
-    file.startScan(Runnable::run, () -> {});
-    return file;
   }
 }

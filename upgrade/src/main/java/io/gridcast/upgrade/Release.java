@@ -3,7 +3,8 @@ package io.gridcast.upgrade;
 /** An earlier release whose data can be converted, oldest first. It depends on the JDK alone. */
 enum Release {
   V0_1_0("0.1.0", 2, 512 << 10),
-  V0_2_0("0.2.0", 3, 64 << 20);
+  V0_2_0("0.2.0", 3, 64 << 20),
+  V0_3_0("0.3.0", 4, 64 << 20);
 
   /** The version of both its cell log and its replicated state. */
   final int formatVersion;

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
 
 /**
  * The code that answered each group's clients, and the image with which the cell continues. Each
@@ -23,7 +22,18 @@ import java.util.function.Consumer;
  */
 final class ReleasedApplications {
   /** A group's image, and its application before and after the entries that are replayed. */
-  record GroupCode(ReleasedImage image, Digest firstVersion, Digest lastVersion) {}
+  record GroupCode(
+      ReleasedImage image, Digest firstVersion, Digest lastVersion, boolean ranOnlyBundledGrid) {
+    static GroupCode describeVersions(ReleasedImage image, List<Digest> versions)
+        throws IOException {
+      boolean ranOnlyBundledGrid = true;
+      for (Digest version : versions) {
+        ranOnlyBundledGrid &= image.isBundledGrid(version);
+      }
+      return new GroupCode(
+          image, versions.get(0), versions.get(versions.size() - 1), ranOnlyBundledGrid);
+    }
+  }
 
   private final ReleasedImage bundleImage;
   private final Map<Digest, ReleasedImage> images = new HashMap<>();
@@ -32,7 +42,7 @@ final class ReleasedApplications {
   private final Image convertedImage;
 
   /** Adds the new image to the store, and changes nothing else. */
-  ReleasedApplications(ReleasedLog log, ReleasedImage bundleImage, Consumer<String> progress)
+  ReleasedApplications(ReleasedLog log, ReleasedImage bundleImage, UpgradeOptions options)
       throws IOException {
     this.bundleImage = bundleImage;
     ReleasedImage pinnedImage = openImage(log.pinnedImage());
@@ -44,23 +54,25 @@ final class ReleasedApplications {
           group.id(),
           bundleImage.release() == Release.V0_1_0
               ? selectMembersCode(group)
-              : new GroupCode(pinnedImage, versions.get(0), versions.get(versions.size() - 1)));
+              : GroupCode.describeVersions(pinnedImage, versions));
     }
     List<GroupCode> codes = new ArrayList<>(groupCodes.values());
     if (codes.isEmpty()) {
-      codes.add(new GroupCode(pinnedImage, pinnedVersion, pinnedVersion));
+      codes.add(GroupCode.describeVersions(pinnedImage, List.of(pinnedVersion)));
     }
     codes.sort(Comparator.comparing(code -> !code.lastVersion.equals(pinnedVersion)));
     for (GroupCode code : codes) {
       if (!convertedVersions.containsKey(code.lastVersion)) {
         convertedVersions.put(
-            code.lastVersion, code.image.convertApplication(code.lastVersion, progress));
+            code.lastVersion, code.image.convertApplication(code.lastVersion, options));
       }
     }
     if (!convertedVersions.containsKey(pinnedVersion)) {
-      progress.accept(
-          "no group has activated the pinned application=%s; to roll it out, build and pin a new image"
-              .formatted(pinnedVersion));
+      options
+          .progress()
+          .accept(
+              "no group has activated the pinned application=%s; to roll it out, build and pin a new image"
+                  .formatted(pinnedVersion));
     }
     ImageStore store = bundleImage.store();
     Digest image =
@@ -97,7 +109,8 @@ final class ReleasedApplications {
     for (int slot = 0; slot < versions.size(); slot++) {
       Digest version = versions.get(slot);
       if (versions.size() - Collections.frequency(versions, version) < Thresholds.MATCHING_COPIES) {
-        return new GroupCode(openImage(group.slotImages().get(slot)), version, version);
+        return GroupCode.describeVersions(
+            openImage(group.slotImages().get(slot)), List.of(version));
       }
     }
     throw new ConfigurationException(

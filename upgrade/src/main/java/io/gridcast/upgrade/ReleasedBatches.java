@@ -2,7 +2,6 @@ package io.gridcast.upgrade;
 
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
-import io.gridcast.provisioning.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
 /** Finds batches in the batch logs of an earlier release. */
@@ -26,25 +24,17 @@ final class ReleasedBatches {
 
   private ReleasedBatches() {}
 
-  static Map<Digest, byte[]> readBatches(ReleasedLog.Group group, List<ReleasedHost> hosts)
-      throws IOException {
-    Set<Digest> missingDigests = new HashSet<>();
-    group.entries().stream()
-        .map(ReleasedLog.Entry::batch)
-        .filter(Objects::nonNull)
-        .forEach(missingDigests::add);
+  /** Returns those batches of {@code range} that a host holds. */
+  static Map<Digest, byte[]> findBatches(
+      int group, ReleasedLog.Range range, List<ReleasedHost> hosts) throws IOException {
+    Set<Digest> missingDigests = new HashSet<>(range.listBatches());
     Map<Digest, byte[]> batches = new HashMap<>();
     for (ReleasedHost host : hosts) {
-      for (Path file : host.listReplicaFiles(group.id(), "batches-")) {
+      for (Path file : host.listReplicaFiles(group, "batches-")) {
         if (!missingDigests.isEmpty()) {
           scanFile(file, missingDigests, batches);
         }
       }
-    }
-    if (!missingDigests.isEmpty()) {
-      throw new ConfigurationException(
-          "group=%d has committed batchCount=%d that no state directory holds; name a copy of every host's"
-              .formatted(group.id(), missingDigests.size()));
     }
     return batches;
   }

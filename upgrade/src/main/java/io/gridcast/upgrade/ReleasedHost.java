@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -45,7 +46,8 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   /** Returns whether the live segments, if there are any, have the release's format. */
   boolean hasLiveLog() throws IOException {
     for (String name : LOG_FILES.subList(0, 2)) {
-      if (ReleasedSegments.hasFormat(readIfExists(getLiveFile(name)), release)) {
+      if (Files.exists(getLiveFile(name))
+          && ReleasedSegments.hasFormat(getLiveFile(name), release)) {
         return true;
       }
     }
@@ -95,6 +97,20 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
     }
   }
 
+  static List<Path> listStateFiles(List<ReleasedHost> hosts, int group) throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (ReleasedHost host : hosts) {
+      files.addAll(host.listReplicaFiles(group, NodeFile.FILE_NAME));
+    }
+    return files.stream().filter(file -> file.endsWith(NodeFile.FILE_NAME)).toList();
+  }
+
+  /** Returns a path on the replicas' disk for temporary files. */
+  Path prepareScratchPath() throws IOException {
+    FileTrees.createPrivateDirectory(getReplicasDirectory());
+    return getStagingDirectory().resolve("scratch");
+  }
+
   /** Copies the cell log. It replaces an earlier copy if the release has served since. */
   void archiveLog(Digest image) throws IOException {
     if (hasUnarchivedLog() || !isArchived()) {
@@ -122,8 +138,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
     FileTrees.deleteTree(directory);
     Files.createDirectories(directory);
     Optional<Path> stateFile =
-        listReplicaFiles(group, NodeFile.FILE_NAME).stream()
-            .filter(file -> file.endsWith(NodeFile.FILE_NAME))
+        listStateFiles(List.of(this), group).stream()
             .max(Comparator.comparingLong(file -> file.toFile().length()));
     if (stateFile.isPresent()) {
       for (String name : List.of(NodeFile.FILE_NAME, RosterExporter.FILE_NAME)) {

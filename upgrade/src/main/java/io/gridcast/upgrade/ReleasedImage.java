@@ -1,9 +1,9 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
-import io.gridcast.grid.application.GridStateMachine;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
+import io.gridcast.upgrade.jar.ReleasedJars;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.io.IOException;
@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A replica image of an earlier release. */
@@ -20,23 +19,39 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
   /** An image of release 0.1.0 has this jar, or else the grid application on its class path. */
   static final String APPLICATION_JAR = "application/application.jar";
 
+  /** Only an image of release 0.1.0, which has no manifest, holds the wormhole. */
+  static final String WORMHOLE_JAR = "gridcast-wormhole.jar";
+
   private static final String GRID_JAR = "gridcast-grid.jar";
-  private static final String GRID_CLASS = GridStateMachine.class.getName();
 
   /** Returns nothing if the image is absent, or of the running release. */
   static Optional<ReleasedImage> findImage(ImageStore store, Digest digest) {
-    Optional<Integer> version = store.findStateVersion(digest);
+    Optional<Integer> version =
+        Files.exists(store.getImageDirectory(digest).resolve(WORMHOLE_JAR))
+            ? Optional.of(Release.V0_1_0.formatVersion)
+            : store.findStateVersion(digest);
     return Stream.of(Release.values())
         .filter(release -> version.equals(Optional.of(release.formatVersion)))
         .findAny()
         .map(release -> new ReleasedImage(release, store, digest));
   }
 
+  static boolean isOfRelease(Release release, ImageStore store, Digest digest) {
+    return findImage(store, digest).filter(image -> image.release == release).isPresent();
+  }
+
+  /** Returns the image that release 0.3.0 ran where a bundle names {@code configuredImage}. */
+  static Digest resolveEarlierUpgrade(ImageStore store, Digest configuredImage) throws IOException {
+    Path file =
+        store.directory().resolve(configuredImage + ".state-" + Release.V0_3_0.formatVersion);
+    return Files.exists(file) ? Digest.parseHex(Files.readString(file).strip()) : configuredImage;
+  }
+
   /** Returns the image, which must be intact and of {@code release}. */
   static ReleasedImage openImage(Release release, ImageStore store, Digest digest)
       throws IOException {
     ReleasedImage image = new ReleasedImage(release, store, digest);
-    if (!findImage(store, digest).equals(Optional.of(image))) {
+    if (!isOfRelease(release, store, digest)) {
       throw new ConfigurationException(
           "directory=%s holds no image of release %s; copy that image from another host"
               .formatted(image.getDirectory(), release));
@@ -55,7 +70,7 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
    */
   List<Digest> listApplications() throws IOException {
     if (release != Release.V0_1_0) {
-      return store.listApplications(digest);
+      return ImageManifest.read(getDirectory()).applications();
     }
     Path jar = selectFirstReleaseJar();
     boolean isBundled =
@@ -68,34 +83,66 @@ record ReleasedImage(Release release, ImageStore store, Digest digest) {
     return Files.exists(jar) ? jar : getDirectory().resolve(GRID_JAR);
   }
 
+  boolean isBundledGrid(Digest version) throws IOException {
+    return release == Release.V0_1_0
+        ? version.equals(Digest.ZERO)
+        : BundledGridJar.matchesEntries(release, readEntries(version));
+  }
+
+  boolean containsGridClasses(Digest version) throws IOException {
+    return BundledGridJar.containsGridClasses(readEntries(version));
+  }
+
   /**
    * Returns the version that takes the place of {@code version}, which an image in the store then
    * holds. The bundled grid application becomes the running release's, since its clients need that.
    */
-  Digest convertApplication(Digest version, Consumer<String> progress) throws IOException {
-    Path jar =
-        release == Release.V0_1_0
-            ? selectFirstReleaseJar()
-            : ImageManifest.getApplicationJar(getDirectory(), version);
-    Map<String, byte[]> entries = version.equals(Digest.ZERO) ? Map.of() : Jars.readEntries(jar);
-    if (version.equals(Digest.ZERO)
-        || (release != Release.V0_1_0 && BundledGridJar.matchesEntries(release, entries))) {
+  Digest convertApplication(Digest version, UpgradeOptions options) throws IOException {
+    if (isBundledGrid(version)) {
       return store.listApplications(store.buildImage(null)).get(0);
     }
-    if (entries.containsKey(GRID_CLASS.replace('.', '/') + ".class")) {
-      progress.accept(
-          ("warning: application=%s contains the grid application of release %s, but is no known build of the bundled"
-                  + " jar, so it is kept. It refuses messages of the new grid clients; build it with the new"
-                  + " gridcast-grid.jar (if it is unmodified, just run `gridcast image build`), and roll it out")
-              .formatted(version, release));
+    Path replacement = options.gridApplication();
+    if (containsGridClasses(version)) {
+      if (replacement != null) {
+        return storeApplication(readReplacement(replacement));
+      }
+      options
+          .progress()
+          .accept(
+              ("warning: application=%s contains the grid application of release %s, but is no known build of the bundled"
+                      + " jar, so it is kept. It refuses messages of the new grid clients; build it with the new"
+                      + " gridcast-grid.jar, and name the result with --application or roll it out")
+                  .formatted(version, release));
     }
-    if (release == Release.V0_1_0) {
+    Map<String, byte[]> entries = readEntries(version);
+    return storeApplication(
+        ReleasedJars.relocateReferences(
+            release == Release.V0_1_0 ? entries : ReleasedJars.removeInstrumentation(entries)));
+  }
+
+  static Map<String, byte[]> readReplacement(Path jar) throws IOException {
+    Map<String, byte[]> entries = Jars.readEntries(jar);
+    if (!BundledGridJar.containsGridClasses(entries) || ReleasedJars.refersToMovedClass(entries)) {
+      throw new ConfigurationException(
+          "application=" + jar + " must contain the classes of this release's gridcast-grid.jar");
+    }
+    return entries;
+  }
+
+  private Digest storeApplication(Map<String, byte[]> entries) throws IOException {
+    Path jar = Files.createTempFile("gridcast-application", ".jar");
+    try {
+      Jars.writeEntries(entries, jar);
       return store.listApplications(store.buildImage(jar)).get(0);
+    } finally {
+      Files.delete(jar);
     }
-    // An image holds the jar only with its probes, and a second set would count every step twice.
-    progress.accept(
-        "application=%s keeps the step prices of release %s until you roll its jar out again"
-            .formatted(version, release));
-    return store.listApplications(store.buildImage(jar)).get(0);
+  }
+
+  private Map<String, byte[]> readEntries(Digest version) throws IOException {
+    return Jars.readEntries(
+        release == Release.V0_1_0
+            ? selectFirstReleaseJar()
+            : ImageManifest.getApplicationJar(getDirectory(), version));
   }
 }

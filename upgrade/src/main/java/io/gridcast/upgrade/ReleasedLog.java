@@ -2,6 +2,7 @@ package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.HistoryId;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
@@ -10,6 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +30,46 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
    */
   record Entry(byte[] encoding, @Nullable Digest batch) {}
 
+  /** All entries after the checkpoint {@code start}. */
+  record Range(Checkpoint start, List<Entry> entries) {
+    long getLastIndex() {
+      return start.index() + entries.size();
+    }
+
+    Set<Digest> listBatches() {
+      return entries.stream()
+          .map(Entry::batch)
+          .filter(Objects::nonNull)
+          .collect(Collectors.toSet());
+    }
+
+    boolean hasBatch() {
+      return !listBatches().isEmpty();
+    }
+
+    long countMissingBatches(Set<Digest> foundBatches) {
+      return listBatches().stream().filter(batch -> !foundBatches.contains(batch)).count();
+    }
+  }
+
   /**
    * @param view has the last view's number, and each slot's last incarnation
-   * @param entries all entries after {@code checkpoint}
+   * @param tail starts at the last committed checkpoint
+   * @param extendedTail starts one checkpoint earlier, with the same application version
    * @param slotImages in release 0.1.0, the image of each slot; zero stands for the bundle's
-   * @param applications from release 0.2.0, the versions that were active since {@code checkpoint}
+   * @param applications from release 0.2.0, the versions that were active in {@code tail}
+   * @param divergence from release 0.2.0, how the replicas' results differed, or empty
+   * @param forks from release 0.3.0, what tells a client that its position was withdrawn
    */
   record Group(
       int id,
       View view,
-      Checkpoint checkpoint,
-      List<Entry> entries,
+      Range tail,
+      @Nullable Range extendedTail,
       List<Digest> slotImages,
-      List<Digest> applications) {}
+      List<Digest> applications,
+      String divergence,
+      List<Fork> forks) {}
 
   /** Takes the release's {@code CellState}, and the {@code LogPosition} that it has reached. */
   static ReleasedLog extractLog(Release release, ReleasedObject state, ReleasedObject last) {
@@ -51,14 +84,13 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
                 ? state.getField("pinnedImage")
                 : state.getField("rollout").getField("pinnedImage").getField("digest")),
         state.getField("groups").listElements().stream()
-            .map(group -> extractGroup(isFirstRelease, group))
+            .map(group -> extractGroup(release, group))
             .toList());
   }
 
-  private static Group extractGroup(boolean isFirstRelease, ReleasedObject group) {
-    ReleasedObject stored = group.getField("checkpoint");
-    Checkpoint checkpoint =
-        new Checkpoint(stored.getLong("index"), toDigest(stored.getField("root")));
+  private static Group extractGroup(Release release, ReleasedObject group) {
+    boolean isFirstRelease = release == Release.V0_1_0;
+    Checkpoint checkpoint = toCheckpoint(group.getField("checkpoint"));
     List<ReleasedObject> slots = group.getField("slots").listElements();
     List<Member> members =
         slots.stream()
@@ -68,20 +100,49 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
     return new Group(
         (int) group.getLong("id"),
         new View(group.getField("view").getLong("number"), members),
-        checkpoint,
-        listEntries(group, checkpoint.index()),
+        extractRange(group, checkpoint),
+        findPreviousCheckpoint(group, checkpoint)
+            .filter(
+                previous ->
+                    isFirstRelease
+                        || getApplications(group)
+                            .subMap(previous.index(), false, checkpoint.index(), true)
+                            .isEmpty())
+            .map(previous -> extractRange(group, previous))
+            .orElse(null),
         isFirstRelease
             ? slots.stream().map(slot -> toDigest(slot.getField("image"))).toList()
             : List.of(),
-        isFirstRelease ? List.of() : listApplications(group, checkpoint.index()));
+        isFirstRelease ? List.of() : listApplications(group, checkpoint.index()),
+        isFirstRelease ? "" : (String) group.getField("divergence").value(),
+        release.compareTo(Release.V0_3_0) < 0
+            ? List.of()
+            : group.getField("forks").listElements().stream()
+                .map(fork -> new Fork(fork.getLong("lastIndex"), fork.getLong("startMicros")))
+                .toList());
   }
 
-  private static List<Entry> listEntries(ReleasedObject group, long checkpointIndex) {
+  /** The retained entries follow that checkpoint, and one of them commits it. */
+  private static Optional<Checkpoint> findPreviousCheckpoint(
+      ReleasedObject group, Checkpoint last) {
+    ReleasedObject history = group.getField("history");
+    long previousIndex = history.getLong("firstIndex") - 1;
+    return Stream.concat(
+            Stream.of(Checkpoint.INITIAL),
+            LongStream.range(previousIndex + 1, (long) group.callMethod("getNextIndex").value())
+                .mapToObj(index -> history.callMethod("getEntry", index))
+                .filter(entry -> entry.getType().getSimpleName().equals("CheckpointCommitted"))
+                .map(entry -> toCheckpoint(entry.getField("checkpoint"))))
+        .filter(checkpoint -> checkpoint.index() == previousIndex && previousIndex < last.index())
+        .findFirst();
+  }
+
+  private static Range extractRange(ReleasedObject group, Checkpoint start) {
     ReleasedObject encoderClass =
         ReleasedObject.loadClass(group.getType().getClassLoader(), "wormhole.api.Encoder");
     List<Entry> entries = new ArrayList<>();
     long nextIndex = (long) group.callMethod("getNextIndex").value();
-    for (long index = checkpointIndex + 1; index < nextIndex; index++) {
+    for (long index = start.index() + 1; index < nextIndex; index++) {
       ReleasedObject entry = group.getField("history").callMethod("getEntry", index);
       if (entry.getType().getSimpleName().equals("ApplicationActivated")) {
         // A replay may have replaced the version.
@@ -98,19 +159,27 @@ record ReleasedLog(HistoryId historyId, long cellMicros, Digest pinnedImage, Lis
               (byte[]) encoder.callMethod("toBytes").value(),
               hasBatch ? toDigest(entry.getField("digest")) : null));
     }
-    return entries;
+    return new Range(start, entries);
+  }
+
+  /** Returns each application version by the index of its activation. */
+  @SuppressWarnings("unchecked")
+  private static NavigableMap<Long, Object> getApplications(ReleasedObject group) {
+    return (NavigableMap<Long, Object>) group.getField("applications").value();
   }
 
   private static List<Digest> listApplications(ReleasedObject group, long checkpointIndex) {
-    @SuppressWarnings("unchecked") // The field maps the index of each activation to its version.
-    NavigableMap<Long, Object> versions =
-        (NavigableMap<Long, Object>) group.getField("applications").value();
+    NavigableMap<Long, Object> versions = getApplications(group);
     return versions
         .tailMap(Objects.requireNonNullElse(versions.floorKey(checkpointIndex), checkpointIndex))
         .values()
         .stream()
         .map(version -> toDigest(new ReleasedObject(version)))
         .toList();
+  }
+
+  private static Checkpoint toCheckpoint(ReleasedObject checkpoint) {
+    return new Checkpoint(checkpoint.getLong("index"), toDigest(checkpoint.getField("root")));
   }
 
   private static Digest toDigest(ReleasedObject digest) {

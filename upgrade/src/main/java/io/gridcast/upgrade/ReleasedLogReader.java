@@ -1,7 +1,6 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
-import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.wormhole.api.CellId;
 import io.gridcast.wormhole.api.Thresholds;
@@ -23,11 +22,11 @@ import java.util.function.Consumer;
 
 /** Reads the hosts' cell logs with their release's wormhole, and selects as a cold start would. */
 final class ReleasedLogReader implements Closeable {
-  /** That release's images lack it. It is the unchanged, reproducible jar of commit abfde75. */
-  private static final String WORMHOLE_RESOURCE = "gridcast-wormhole-0.2.0.jar";
+  /** Only the images of 0.1.0 hold the wormhole. These are the releases' reproducible jars. */
+  private static final String WORMHOLE_RESOURCE = "gridcast-wormhole-%s.jar";
 
-  /** The version and the two fields, which a digest of those fields follows. */
-  private static final int WATERMARK_BYTES = 1 + 2 * Long.BYTES;
+  /** From release 0.3.0, the watermark file has a second record there. */
+  private static final int STORED_POSITION_OFFSET = 512;
 
   /** One host's {@code CellState} after all its records, and the last {@code LogPosition}. */
   private record HostLog(int slot, ReleasedObject state, ReleasedObject last) {}
@@ -43,8 +42,9 @@ final class ReleasedLogReader implements Closeable {
     wormholeJar = Files.createTempFile("gridcast-wormhole", ".jar");
     try (InputStream input =
         release == Release.V0_1_0
-            ? Files.newInputStream(image.getDirectory().resolve(ImageStore.FIRST_RELEASE_JAR))
-            : Objects.requireNonNull(Release.class.getResourceAsStream(WORMHOLE_RESOURCE))) {
+            ? Files.newInputStream(image.getDirectory().resolve(ReleasedImage.WORMHOLE_JAR))
+            : Objects.requireNonNull(
+                Release.class.getResourceAsStream(WORMHOLE_RESOURCE.formatted(release)))) {
       Files.write(wormholeJar, input.readAllBytes());
     }
     URL[] jars = {
@@ -70,9 +70,7 @@ final class ReleasedLogReader implements Closeable {
     checkSameCell(logs);
     checkIntactCount(
         countIntactLogs(latest, logs, hosts.size() == Thresholds.SLOT_COUNT), hosts.size());
-    for (ReleasedHost host : hosts) {
-      checkWatermark(host, latest);
-    }
+    checkWatermarks(hosts, logs, latest);
     return ReleasedLog.extractLog(release, latest.state, latest.last);
   }
 
@@ -214,19 +212,47 @@ final class ReleasedLogReader implements Closeable {
   }
 
   /** Refuses logs that are older than the replicas' data, as after a restore of the logs alone. */
-  private void checkWatermark(ReleasedHost host, HostLog latest) throws IOException {
-    byte[] file = host.readLogFile(ReleasedHost.WATERMARK_FILE);
-    if (file.length != WATERMARK_BYTES + Digest.BYTES) {
-      return;
+  private void checkWatermarks(List<ReleasedHost> hosts, List<HostLog> logs, HostLog latest)
+      throws IOException {
+    List<ReleasedHost> rolledBackHosts = new ArrayList<>();
+    for (ReleasedHost host : hosts) {
+      byte[] file = host.readLogFile(ReleasedHost.WATERMARK_FILE);
+      if (isRecordBeyond(latest, "log.Watermark", file, 0, 2 * Long.BYTES)) {
+        throw createRollbackRefusal(host, latest);
+      } else if (release.compareTo(Release.V0_3_0) >= 0
+          && isRecordBeyond(
+              latest, "log.StoredPosition", file, STORED_POSITION_OFFSET, 3 * Long.BYTES)) {
+        rolledBackHosts.add(host);
+      }
     }
-    byte[] fields = Arrays.copyOfRange(file, 1, WATERMARK_BYTES);
-    byte[] checksum = Arrays.copyOfRange(file, WATERMARK_BYTES, file.length);
-    if (Arrays.equals(checksum, Digest.compute(fields).encode())
-        && loadClass("log.Watermark").decodeValue(fields).callPredicate("isBeyond", latest.last)) {
-      throw new ConfigurationException(
-          ("the replicas in directory=%s have applied records that no cell log holds, which end at %s. Name copies"
-                  + " that were taken after all hosts had stopped, or first start release %s and follow its alarm")
-              .formatted(host.stateDirectory(), latest.last.value(), release));
+    // A committed record was synced by a quorum, which overlaps any quorum of complete logs.
+    List<HostLog> completeLogs =
+        logs.stream()
+            .filter(log -> rolledBackHosts.stream().noneMatch(host -> host.slot() == log.slot))
+            .toList();
+    if (!rolledBackHosts.isEmpty()
+        && countIntactLogs(latest, completeLogs, false) < Thresholds.QUORUM) {
+      throw createRollbackRefusal(rolledBackHosts.get(0), latest);
     }
+  }
+
+  /** A record has a version, its fields, and their digest. A damaged one proves nothing. */
+  private boolean isRecordBeyond(
+      HostLog latest, String className, byte[] file, int offset, int fieldBytes) {
+    int endOffset = offset + 1 + fieldBytes;
+    if (file.length < endOffset + Digest.BYTES) {
+      return false;
+    }
+    byte[] fields = Arrays.copyOfRange(file, offset + 1, endOffset);
+    byte[] checksum = Arrays.copyOfRange(file, endOffset, endOffset + Digest.BYTES);
+    return Arrays.equals(checksum, Digest.compute(fields).encode())
+        && loadClass(className).decodeValue(fields).callPredicate("isBeyond", latest.last);
+  }
+
+  private ConfigurationException createRollbackRefusal(ReleasedHost host, HostLog latest) {
+    return new ConfigurationException(
+        ("the replicas in directory=%s may have applied records that no cell log holds, which end at %s. Name copies"
+                + " that were taken after all hosts had stopped, or first start release %s and follow its alarm")
+            .formatted(host.stateDirectory(), latest.last.value(), release));
   }
 }

@@ -1,6 +1,10 @@
 package io.gridcast.upgrade;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -14,18 +18,20 @@ final class ReleasedSegments {
 
   private ReleasedSegments() {}
 
-  static boolean hasFormat(byte[] segment, Release release) {
-    if (release == Release.V0_1_0) {
-      return Arrays.equals(
-          Arrays.copyOf(segment, FIRST_RELEASE_HEADER.length), FIRST_RELEASE_HEADER);
-    }
-    for (int offset = 0; offset + BLOCK_COPY_BYTES <= segment.length; offset += BLOCK_COPY_BYTES) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(segment, offset + Integer.BYTES, BLOCK_COPY_BYTES - Integer.BYTES);
-      if (ByteBuffer.wrap(segment).getInt(offset) == (int) checksum.getValue()) {
-        return segment[offset + Integer.BYTES] == release.formatVersion;
+  static boolean hasFormat(Path segment, Release release) throws IOException {
+    try (InputStream input = Files.newInputStream(segment)) {
+      if (release == Release.V0_1_0) {
+        return Arrays.equals(input.readNBytes(FIRST_RELEASE_HEADER.length), FIRST_RELEASE_HEADER);
       }
+      byte[] block = new byte[BLOCK_COPY_BYTES];
+      while (input.readNBytes(block, 0, block.length) == block.length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(block, Integer.BYTES, block.length - Integer.BYTES);
+        if (ByteBuffer.wrap(block).getInt() == (int) checksum.getValue()) {
+          return block[Integer.BYTES] == release.formatVersion;
+        }
+      }
+      return false;
     }
-    return false;
   }
 }

@@ -4,9 +4,9 @@ import io.gridcast.base.Digest;
 import io.gridcast.host.Sandbox;
 import io.gridcast.protocol.crypto.CryptoProvider;
 import io.gridcast.provisioning.config.IsolationSpec;
-import io.gridcast.replica.process.JvmProfile;
-import io.gridcast.storage.StateStore;
+import io.gridcast.storage.tree.NodeStore;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.wormhole.api.Checkpoint;
 import java.io.EOFException;
 import java.io.File;
 import java.io.IOException;
@@ -14,107 +14,133 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.ListIterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 
-/** Gives a {@link ReplayMain} its entries, and carries out its reads and writes. */
-final class Replay {
+/**
+ * Runs a {@link ReplayMain} for one group, gives it entries, and carries out its reads and writes.
+ */
+record Replay(
+    IsolationSpec isolation, ReleasedJvm jvm, ReleasedApplications.GroupCode code, int group) {
   private static final int MAX_CALL_FIELDS = 4;
 
-  private Replay() {}
+  /** The options of the released replicas that an application can observe. */
+  private static final List<String> REPLICA_PROFILE =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:CompileThresholdScaling=0.3",
+          "-XX:-UsePerfData",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseSerialGC",
+          "-Xss512k",
+          "-Xms32m",
+          "-Xmx768m",
+          "-Djdk.tls.namedGroups=secp256r1",
+          "-Djdk.tls.client.SignatureSchemes=ed25519",
+          "-Djdk.tls.server.SignatureSchemes=ed25519",
+          "-Djava.util.concurrent.ForkJoinPool.common.parallelism=0",
+          "--enable-native-access=ALL-UNNAMED");
 
-  /** The JVM has a replica's profile and {@code javaOptions}, since either can decide results. */
-  static void applyEntries(
-      IsolationSpec isolation,
-      List<String> javaOptions,
-      ReleasedApplications.GroupCode code,
-      ReleasedLog.Group group,
-      Map<Digest, byte[]> batches,
-      StateStore store,
-      Runnable takeCheckpoint)
+  /**
+   * @param checkpoints those that the release's replicas also take
+   * @param root the state after the last entry
+   */
+  record Result(List<Checkpoint> checkpoints, Digest root) {}
+
+  /** Adds the nodes of the resulting trees to {@code nodes}. */
+  Result applyEntries(ReleasedLog.Range range, Map<Digest, byte[]> batches, NodeStore nodes)
       throws IOException, InterruptedException {
-    Path image = code.image().getDirectory();
+    ReleasedState state = new ReleasedState(nodes, range.start().root());
     Path upgradeJar = Jars.locateClass(ReplayMain.class.getName());
     try (Sandbox sandbox = Sandbox.open(isolation)) {
-      // The scratch directory is an empty start-up cache, so only the verified image supplies code.
-      String scratch = sandbox.getScratchDirectory().toString();
-      List<String> command = new ArrayList<>(List.of(Sandbox.JAVA_PROGRAM));
-      command.addAll(
-          JvmProfile.getReplicaArguments(scratch, image + "/*" + File.pathSeparator + upgradeJar));
-      for (String option : javaOptions) {
-        command.add(
-            option
-                .replace("{group}", Integer.toString(group.id()))
-                .replace("{image}", image.toString())
-                .replace("{directory}", scratch));
-      }
-      command.addAll(
-          List.of(
-              // Standard output is the channel, so these follow and override javaOptions.
-              "-Xlog:disable",
-              "-XX:+DisplayVMOutputToStderr",
-              ReplayMain.class.getName(),
-              code.image().release().name(),
-              Integer.toString(group.id()),
-              Long.toString(group.checkpoint().index()),
-              image.toString(),
-              code.firstVersion().toString(),
-              Boolean.toString(CryptoProvider.getLoadingError() == null)));
-      Process process = sandbox.startProcess(List.of(image, upgradeJar), command);
+      Process process =
+          sandbox.startProcess(
+              List.of(jvm.javaHome(), code.image().getDirectory(), upgradeJar),
+              createCommand(upgradeJar, sandbox.getScratchDirectory(), range.start()));
       new Thread(
               new FutureTask<>(() -> process.getErrorStream().transferTo(System.err)),
               "replay-errors")
           .start();
       try {
-        serveCalls(
+        return serveCalls(
             new ReplayChannel(process.getInputStream(), process.getOutputStream()),
-            group.entries(),
+            range,
             batches,
-            store,
-            takeCheckpoint);
+            state);
       } catch (EOFException e) {
         throw new IOException(
-            "the replay of group=" + group.id() + " ended with exitCode=" + process.waitFor(), e);
+            "the replay of group=" + group + " ended with exitCode=" + process.waitFor(), e);
       } finally {
         process.destroyForcibly().waitFor();
       }
     }
   }
 
-  private static void serveCalls(
+  /** It has no start-up cache, so only the verified image supplies code. */
+  private List<String> createCommand(Path upgradeJar, Path scratch, Checkpoint start) {
+    String image = code.image().getDirectory().toString();
+    List<String> command = new ArrayList<>(List.of(jvm.javaHome().resolve("bin/java").toString()));
+    command.addAll(REPLICA_PROFILE);
+    command.add("-Djava.library.path=" + scratch);
+    command.addAll(List.of("-cp", image + "/*" + File.pathSeparator + upgradeJar));
+    for (String option : jvm.options()) {
+      command.add(
+          option
+              .replace("{group}", Integer.toString(group))
+              .replace("{image}", image)
+              .replace("{directory}", scratch.toString()));
+    }
+    command.addAll(
+        List.of(
+            // Standard output is the channel, so these follow and override the host's options.
+            "-Xlog:disable",
+            "-XX:+DisplayVMOutputToStderr",
+            ReplayMain.class.getName(),
+            code.image().release().name(),
+            Integer.toString(group),
+            Long.toString(start.index()),
+            image,
+            code.firstVersion().toString(),
+            Boolean.toString(CryptoProvider.getLoadingError() == null)));
+    return command;
+  }
+
+  private static Result serveCalls(
       ReplayChannel channel,
-      List<ReleasedLog.Entry> entries,
+      ReleasedLog.Range range,
       Map<Digest, byte[]> batches,
-      StateStore store,
-      Runnable takeCheckpoint)
+      ReleasedState state)
       throws IOException {
-    Iterator<ReleasedLog.Entry> remainingEntries = entries.iterator();
+    ListIterator<ReleasedLog.Entry> entries = range.entries().listIterator();
+    List<Checkpoint> checkpoints = new ArrayList<>();
     while (true) {
       List<byte[]> call = channel.readFields(MAX_CALL_FIELDS);
       switch (ReplayChannel.Call.valueOf(new String(call.get(0), StandardCharsets.US_ASCII))) {
         case NEXT_ENTRY ->
             channel.writeFields(
-                remainingEntries.hasNext()
-                    ? listFields(remainingEntries.next(), batches)
-                    : List.of());
+                entries.hasNext() ? listFields(entries.next(), batches) : List.of());
         case MEMTABLE_BYTES ->
             channel.writeFields(
-                List.of(ByteBuffer.allocate(Long.BYTES).putLong(store.getMemtableBytes()).array()));
-        case CHECKPOINT -> takeCheckpoint.run();
-        case GET -> channel.writeFields(Stream.ofNullable(store.get(call.get(1))).toList());
+                List.of(ByteBuffer.allocate(Long.BYTES).putLong(state.getMemtableBytes()).array()));
+        case CHECKPOINT ->
+            checkpoints.add(
+                new Checkpoint(range.start().index() + entries.nextIndex(), state.flushWrites()));
+        case GET -> channel.writeFields(Stream.ofNullable(state.getValue(call.get(1))).toList());
         case SCAN ->
             channel.writeFields(
-                store.scan(call.get(1), call.get(2), ByteBuffer.wrap(call.get(3)).getInt()).stream()
+                state
+                    .scanRows(call.get(1), call.get(2), ByteBuffer.wrap(call.get(3)).getInt())
+                    .stream()
                     .flatMap(row -> Stream.of(row.getKey(), row.getValue()))
                     .toList());
-        case PUT -> store.put(call.get(1), call.get(2));
-        case DELETE -> store.delete(call.get(1));
+        case PUT -> state.putRow(call.get(1), call.get(2));
+        case DELETE -> state.deleteRow(call.get(1));
         case FINISH -> {
-          return;
+          return new Result(checkpoints, state.flushWrites());
         }
       }
     }

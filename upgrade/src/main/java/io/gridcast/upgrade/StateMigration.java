@@ -4,6 +4,7 @@ import io.gridcast.api.ClientId;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.grid.message.GridEvent;
 import io.gridcast.protocol.ClientIds;
@@ -13,12 +14,13 @@ import io.gridcast.replica.execution.StateImporter;
 import io.gridcast.replica.execution.StreamKey;
 import io.gridcast.replica.execution.Streams;
 import io.gridcast.storage.StateStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
- * Converts a checkpointed replicated state from version 2 or 3 to the current one. Equal states
+ * Converts a checkpointed replicated state from version 2, 3 or 4 to the current one. Equal states
  * give equal writes and equal flushes, and so equal roots.
  */
 public final class StateMigration {
@@ -46,30 +48,85 @@ public final class StateMigration {
    * Converts the state in {@code store}. The caller then takes the final checkpoint. A state that
    * has never been checkpointed is empty, and stays so.
    *
+   * @param convertsGrid whether the group changes from a released grid application to the present
    * @param flushWrites called when the memtable is full, to take an intermediate checkpoint and
    *     wait for it; such a checkpoint is of no version
-   * @throws MalformedDataException if the state is of neither version 2 nor 3
+   * @throws MalformedDataException if the state is of no released version
    */
-  public static void migrateState(StateStore store, Runnable flushWrites) {
+  public static void migrateState(StateStore store, boolean convertsGrid, Runnable flushWrites) {
     byte[] metadata = store.get(new byte[] {METADATA});
     if (metadata != null) {
       new StateMigration(store, flushWrites).convertRows(new Decoder(metadata));
+      if (convertsGrid) {
+        new StateMigration(store, flushWrites).convertGridData();
+      }
+    }
+  }
+
+  /** Every gateway has stored a lease before any other row. */
+  static boolean hasGatewayRows(ReleasedState state) {
+    byte[] fromKey = {APPLICATION, GridMigration.LEASES_TABLE};
+    return !state.scanRows(fromKey, getPrefixEnd(fromKey), 1).isEmpty();
+  }
+
+  private void convertGridData() {
+    for (int table : GridMigration.CHANGED_TABLES) {
+      visitRows(new byte[] {APPLICATION, (byte) table}, this::convertGridRow);
+    }
+    visitRows(new Encoder(7).putByte(EVENT).put(StreamKey.GROUP).toBytes(), this::convertGridPage);
+    importer.finishReplacements();
+  }
+
+  private void convertGridRow(byte[] key, byte[] value) {
+    byte[] newValue = GridMigration.migrateRow(Arrays.copyOfRange(key, 1, key.length), value);
+    if (!Arrays.equals(newValue, value)) {
+      importer.replaceApplicationRow(key, value, newValue);
+    }
+  }
+
+  private void convertGridPage(byte[] key, byte[] value) {
+    List<Event> page = Decoder.decode(value, in -> in.getList(value.length, Event::readFrom));
+    List<Event> newPage = page.stream().map(StateMigration::convertGridEvent).toList();
+    if (!Arrays.equals(new Encoder(value.length).putList(newPage).toBytes(), value)) {
+      importer.replaceGroupPage(page, newPage);
+    }
+  }
+
+  private static Event convertGridEvent(Event event) {
+    if (event.kind() != Event.Kind.UPDATE) {
+      return event;
+    }
+    try {
+      return new Event(
+          event.sequence(),
+          event.logIndex(),
+          event.timestampMicros(),
+          event.expiryMicros(),
+          event.kind(),
+          event.topic(),
+          event.sender(),
+          GridMigration.migrateStreamUpdate(event.payload()));
+    } catch (MalformedDataException e) {
+      return event; // A modified grid application has accepted an update of its own.
     }
   }
 
   private void convertRows(Decoder metadata) {
     int version = metadata.getByte();
-    if (version != Release.V0_1_0.formatVersion && version != Release.V0_2_0.formatVersion) {
+    if (version < Release.V0_1_0.formatVersion || version > Release.V0_3_0.formatVersion) {
       throw new MalformedDataException("the replicated state has version=" + version);
     }
-    visitSection(CLIENT, (key, value) -> importer.importClient(readClient(key), value));
-    if (version == Release.V0_2_0.formatVersion) {
+    // A client of release 0.3.0 can repeat a request after the upgrade, so its replies stay.
+    if (version < Release.V0_3_0.formatVersion) {
+      visitRows(new byte[] {CLIENT}, (key, value) -> importer.importClient(readClient(key), value));
+    }
+    if (version > Release.V0_1_0.formatVersion) {
       importer.importMetadata(metadata);
       return;
     }
-    visitSection(STREAM, this::convertHeader);
-    visitSection(EVENT, this::convertPage);
-    visitSection(APPLICATION, importer::countApplicationRow);
+    visitRows(new byte[] {STREAM}, this::convertHeader);
+    visitRows(new byte[] {EVENT}, this::convertPage);
+    visitRows(new byte[] {APPLICATION}, importer::countApplicationRow);
     importer.finishImport(metadata.getLong(), Digest.readFrom(metadata));
   }
 
@@ -84,9 +141,15 @@ public final class StateMigration {
         Decoder.decode(value, in -> in.getList(value.length, StateMigration::readEvent)));
   }
 
-  private void visitSection(byte section, BiConsumer<byte[], byte[]> visitor) {
-    byte[] toKey = {(byte) (section + 1)};
-    List<Map.Entry<byte[], byte[]>> rows = store.scan(new byte[] {section}, toKey, ROWS_PER_SCAN);
+  private static byte[] getPrefixEnd(byte[] prefix) {
+    byte[] endKey = prefix.clone();
+    endKey[endKey.length - 1]++;
+    return endKey;
+  }
+
+  private void visitRows(byte[] prefix, BiConsumer<byte[], byte[]> visitor) {
+    byte[] toKey = getPrefixEnd(prefix);
+    List<Map.Entry<byte[], byte[]>> rows = store.scan(prefix, toKey, ROWS_PER_SCAN);
     while (!rows.isEmpty()) {
       rows.forEach(row -> visitor.accept(row.getKey(), row.getValue()));
 

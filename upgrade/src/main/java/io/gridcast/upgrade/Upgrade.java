@@ -2,18 +2,34 @@ package io.gridcast.upgrade;
 
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
+import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.provisioning.files.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Converts a directory of an earlier release while its hosts are stopped. */
 public final class Upgrade {
   private Upgrade() {}
+
+  /** Refuses a host with an earlier release's cell log, which a wormhole could take for damage. */
+  public static void checkUpgraded(HostBundle bundle) {
+    for (Release release : Release.values()) {
+      try {
+        if (new ReleasedHost(release, bundle.getStateDirectory(), bundle.getSlot()).hasLiveLog()) {
+          throw new ConfigurationException(
+              "directory=%s holds data of release %s; convert it with `gridcast upgrade`"
+                  .formatted(bundle.getStateDirectory(), release));
+        }
+      } catch (IOException ignored) {
+        // The wormhole recovers from an unreadable block, and checks the version of the others.
+      }
+    }
+  }
 
   /**
    * Converts one host, from its own state directory and copies of the other hosts'.
@@ -21,9 +37,9 @@ public final class Upgrade {
    * @return false if there was nothing to convert
    */
   public static boolean upgradeHost(
-      HostBundle bundle, List<Path> stateDirectories, Consumer<String> progress)
+      HostBundle bundle, List<Path> stateDirectories, UpgradeOptions options)
       throws IOException, InterruptedException {
-    return upgradeHosts(List.of(bundle), stateDirectories, progress);
+    return upgradeHosts(List.of(bundle), stateDirectories, options);
   }
 
   /**
@@ -31,10 +47,11 @@ public final class Upgrade {
    *
    * @return false if there was nothing to convert
    */
-  public static boolean upgradeDeployment(Deployment deployment, Consumer<String> progress)
+  public static boolean upgradeDeployment(Deployment deployment, UpgradeOptions options)
       throws IOException, InterruptedException {
+    KeptApplicationJar.convertJar(deployment.getDirectory(), options);
     if (!deployment.isDevelopment()) {
-      return new FleetUpgrade(deployment, progress).convertBundles();
+      return new FleetUpgrade(deployment, options).convertBundles();
     }
     List<HostBundle> bundles = deployment.getHostBundles();
     List<Path> stateDirectories = new ArrayList<>();
@@ -42,15 +59,21 @@ public final class Upgrade {
       stateDirectories.add(bundle.getStateDirectory());
       FileTrees.createPrivateDirectory(bundle.getWormholeDataDirectory());
     }
-    return upgradeHosts(bundles, stateDirectories, progress);
+    // Without a jar of its own, `dev` goes on to roll out the bundled grid application.
+    return upgradeHosts(
+        bundles,
+        stateDirectories,
+        Files.exists(KeptApplicationJar.getFile(deployment.getDirectory()))
+            ? options
+            : options.withGridApplication(BundledGridJar.locatePresentJar()));
   }
 
   private static boolean upgradeHosts(
-      List<HostBundle> bundles, List<Path> stateDirectories, Consumer<String> progress)
+      List<HostBundle> bundles, List<Path> stateDirectories, UpgradeOptions options)
       throws IOException, InterruptedException {
     boolean hasConverted = false;
     for (HostBundle bundle : bundles) {
-      HostUpgrade upgrade = new HostUpgrade(bundle, stateDirectories, progress);
+      HostUpgrade upgrade = new HostUpgrade(bundle, stateDirectories, options);
       Optional<Release> release = upgrade.findRelease();
       if (release.isPresent()) {
         DirectoryLock lock = DirectoryLock.acquire(bundle.getStateDirectory());

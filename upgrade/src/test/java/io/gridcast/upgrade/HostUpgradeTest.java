@@ -1,9 +1,11 @@
 package io.gridcast.upgrade;
 
+import static io.gridcast.upgrade.ReleaseFixture.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.base.Digest;
+import io.gridcast.base.Encoder;
 import io.gridcast.host.Host;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
@@ -41,7 +43,7 @@ class HostUpgradeTest {
     replaceConfiguredImage(bundle, digest);
     List<Path> expectedPaths = FileTrees.listTree(bundle.getStateDirectory());
 
-    assertThatThrownBy(() -> Upgrade.upgradeDeployment(Deployment.open(cell), line -> {}))
+    assertThatThrownBy(() -> Upgrade.upgradeDeployment(Deployment.open(cell), OPTIONS))
         .hasMessageContaining("cannot instrument");
     assertThat(FileTrees.listTree(bundle.getStateDirectory())).hasSameElementsAs(expectedPaths);
   }
@@ -57,13 +59,13 @@ class HostUpgradeTest {
       FileTrees.copyTree(hosts.resolve("host-" + host + "/state"), copies.get(host));
     }
 
-    assertThatThrownBy(() -> Upgrade.upgradeHost(bundle, copies, line -> {}))
+    assertThatThrownBy(() -> Upgrade.upgradeHost(bundle, copies, OPTIONS))
         .hasMessageContaining("intactLogCount=5 in hostCount=5");
     copies.add(hosts.resolve("host-1/state"));
-    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
+    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, OPTIONS))
         .hasMessageContaining("are both copies of host=host-1");
     copies.set(5, Files.move(copies.get(5), directory.resolve("unnamed")));
-    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, line -> {}))
+    assertThatThrownBy(() -> new HostUpgrade(bundle, copies, OPTIONS))
         .hasMessageContaining("names no host");
   }
 
@@ -107,7 +109,14 @@ class HostUpgradeTest {
 
   /** {@code hasNewHostFile}: the new release's {@code init} has rewritten the bundle since. */
   @ParameterizedTest
-  @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false", "V0_2_0, true"})
+  @CsvSource({
+    "V0_1_0, false",
+    "V0_1_0, true",
+    "V0_2_0, false",
+    "V0_2_0, true",
+    "V0_3_0, false",
+    "V0_3_0, true"
+  })
   void convertsARestoredBackupOfTheReleasesState(ReleaseFixture fixture, boolean hasNewHostFile)
       throws Exception {
     Path cell = fixture.unpackDirectory(directory, "permits");
@@ -166,9 +175,10 @@ class HostUpgradeTest {
     assertThat(upgradeFirstHost(cell)).isEmpty();
   }
 
-  @Test
-  void refusesLogsThatAreOlderThanTheReplicas() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits");
+  @ParameterizedTest
+  @EnumSource(names = {"V0_2_0", "V0_3_0"})
+  void refusesLogsThatAreOlderThanTheReplicas(ReleaseFixture fixture) throws Exception {
+    Path cell = fixture.unpackDirectory(directory, "permits");
     for (HostBundle bundle : Deployment.open(cell).getHostBundles()) {
       Path segment = bundle.getWormholeDataDirectory().resolve("segment-0");
       byte[] content = Files.readAllBytes(segment);
@@ -189,11 +199,56 @@ class HostUpgradeTest {
     assertThatThrownBy(() -> Host.formatHost(bundle)).hasMessageContaining("`gridcast upgrade`");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void newReleaseRefusesACellLogThatWasNotUpgraded(ReleaseFixture fixture) throws Exception {
+    HostBundle bundle = ReleasedCell.unpackCell(fixture, directory, "permits").bundle();
+
+    assertThatThrownBy(() -> Upgrade.checkUpgraded(bundle))
+        .hasMessageContainingAll("release " + fixture.getRelease(), "`gridcast upgrade`");
+  }
+
+  /** The watermark lags by 200 ms, but each host records its last synced record at once. */
+  @Test
+  void refusesLogsThatLackWhatAQuorumHadSynced() throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(ReleaseFixture.V0_3_0, directory, "permits");
+    byte[] position =
+        new Encoder(24).put(cell.readLog().historyId()).putLong(99).putLong(1).toBytes();
+    for (int slot = 0; slot < 4; slot++) {
+      assertThat(cell.readLog().groups()).as("rolledBackCount=%d", slot).hasSize(1);
+      Path file = cell.hosts().get(slot).stateDirectory().resolve("replicas/watermark");
+      Encoder content =
+          new Encoder(600).putFixedBytes(Arrays.copyOf(Files.readAllBytes(file), 513));
+      Files.write(file, content.putFixedBytes(position).put(Digest.compute(position)).toBytes());
+    }
+
+    assertThatThrownBy(cell::readLog).hasMessageContaining("records that no cell log holds");
+  }
+
+  /** Release 0.3.0 left {@code host.toml} as it was, and recorded the image that it ran. */
+  @Test
+  void convertsAHostThatAnEarlierUpgradeHasConverted() throws Exception {
+    Path cell = ReleaseFixture.V0_3_0.unpackDirectory(directory.resolve("later"), "permits");
+    HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
+    ReleasedImage earlierImage =
+        ReleasedCell.unpackCell(ReleaseFixture.V0_2_0, directory.resolve("earlier"), "permits")
+            .image();
+    bundle.getImageStore().copyImage(earlierImage.digest(), earlierImage.store());
+    replaceConfiguredImage(bundle, earlierImage.digest());
+    Files.writeString(
+        cell.resolve("images/" + earlierImage.digest() + ".state-4"), bundle.image() + "\n");
+
+    assertThat(upgradeFirstHost(cell)).isNotEmpty();
+
+    HostBundle.open(bundle.directory()).checkRelease();
+    assertThat(upgradeFirstHost(cell)).isEmpty();
+  }
+
   /** Returns the printed digest of the new state, or an empty string if nothing was converted. */
   private String upgradeFirstHost(Path cell) throws Exception {
     List<HostBundle> bundles = Deployment.open(cell).getHostBundles();
     List<Path> copies = bundles.stream().map(HostBundle::getStateDirectory).toList();
-    return Upgrade.upgradeHost(bundles.get(0), copies, notes::add)
+    return Upgrade.upgradeHost(bundles.get(0), copies, OPTIONS.withProgress(notes::add))
         ? notes.get(notes.size() - 1).replaceFirst(".* state=", "")
         : "";
   }

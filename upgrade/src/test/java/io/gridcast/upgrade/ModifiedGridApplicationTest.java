@@ -1,5 +1,6 @@
 package io.gridcast.upgrade;
 
+import static io.gridcast.upgrade.ReleaseFixture.OPTIONS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,7 +29,7 @@ class ModifiedGridApplicationTest {
 
   /** {@code isInstalled}: the jar has replaced the installation's own. */
   @ParameterizedTest
-  @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false"})
+  @CsvSource({"V0_1_0, false", "V0_1_0, true", "V0_2_0, false", "V0_3_0, false"})
   void keepsAJarInWhichOneClassDiffers(ReleaseFixture fixture, boolean isInstalled)
       throws Exception {
     ImageStore store =
@@ -60,7 +61,8 @@ class ModifiedGridApplicationTest {
 
     Digest convertedVersion =
         image.convertApplication(
-            isFirstRelease ? image.listApplications().get(0) : version, notes::add);
+            isFirstRelease ? image.listApplications().get(0) : version,
+            OPTIONS.withProgress(notes::add));
 
     Path convertedImage =
         store.getImageDirectory(store.buildImageOfVersions(List.of(convertedVersion)));

@@ -9,13 +9,26 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** The files that a release wrote under its {@code write-fixture}. */
 public enum ReleaseFixture {
   /** Commit bbc4acf. */
   V0_1_0,
   /** Commit abfde75. */
-  V0_2_0;
+  V0_2_0,
+  /** Commit 17c5bb41. */
+  V0_3_0;
+
+  /** Describes the replicas' JVM, since the fixtures omit the files that record it. */
+  public static final Map<String, String> ENVIRONMENT =
+      Map.of(
+          ReleasedJvm.OPTIONS_VARIABLE,
+          "",
+          ReleasedJvm.JAVA_HOME_VARIABLE,
+          System.getProperty("java.home"));
+
+  static final UpgradeOptions OPTIONS = new UpgradeOptions(ENVIRONMENT, null, line -> {});
 
   Release getRelease() {
     return Release.valueOf(name());

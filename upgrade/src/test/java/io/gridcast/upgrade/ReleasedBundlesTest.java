@@ -1,5 +1,6 @@
 package io.gridcast.upgrade;
 
+import static io.gridcast.upgrade.ReleaseFixture.OPTIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,7 +51,8 @@ class ReleasedBundlesTest {
     Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "fleet"));
     Digest image = deployment.buildImage(null, List.of());
     assertThat(deployment.getHostBundle("north-1").getImageStore().listApplications(image))
-        .hasSize(fixture == ReleaseFixture.V0_1_0 ? 1 : 2);
+        .as("the versions, none of which has a release's probes")
+        .hasSize(1);
   }
 
   @ParameterizedTest
@@ -64,7 +66,7 @@ class ReleasedBundlesTest {
         .flatExtracting(RosterUpdate::getEntries)
         .contains(
             new RosterEntry(ClientId.ofSubstation(2), 0, true),
-            new RosterEntry(ClientId.ofSubstation(4), 1, false),
+            new RosterEntry(revokedClient, generation, false),
             RosterEntry.AUTHORITY);
     if (fixture == ReleaseFixture.V0_1_0) { // Later releases have already signed that entry.
       assertThat(updates).flatExtracting(RosterUpdate::getEntries).endsWith(RosterEntry.AUTHORITY);
@@ -78,13 +80,13 @@ class ReleasedBundlesTest {
     Path fleet = fixture.unpackDirectory(directory, "fleet");
     HostBundle released = Deployment.open(fleet).getHostBundle("north-7");
 
-    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isTrue();
+    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS)).isTrue();
 
     HostBundle upgraded = Deployment.open(fleet).getHostBundle("north-7");
     assertThat(upgraded.getImageStore().listApplications(upgraded.image())).hasSize(1);
     upgraded.checkRelease();
     assertThat(upgraded.wormholeKeys()).isEqualTo(released.wormholeKeys());
-    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {})).isFalse();
+    assertThat(Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS)).isFalse();
   }
 
   @Test
@@ -107,7 +109,7 @@ class ReleasedBundlesTest {
       }
     }
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     expectedContents.forEach((path, content) -> assertThat(path).hasBinaryContent(content));
   }
@@ -118,7 +120,7 @@ class ReleasedBundlesTest {
     Deployment hosts =
         Deployment.open(fixture.unpackDirectory(directory.resolve("hosts"), "permits"));
     List<Path> copies = hosts.getHostBundles().stream().map(HostBundle::getStateDirectory).toList();
-    Upgrade.upgradeHost(hosts.getHostBundle("host-0"), copies, line -> {});
+    Upgrade.upgradeHost(hosts.getHostBundle("host-0"), copies, OPTIONS);
     Digest expectedImage = HostBundle.open(hosts.getHostBundle("host-0").directory()).image();
     Path fleet = fixture.unpackDirectory(directory.resolve("administrator"), "permits");
     Files.delete(fleet.resolve("development"));
@@ -128,7 +130,7 @@ class ReleasedBundlesTest {
     entries.put("never-pinned.txt", new byte[1]);
     Jars.writeEntries(entries, fleet.resolve("application.jar"));
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     HostBundle replacement = HostBundle.open(fleet.resolve("hosts/host-1"));
     assertThat(replacement.image()).isEqualTo(expectedImage);
@@ -157,7 +159,7 @@ class ReleasedBundlesTest {
         .as("before the upgrade")
         .hasMessageContaining("--application");
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     Deployment upgraded = Deployment.open(fleet);
     Digest firstImage = upgraded.getHostBundle("host-0").image();
@@ -189,7 +191,7 @@ class ReleasedBundlesTest {
       Files.writeString(fleet.resolve("deployment.toml"), inventory);
     }
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     assertThat(listEntries(fleet, "north-1", 1))
         .contains(
@@ -207,7 +209,7 @@ class ReleasedBundlesTest {
     }
     Files.delete(fleet.resolve("clients/console-0.bundle"));
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     assertThat(listEntries(fleet, "north-1", 1))
         .filteredOn(entry -> entry.generation() == 2)
@@ -232,7 +234,7 @@ class ReleasedBundlesTest {
     ClientId console = ClientId.ofConsole(150);
     Deployment.open(fleet).getClientRegistry().recordRevocation(console, 1);
 
-    Upgrade.upgradeDeployment(Deployment.open(fleet), line -> {});
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
 
     Provisioner provisioner = Provisioner.open(Deployment.open(fleet));
     assertThat(provisioner.listLatestGroups(console)).isEmpty();

@@ -3,17 +3,18 @@ package io.gridcast.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.base.Digest;
-import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.wormhole.api.Checkpoint;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ReleasedLogTest {
   @TempDir Path directory;
@@ -47,58 +48,34 @@ class ReleasedLogTest {
     }
   }
 
-  @Test
-  void fixtureHasBatchesAfterEachGroupsCheckpoint() throws Exception {
-    openCell(ReleaseFixture.V0_2_0);
-    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
-      assertThat(reader.readLatestLog(hosts).groups())
-          .hasSize(2)
-          .allSatisfy(
-              group -> assertThat(group.entries()).anyMatch(entry -> entry.batch() != null));
-    }
+  @ParameterizedTest
+  @EnumSource(names = {"V0_2_0", "V0_3_0"})
+  void fixtureHasBatchesAfterEachGroupsCheckpoint(ReleaseFixture fixture) throws Exception {
+    assertThat(openCell(fixture).readLog().groups())
+        .hasSize(2)
+        .allMatch(group -> group.tail().hasBatch());
   }
 
   /** The root covers every result, and the points at which the release took its checkpoints. */
-  @Test
-  void replayReachesTheRootThatTheReleaseCommitted() throws Exception {
-    openCell(ReleaseFixture.V0_2_0);
-    ReleasedLog.Group group;
-    Checkpoint expected;
-    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
-      expected = reader.readLatestLog(hosts).groups().get(1).checkpoint();
-      ReleasedObject state = reader.createState();
-      Iterator<ReleasedObject> records =
-          reader.recoverStore(hosts.get(0), state).getField("records").listElements().iterator();
-      ReleasedObject groupState = state.getField("groups").listElements().get(1);
-      ReleasedObject record;
-      do {
-        record = records.next();
-        reader.applyRecords(List.of(record.getField("record")), state);
-      } while ((long) groupState.callMethod("getNextIndex").value() <= expected.index());
-      group =
-          ReleasedLog.extractLog(Release.V0_2_0, state, record.getField("position"))
-              .groups()
-              .get(1);
-    }
-    assertThat(group.checkpoint().index()).isLessThan(expected.index());
-    Digest version = group.applications().get(0);
-    List<Digest> roots = new ArrayList<>();
+  @ParameterizedTest
+  @CsvSource({"V0_1_0, 0", "V0_2_0, 1", "V0_3_0, 1"})
+  void replayReachesTheRootThatTheReleaseCommitted(ReleaseFixture fixture, int groupId)
+      throws Exception {
+    ReleasedCell cell = openCell(fixture);
+    ReleasedLog.Group group =
+        cell.readLog().groups().stream()
+            .filter(other -> other.id() == groupId)
+            .findAny()
+            .orElseThrow();
+    ReleasedLog.Range range = Objects.requireNonNull(group.extendedTail());
 
-    try (OfflineState state =
-        new OfflineState(
-            Files.createDirectory(directory.resolve("replay")),
-            hosts.get(0).listReplicaFiles(1, "state.dat"))) {
-      Replay.applyEntries(
-          bundle.inventory().isolation(),
-          List.of(),
-          new ReleasedApplications.GroupCode(image, version, version),
-          group,
-          ReleasedBatches.readBatches(group, hosts),
-          state.restoreRoot(group.checkpoint().root()),
-          () -> roots.add(state.flushWrites()));
-    }
+    try (ReleasedNodes nodes = cell.openNodes(groupId)) {
+      Replay.Result result =
+          cell.createReplay(groupId, ReleasedCell.createJvm())
+              .applyEntries(range, ReleasedBatches.findBatches(groupId, range, hosts), nodes);
 
-    assertThat(roots).containsExactly(expected.root());
+      assertThat(result.checkpoints()).containsExactly(group.tail().start());
+    }
   }
 
   /** The release keeps the entry, and its wormhole replaces the version on delivery. */
@@ -125,6 +102,7 @@ class ReleasedLogTest {
           ReleasedLog.extractLog(Release.V0_2_0, state, store.callMethod("getLast"))
               .groups()
               .get(0)
+              .tail()
               .entries();
 
       assertThat(entries)
@@ -135,12 +113,11 @@ class ReleasedLogTest {
     }
   }
 
-  private void openCell(ReleaseFixture fixture) throws Exception {
-    for (HostBundle host :
-        Deployment.open(fixture.unpackInto(directory).resolve("grid")).getHostBundles()) {
-      hosts.add(new ReleasedHost(fixture.getRelease(), host.getStateDirectory(), host.getSlot()));
-    }
-    bundle = HostBundle.open(directory.resolve("grid/hosts/host-0"));
-    image = new ReleasedImage(fixture.getRelease(), bundle.getImageStore(), bundle.image());
+  private ReleasedCell openCell(ReleaseFixture fixture) throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(fixture, directory, "grid");
+    hosts.addAll(cell.hosts());
+    bundle = cell.bundle();
+    image = cell.image();
+    return cell;
   }
 }

@@ -1,5 +1,6 @@
 package io.gridcast.upgrade;
 
+import static io.gridcast.upgrade.ReleasedCell.createJvm;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,45 +9,26 @@ import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
-import io.gridcast.host.Sandbox;
+import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.Deployment;
-import io.gridcast.provisioning.bundle.HostBundle;
-import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.storage.StateStore;
-import io.gridcast.storage.file.NodeFile;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.api.ImageManifest;
+import io.gridcast.wormhole.api.View;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import javax.crypto.Cipher;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The replay gives an application what a replica's JVM gave it. */
+/** The replay gives an application what a replica's JVM gave it, or else the upgrade is refused. */
 class ReplayTest {
-  private static final Map<String, String> ENVIRONMENT =
-      Map.of(ReleasedJavaOptions.VARIABLE, " -Dapp.limit=shell\t-ea ");
-
-  private static final String RECORDED_COMMAND =
-      """
-        replica_command.0=java
-        replica_command.1=-cp
-        replica_command.2={image}.cache/provider.jar\\:{image}/*
-        replica_command.3=-Dapp.limit\\=service
-        replica_command.4=io.gridcast.replica.process.ReplicaMain
-        replica_command.5=--config
-        replica_command.6=/config
-        """;
-
   @TempDir Path directory;
 
   /** Stores what it observes of its JVM. */
@@ -61,6 +43,9 @@ class ReplayTest {
                   System.getProperty("jdk.tls.namedGroups"),
                   System.getProperty("app.limit"),
                   ClassLoader.getSystemResource(classFile) != null);
+      if (Boolean.getBoolean("app.readsClock")) {
+        observation += System.nanoTime();
+      }
       transaction.put(new byte[1], observation.getBytes(ISO_8859_1));
       return new byte[0];
     }
@@ -83,147 +68,119 @@ class ReplayTest {
   @ParameterizedTest
   @EnumSource
   void applicationHasTheProviderAndTheOptionsOfAReplica(ReleaseFixture fixture) throws Exception {
-    List<String> values = replayEntries(fixture, List.of("-Dapp.limit=64-{group}", "-Xlog:gc"));
+    ReleasedCell cell = unpackProbeCell(fixture);
+    ReleasedLog.Range tail = cell.readLog().groups().get(0).tail();
+    Replay replay = cell.createReplay(0, createJvm("-Dapp.limit=64-{group}", "-Xlog:gc"));
 
-    assertThat(values)
-        .filteredOn(value -> value.contains("provider="))
-        .singleElement()
-        .asString()
-        .contains("provider=true groups=secp256r1 limit=64-0 isOnClassPath=false");
+    try (ReleasedNodes nodes = cell.openNodes(0)) {
+      Digest root =
+          replay
+              .applyEntries(tail, ReleasedBatches.findBatches(0, tail, cell.hosts()), nodes)
+              .root();
+
+      assertThat(new ReleasedState(nodes, root).getValue(new byte[] {5, 0}))
+          .asString(ISO_8859_1)
+          .isEqualTo("provider=true groups=secp256r1 limit=64-0 isOnClassPath=false");
+    }
   }
 
   @Test
-  void failsIfOnlyTheReplayCannotLoadTheProvider() {
-    List<String> options = List.of("-Dcom.amazon.corretto.crypto.provider.useExternalLib=true");
+  void failsIfOnlyTheReplayCannotLoadTheProvider() throws Exception {
+    ReleasedCell cell = unpackProbeCell(ReleaseFixture.V0_2_0);
+    ReleasedJvm jvm = createJvm("-Dcom.amazon.corretto.crypto.provider.useExternalLib=true");
 
-    assertThatThrownBy(() -> replayEntries(ReleaseFixture.V0_2_0, options))
+    assertThatThrownBy(() -> computeRoot(cell, cell.readLog().groups().get(0), jvm))
         .hasMessageContaining("ended with exitCode=1");
   }
 
-  @Test
-  void prefersTheOptionsOfTheLastStartToTheVariable() throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits");
-    HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
-    Path file = Files.createDirectories(bundle.getRunDirectory()).resolve("wormhole.properties");
-    assertThat(readOptions(bundle, Release.V0_2_0)).containsExactly("-Dapp.limit=shell", "-ea");
-    assertThat(readOptions(bundle, Release.V0_1_0)).isEmpty();
-
-    Files.writeString(file, RECORDED_COMMAND);
-    assertThat(readOptions(bundle, Release.V0_2_0)).containsExactly("-Dapp.limit=service");
-
-    Files.writeString(file, "");
-    assertThatThrownBy(() -> readOptions(bundle, Release.V0_2_0))
-        .hasMessageContaining("has no replica_command");
-  }
-
-  @Test
-  @ExpectedFailure("upgrade-replay-lacks-replica-jvm")
-  void refusesOrKeepsTheOptionsAfterTheRunDirectoryIsDeleted(@TempDir Path backupDirectory)
+  @ParameterizedTest
+  @EnumSource(names = {"V0_2_0", "V0_3_0"})
+  void refusesAnOperatorsApplicationAfterTheRunDirectoryIsDeleted(ReleaseFixture fixture)
       throws Exception {
-    Path cell = ReleaseFixture.V0_2_0.unpackDirectory(backupDirectory, "permits");
-    HostBundle bundle = HostBundle.open(cell.resolve("hosts/host-0"));
-    Path file = Files.createDirectories(bundle.getRunDirectory()).resolve("wormhole.properties");
-    Files.writeString(file, RECORDED_COMMAND);
-    FileTrees.deleteTree(bundle.getRunDirectory());
+    Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "permits"));
 
-    List<String> options;
-    try {
-      options = ReleasedJavaOptions.readOptions(bundle, Release.V0_2_0, Map.of(), line -> {});
-    } catch (ConfigurationException refusal) {
-      assertThat(refusal).hasMessageContaining(ReleasedJavaOptions.VARIABLE);
-      return;
-    }
-
-    assertThat(replayEntries(ReleaseFixture.V0_2_0, options))
-        .filteredOn(value -> value.contains("provider="))
-        .singleElement()
-        .asString()
-        .as("app.limit in a replay with options=%s", options)
-        .contains("limit=service");
+    assertThatThrownBy(
+            () ->
+                Upgrade.upgradeDeployment(
+                    deployment, new UpgradeOptions(Map.of(), null, line -> {})))
+        .hasMessageContainingAll(ReleasedJvm.OPTIONS_VARIABLE, "stop the clients");
   }
 
   @Test
-  void refusesRecordedOptionThatTheLocaleCannotEncode() throws Exception {
-    Path host = ReleaseFixture.V0_2_0.unpackDirectory(directory, "permits").resolve("hosts/host-0");
-    Files.writeString(
-        Files.createDirectories(HostBundle.open(host).getRunDirectory())
-            .resolve("wormhole.properties"),
-        RECORDED_COMMAND.replace("service", "Plze\\u0148"));
+  void needsNoRecordOfTheJvmIfACheckpointCoversEveryMessage() throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(ReleaseFixture.V0_3_0, directory, "permits");
+    ReleasedLog.Range tail = cell.readLog().groups().get(0).tail();
+    ReleasedLog.Range views =
+        new ReleasedLog.Range(
+            tail.start(),
+            tail.entries().stream().takeWhile(entry -> entry.batch() == null).toList());
+    ReleasedJvm jvm = ReleasedJvm.readJvm(cell.bundle(), cell.image(), Map.of());
 
-    assertThat(readOptionsInLocale(host, "C.UTF-8")).contains("optionCount=1");
-    assertThat(readOptionsInLocale(host, "C")).contains("cannot encode option=-Dapp.limit=Plze");
+    assertThat(jvm.doubts()).isNotEmpty();
+    assertThat(computeRoot(cell, createGroup(views), jvm)).isNotEqualTo(Digest.ZERO);
   }
 
-  /** Runs in a child JVM, since a JVM's native charset is fixed at its start. */
-  public static final class OptionsMain {
-    private OptionsMain() {}
+  /** The probe stands for an application that computes something else in the replay's JVM. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesAReplayThatMissesTheCommittedCheckpoint(ReleaseFixture fixture) throws Exception {
+    ReleasedCell cell = unpackProbeCell(fixture);
+    ReleasedLog.Group group = cell.readLog().groups().get(0);
 
-    public static void main(String[] arguments) throws Exception {
-      HostBundle bundle = HostBundle.open(Path.of(arguments[0]));
-      System.out.println("optionCount=" + readOptions(bundle, Release.V0_2_0).size());
-    }
+    assertThatThrownBy(() -> computeRoot(cell, group, createJvm()))
+        .hasMessageContaining("checkpoint at index=%d differs", group.tail().start().index());
   }
 
-  private static String readOptionsInLocale(Path host, String locale) throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-            Sandbox.JAVA_PROGRAM,
-            "-cp",
-            System.getProperty("java.class.path"),
-            OptionsMain.class.getName(),
-            host.toString());
-    builder.environment().put("LC_ALL", locale);
-    try (InputStream output = builder.redirectErrorStream(true).start().getInputStream()) {
-      return new String(output.readAllBytes(), ISO_8859_1);
-    }
+  /** As if the cell had stopped before it committed the checkpoint that its replicas wrote last. */
+  @ParameterizedTest
+  @EnumSource
+  void refusesAReplayThatMissesAnUncommittedCheckpoint(ReleaseFixture fixture) throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(fixture, directory, "permits");
+    ReleasedLog.Group committed = cell.readLog().groups().get(0);
+    ReleasedLog.Group group = createGroup(Objects.requireNonNull(committed.extendedTail()));
+    assertThat(computeRoot(cell, group, createJvm()))
+        .as("the real application")
+        .isNotEqualTo(Digest.ZERO);
+
+    installProbe(cell.image());
+
+    assertThatThrownBy(() -> computeRoot(cell, group, createJvm()))
+        .hasMessageContaining("checkpoint at index=%d differs", committed.tail().start().index());
   }
 
-  private static List<String> readOptions(HostBundle bundle, Release release) throws Exception {
-    return ReleasedJavaOptions.readOptions(bundle, release, ENVIRONMENT, line -> {});
+  @Test
+  void refusesAnApplicationThatIsNotDeterministic() throws Exception {
+    ReleasedCell cell = unpackProbeCell(ReleaseFixture.V0_3_0);
+    ReleasedLog.Group group = createGroup(cell.readLog().groups().get(0).tail());
+
+    assertThatThrownBy(() -> computeRoot(cell, group, createJvm("-Dapp.readsClock=true")))
+        .hasMessageContaining("not deterministic");
   }
 
-  /** Applies the fixture's last entries with {@link ProbeApplication}, and returns all values. */
-  private List<String> replayEntries(ReleaseFixture fixture, List<String> javaOptions)
+  private static Digest computeRoot(ReleasedCell cell, ReleasedLog.Group group, ReleasedJvm jvm)
       throws Exception {
-    Release release = fixture.getRelease();
-    List<HostBundle> bundles =
-        Deployment.open(fixture.unpackDirectory(directory, "permits")).getHostBundles();
-    HostBundle bundle = bundles.get(0);
-    ReleasedImage image = new ReleasedImage(release, bundle.getImageStore(), bundle.image());
-    List<ReleasedHost> hosts =
-        bundles.stream()
-            .map(host -> new ReleasedHost(release, host.getStateDirectory(), host.getSlot()))
-            .toList();
-    ReleasedLog log;
-    try (ReleasedLogReader reader = new ReleasedLogReader(image, bundle.getCellId())) {
-      log = reader.readLatestLog(hosts);
+    try (ReleasedNodes nodes = cell.openNodes(0)) {
+      return new CheckedReplay(group, cell.createReplay(0, jvm), cell.hosts()).computeRoot(nodes);
     }
-    ReleasedApplications.GroupCode code =
-        new ReleasedApplications(log, image, line -> {}).getCode(0);
+  }
+
+  private static ReleasedLog.Group createGroup(ReleasedLog.Range tail) {
+    return new ReleasedLog.Group(0, View.INITIAL, tail, null, List.of(), List.of(), "", List.of());
+  }
+
+  private ReleasedCell unpackProbeCell(ReleaseFixture fixture) throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(fixture, directory, "permits");
+    installProbe(cell.image());
+    return cell;
+  }
+
+  private static void installProbe(ReleasedImage image) throws Exception {
     writeProbeJar(
-        release == Release.V0_1_0
+        image.release() == Release.V0_1_0
             ? image.getDirectory().resolve(ReleasedImage.APPLICATION_JAR)
-            : ImageManifest.getApplicationJar(image.getDirectory(), code.firstVersion()));
+            : ImageManifest.getApplicationJar(
+                image.getDirectory(), image.listApplications().get(0)));
     FileTrees.makeReadable(image.getDirectory());
-    ReleasedLog.Group group = log.groups().get(0);
-    List<Path> stateFiles = new ArrayList<>();
-    for (ReleasedHost host : hosts) {
-      stateFiles.addAll(host.listReplicaFiles(0, NodeFile.FILE_NAME));
-    }
-    try (OfflineState state = new OfflineState(hosts.get(0).stageReplica(0), stateFiles)) {
-      StateStore store = state.restoreRoot(group.checkpoint().root());
-      Replay.applyEntries(
-          bundle.inventory().isolation(),
-          javaOptions,
-          code,
-          group,
-          ReleasedBatches.readBatches(group, hosts),
-          store,
-          state::flushWrites);
-      return store.scan(new byte[0], new byte[] {-1}, 1000).stream()
-          .map(row -> new String(row.getValue(), ISO_8859_1))
-          .toList();
-    }
   }
 
   private static void writeProbeJar(Path jar) throws Exception {

@@ -58,7 +58,7 @@ class StateMigrationTest {
     assertThatThrownBy(this::resumeExecutor).hasMessageContaining("gridcast upgrade");
     AtomicInteger flushCount = new AtomicInteger();
 
-    StateMigration.migrateState(store, flushCount::incrementAndGet);
+    StateMigration.migrateState(store, false, flushCount::incrementAndGet);
 
     Executor executor = resumeExecutor();
     Streams streams = executor.getStreams();

@@ -12,6 +12,7 @@ import io.gridcast.provisioning.config.RecoveryPlan;
 import io.gridcast.provisioning.config.RecoverySpec;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.upgrade.Upgrade;
+import io.gridcast.upgrade.UpgradeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -82,7 +83,9 @@ public final class DevCommand extends OperatorCommand {
     DirectoryLock changeLock = DirectoryLock.acquireForChange(directory, this::printNote);
     try (changeLock) {
       if (Deployment.isDeployment(directory) && Deployment.open(directory).isDevelopment()) {
-        Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
+        Upgrade.upgradeDeployment(
+            Deployment.open(directory),
+            new UpgradeOptions(System.getenv(), application.jar, this::printNote));
       }
       updatedDeployment = Deployment.createDevelopment(directory, inventory, application.jar);
     }

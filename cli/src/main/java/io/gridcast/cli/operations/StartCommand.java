@@ -6,6 +6,7 @@ import io.gridcast.host.Isolation;
 import io.gridcast.host.LaunchOptions;
 import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.RecoveryPlan;
+import io.gridcast.upgrade.Upgrade;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -26,6 +27,7 @@ public final class StartCommand extends OperatorCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     HostBundle bundle = HostBundle.open(deployment.getDirectory());
+    Upgrade.checkUpgraded(bundle);
     RecoveryPlan.compute(bundle.inventory()).checkFeasible();
     try (Isolation isolation = Isolation.createRequired(bundle.inventory().isolation());
         Host host = Host.open(bundle, LaunchOptions.DEFAULT.withLog(this::printNote), isolation)) {

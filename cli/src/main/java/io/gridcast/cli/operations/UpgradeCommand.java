@@ -6,23 +6,33 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.files.DirectoryLock;
 import io.gridcast.upgrade.Upgrade;
+import io.gridcast.upgrade.UpgradeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The offline conversion of an earlier release's data. */
 @Command(
     name = "upgrade",
     description = {
-      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0 or 0.2.0.",
+      "Convert a stopped host, a dev directory or an administrator's directory from release 0.1.0, 0.2.0 or 0.3.0.",
       "It can be repeated, and keeps the release's files in subdirectories that are named after it."
     })
 public final class UpgradeCommand extends OperatorCommand {
   @Mixin private DeploymentOption deployment = new DeploymentOption();
+
+  @Option(
+      names = "--application",
+      paramLabel = "JAR",
+      description =
+          "Replaces a modified grid application. Build it with the new gridcast-grid.jar.")
+  private @Nullable Path gridApplication;
 
   @Parameters(
       paramLabel = "STATE",
@@ -39,8 +49,9 @@ public final class UpgradeCommand extends OperatorCommand {
 
   @SuppressWarnings("try") // The locks are only held.
   private boolean upgradeDirectory(Path directory) throws IOException, InterruptedException {
+    UpgradeOptions options = new UpgradeOptions(System.getenv(), gridApplication, this::printNote);
     if (HostBundle.isBundle(directory)) {
-      return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, this::printNote);
+      return Upgrade.upgradeHost(HostBundle.open(directory), stateDirectories, options);
     }
     Deployment.open(directory); // Refuses any other directory first.
     if (!stateDirectories.isEmpty()) {
@@ -49,7 +60,7 @@ public final class UpgradeCommand extends OperatorCommand {
     }
     try (DirectoryLock changeLock = deployment.lockDeployment(this::printNote);
         DirectoryLock lock = DirectoryLock.acquire(directory)) {
-      return Upgrade.upgradeDeployment(Deployment.open(directory), this::printNote);
+      return Upgrade.upgradeDeployment(Deployment.open(directory), options);
     }
   }
 }

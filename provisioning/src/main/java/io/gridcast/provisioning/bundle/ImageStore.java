@@ -25,11 +25,6 @@ import org.jspecify.annotations.Nullable;
 /** A directory of replica images, each in a subdirectory that is named by its digest. */
 public record ImageStore(Path directory) {
 
-  /** Only an image of release 0.1.0, which has no manifest, holds the wormhole. */
-  public static final String FIRST_RELEASE_JAR = "gridcast-wormhole.jar";
-
-  private static final int FIRST_RELEASE_STATE_VERSION = 2;
-
   /** One class from each jar that a replica needs. Nothing else of the class path is included. */
   private static final Map<String, String> REPLICA_CLASSES =
       Map.of(
@@ -65,9 +60,8 @@ public record ImageStore(Path directory) {
 
   /** Returns the image's application versions, or none if it is absent or of an earlier release. */
   public List<Digest> listApplications(Digest image) throws IOException {
-    Path imageDirectory = getImageDirectory(image);
-    return Files.exists(imageDirectory.resolve(ImageManifest.FILE_NAME))
-        ? ImageManifest.read(imageDirectory).applications()
+    return findStateVersion(image).equals(Optional.of(Limits.STATE_VERSION))
+        ? ImageManifest.read(getImageDirectory(image)).applications()
         : List.of();
   }
 
@@ -104,11 +98,15 @@ public record ImageStore(Path directory) {
     return Files.exists(file) ? Digest.parseHex(Files.readString(file).strip()) : image;
   }
 
-  /** Returns the version of the image's replicated state, or nothing if it is absent or damaged. */
+  /**
+   * Returns the version of the image's replicated state, 0 if it has no manifest, or nothing if it
+   * is absent or damaged.
+   */
   public Optional<Integer> findStateVersion(Digest image) {
     Path imageDirectory = getImageDirectory(image);
-    if (Files.exists(imageDirectory.resolve(FIRST_RELEASE_JAR))) {
-      return Optional.of(FIRST_RELEASE_STATE_VERSION);
+    if (Files.isDirectory(imageDirectory)
+        && !Files.exists(imageDirectory.resolve(ImageManifest.FILE_NAME))) {
+      return Optional.of(0);
     }
     try {
       return Optional.of(ImageManifest.read(imageDirectory).stateVersion());

@@ -182,8 +182,8 @@ final class SharedStream extends EventStream {
     }
   }
 
-  /** Replaces {@code page}, which is not the newest, with a subset of its events. */
-  private void replacePage(PageSummary page, List<Event> remaining) {
+  /** Replaces {@code page} with a subset of its events. The newest page must keep all. */
+  void replacePage(PageSummary page, List<Event> remaining) {
     deletePage(page.lastSequence());
     countPage(page, -1);
     for (Map.Entry<Long, PageSummary> cached;

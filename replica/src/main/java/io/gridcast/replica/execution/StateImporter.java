@@ -9,6 +9,7 @@ import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.storage.StateStore;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what an upgrade has read from an older state, in the current version's rows. */
 public final class StateImporter {
@@ -65,7 +66,32 @@ public final class StateImporter {
     writeMetadata(appliedMicros, 0, historyDigest, new AgreedLimits());
   }
 
-  /** Rewrites the fields that follow version 3 in its metadata. It forgives the senders' debts. */
+  /** Changes or deletes a row. No sender has caused that, so only the group's usage changes. */
+  public void replaceApplicationRow(byte[] storeKey, byte[] oldValue, byte @Nullable [] value) {
+    applicationBytes +=
+        StateQuota.getRowBytes(storeKey, value) - StateQuota.getRowBytes(storeKey, oldValue);
+    if (value == null) {
+      store.delete(storeKey);
+    } else {
+      store.put(storeKey, value);
+    }
+  }
+
+  /** Changes the payloads in a stored page of the group stream. */
+  public void replaceGroupPage(List<Event> oldPage, List<Event> page) {
+    ((SharedStream) streams.getStreamForUpdate(StreamKey.GROUP))
+        .replacePage(PageSummary.summarizePage(oldPage), page);
+  }
+
+  public void finishReplacements() {
+    streams.flushChanges();
+    StateQuota quota = new StateQuota(store, () -> GroupLimits.DEFAULT);
+    store.put(StateKeys.TOTAL_USAGE, quota.getTotalUsage().addBytes(applicationBytes, 0).encode());
+  }
+
+  /**
+   * Rewrites the fields that follow version 3 or 4 in its metadata. It forgives the senders' debts.
+   */
   public void importMetadata(Decoder metadata) {
     long appliedMicros = metadata.getLong();
     long epochMicros = metadata.getLong();

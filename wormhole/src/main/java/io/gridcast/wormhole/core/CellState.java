@@ -136,12 +136,8 @@ final class CellState {
         .getList(Integer.MAX_VALUE, GroupState::readFrom)
         .forEach(group -> groups.put(group.id, group));
     groups.values().forEach(group -> group.history = EntryHistory.readFrom(decoder));
-    if (decoder.getRemaining() > 0) { // A snapshot of an earlier release has no forks.
-      groups
-          .values()
-          .forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
-      groups.values().forEach(group -> group.restoreRecoveryState(decoder));
-    }
+    groups.values().forEach(group -> group.forks = decoder.getList(Fork.MAX_COUNT, Fork::readFrom));
+    groups.values().forEach(group -> group.restoreRecoveryState(decoder));
   }
 
   private void postponeSchedule(long stepMicros, List<LogRecord.Boot> survivingBoots) {

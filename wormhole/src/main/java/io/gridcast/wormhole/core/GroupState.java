@@ -236,7 +236,7 @@ final class GroupState implements Encodable {
         + (Math.floorDiv(lastTurnMicros - firstTurnMicros, intervalMicros) + 1) * intervalMicros;
   }
 
-  /** Writes the state that concerns missing data, which the snapshots of earlier releases lack. */
+  /** Writes the state that concerns missing data. */
   void writeRecoveryState(Encoder encoder) {
     encoder
         .put(olderCheckpoints)

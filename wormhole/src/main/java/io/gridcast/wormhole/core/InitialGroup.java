@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.Checkpoint;
+import io.gridcast.wormhole.api.Fork;
 import io.gridcast.wormhole.api.View;
 import java.util.List;
 
@@ -11,7 +12,8 @@ import java.util.List;
  * A group that continues from {@code checkpoint} with {@code application}, after the numbers of
  * {@code lastView}.
  */
-public record InitialGroup(int id, View lastView, Checkpoint checkpoint, Digest application) {
+public record InitialGroup(
+    int id, View lastView, Checkpoint checkpoint, Digest application, List<Fork> forks) {
   /**
    * Returns the state for a {@link io.gridcast.wormhole.log.Genesis}, with every slot down.
    *
@@ -29,6 +31,7 @@ public record InitialGroup(int id, View lastView, Checkpoint checkpoint, Digest 
       GroupState group = new GroupState(initial.id, cellMicros);
       group.view = new View(initial.lastView.number(), View.INITIAL.slots());
       group.checkpoint = initial.checkpoint;
+      group.forks = List.copyOf(initial.forks);
       group.applications.put(0L, initial.application);
       group.history = new EntryHistory(initial.checkpoint.index() + 1);
       for (int slot = 0; slot < group.slots.length; slot++) {

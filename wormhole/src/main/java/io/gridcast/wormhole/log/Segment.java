@@ -2,14 +2,11 @@ package io.gridcast.wormhole.log;
 
 import io.gridcast.wormhole.Storage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** What one segment file holds at the start of a boot. */
 final class Segment {
-  private static final byte[] RELEASED_HEADER = {0, 0, 0, 9, StoredFormat.RELEASED_VERSION};
-
   final byte[] content;
 
   /** The blocks of one generation, from the file's start to the first that is missing. */
@@ -25,9 +22,6 @@ final class Segment {
 
   Segment(byte[] content) {
     this.content = content;
-    if (Arrays.equals(Arrays.copyOf(content, RELEASED_HEADER.length), RELEASED_HEADER)) {
-      throw StoredFormat.createUpgradeRefusal(StoredFormat.RELEASED_VERSION);
-    }
     for (int index = 0; index < content.length / SegmentBlock.BYTES; index++) {
       int offset = index * SegmentBlock.BYTES;
       SegmentBlock.readAt(content, offset).ifPresent(block -> addBlock(block, offset));

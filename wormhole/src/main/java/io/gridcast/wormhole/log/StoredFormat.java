@@ -9,10 +9,7 @@ import java.util.zip.CRC32C;
 
 /** The checksum and the version with which a snapshot and each block of a segment begin. */
 final class StoredFormat {
-  /** The version of the first release. */
-  static final byte RELEASED_VERSION = 2;
-
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   private StoredFormat() {}
 
@@ -30,16 +27,14 @@ final class StoredFormat {
     if (bytes.length <= Integer.BYTES || decoder.getInt() != computeChecksum(bytes)) {
       return Optional.empty();
     }
-    if (bytes[Integer.BYTES] >= RELEASED_VERSION && bytes[Integer.BYTES] < VERSION) {
-      throw createUpgradeRefusal(bytes[Integer.BYTES]);
+    if (bytes[Integer.BYTES] > 0 && bytes[Integer.BYTES] < VERSION) {
+      throw new RefusedException(
+          "the cell log has version="
+              + bytes[Integer.BYTES]
+              + "; convert it with `gridcast upgrade`");
     }
     decoder.expectVersion("cell log", VERSION);
     return Optional.of(decoder);
-  }
-
-  static RefusedException createUpgradeRefusal(int version) {
-    return new RefusedException(
-        "the cell log has version=" + version + "; convert it with `gridcast upgrade`");
   }
 
   private static int computeChecksum(byte[] bytes) {

@@ -1,7 +1,6 @@
 package io.gridcast.wormhole.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.gridcast.wormhole.CoreSettings;
 import io.gridcast.wormhole.Storage;
@@ -9,7 +8,6 @@ import io.gridcast.wormhole.admin.LogStatus;
 import io.gridcast.wormhole.log.CellLog;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,13 +107,6 @@ class LogDamageTest {
           .isFalse();
     }
     assertThat(undetectedBlockCount).as("only the last write can look torn").isLessThanOrEqualTo(1);
-  }
-
-  @Test
-  void refusesSegmentOfReleasedVersion() {
-    SimulatedHost host = startCellWithLargeSegments().hosts.get(0);
-    host.storage.setContent("segment-0", HexFormat.of().parseHex("00000009020000000000000000"));
-    assertThatThrownBy(host::start).hasMessageContaining("gridcast upgrade");
   }
 
   @ParameterizedTest
