@@ -13,8 +13,8 @@ import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.bundle.Provisioner;
 import io.gridcast.provisioning.bundle.RosterStore;
+import io.gridcast.provisioning.config.InventoryFile;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.config.ImageDigest;
 import java.nio.file.Files;
@@ -60,6 +60,9 @@ class ReleasedBundlesTest {
   void derivesRostersFromBundlesAndRevocations(ReleaseFixture fixture) throws Exception {
     Deployment deployment = Deployment.open(fixture.unpackDirectory(directory, "grid"));
     deployment.writeRosters();
+    ClientId revokedClient = ClientId.ofSubstation(4);
+    long generation = deployment.getClientRegistry().getMinimumGeneration(revokedClient);
+    assertThat(generation).isPositive();
     List<RosterUpdate> updates =
         RosterStore.open(deployment.getHostBundle("host-3"), 0).readUpdates();
     assertThat(updates)
@@ -244,7 +247,6 @@ class ReleasedBundlesTest {
   }
 
   @Test
-  @ExpectedFailure("upgrade-provisions-revoked-substation")
   void upgradeDoesNotProvisionRevokedSubstationWithoutBundle() throws Exception {
     Path cell = ReleaseFixture.V0_1_0.unpackDirectory(directory, "grid");
     Files.delete(cell.resolve("clients/substation-4.bundle"));
@@ -253,6 +255,25 @@ class ReleasedBundlesTest {
 
     assertThat(listEntries(cell, "host-3", 0))
         .doesNotContain(new RosterEntry(ClientId.ofSubstation(4), 1, true));
+  }
+
+  /** The release may have issued it another bundle, which was moved to the substation. */
+  @Test
+  void removalFromTheInventoryRevokesSuchASubstationAgain() throws Exception {
+    Path fleet = ReleaseFixture.V0_1_0.unpackDirectory(directory, "fleet");
+    ClientId substation = ClientId.ofSubstation(2);
+    Deployment.open(fleet).getClientRegistry().recordRevocation(substation, 1);
+    Files.delete(fleet.resolve("clients/substation-2.bundle"));
+    Upgrade.upgradeDeployment(Deployment.open(fleet), OPTIONS);
+    Path inventory =
+        Files.writeString(
+            directory.resolve("inventory.toml"),
+            Files.readString(fleet.resolve("deployment.toml"))
+                .replace("substations = 3", "substations = 2"));
+
+    Deployment deployment = Deployment.create(fleet, InventoryFile.read(inventory), null);
+
+    assertThat(deployment.getClientRegistry().getMinimumGeneration(substation)).isGreaterThan(1);
   }
 
   private static List<RosterEntry> listEntries(Path deployment, String host, int group)

@@ -1,22 +1,22 @@
 package io.gridcast.upgrade;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.gridcast.api.ClientId;
-import io.gridcast.api.Message;
-import io.gridcast.worker.ApplicationLoader;
-import io.gridcast.worker.budget.BudgetedApplication;
-import io.gridcast.wormhole.api.ImageManifest;
-import io.gridcast.base.Digest;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.upgrade.jar.ReleasedJars;
+import io.gridcast.worker.ApplicationLoader;
+import io.gridcast.worker.budget.BudgetedApplication;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.wormhole.api.ImageManifest;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -126,8 +126,10 @@ class ReleasedJarsTest {
     ImageStore store = new ImageStore(directory.resolve("images"));
     Digest image = store.buildImage(jar);
     Path storedJar =
-        ImageManifest.getApplicationJar(store.getImageDirectory(image), store.listApplications(image).get(0));
-    StateMachine application = new BudgetedApplication(ApplicationLoader.load(storedJar), cause -> {});
+        ImageManifest.getApplicationJar(
+            store.getImageDirectory(image), store.listApplications(image).get(0));
+    StateMachine application =
+        new BudgetedApplication(ApplicationLoader.load(storedJar), cause -> {});
     Message message = new Message(ClientId.ofConsole(0), 1, 1, "a,b,a".getBytes(UTF_8));
 
     assertThat(application.answerQuery(message, UNUSED_STATE))

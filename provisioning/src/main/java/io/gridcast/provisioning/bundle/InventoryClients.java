@@ -80,7 +80,9 @@ final class InventoryClients {
 
   private void removeClient(ClientId client) throws IOException {
     List<RosterEntry> entries = listEntries(client);
-    if (entries.stream().anyMatch(RosterEntry::isProvisioned)) {
+    // Without a recorded withdrawal, a bundle may have been issued after the last revocation.
+    if (entries.stream().anyMatch(RosterEntry::isProvisioned)
+        || (!entries.isEmpty() && Withdrawal.findWithdrawal(deployment, client).isEmpty())) {
       List<Integer> groups = List.copyOf(new Provisioner(deployment).listLatestGroups(client));
       new Withdrawal(groups, false).writeFile(deployment, client);
       registry.recordRevocation(client, Provisioner.getNextGeneration(entries));

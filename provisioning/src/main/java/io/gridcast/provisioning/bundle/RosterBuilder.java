@@ -51,12 +51,10 @@ final class RosterBuilder {
     }
     clientsWithoutBundle.removeAll(listedClients);
     for (ClientId client : clientsWithoutBundle) {
-      // A bundle of this generation may exist, and only a provisioned one is revoked by its
-      // successor.
       long generation = registry.getMinimumGeneration(client);
       List<Integer> possibleGroups = inventory.listPossibleGroups(client);
-      // A console's reissued bundle may have other groups than those of the inventory's rule.
-      if (generation == 0 || possibleGroups.size() == 1) {
+      // If a revoked client was issued another bundle, its sessions or its next message prove that.
+      if (generation == 0) {
         addEntry(new RosterEntry(client, generation, true), inventory.getClientGroups(client));
       }
       addEntry(new RosterEntry(client, generation, false), possibleGroups);
