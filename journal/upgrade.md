@@ -56,3 +56,30 @@ that were given different copies would then order their logs instead of halting 
 the selected log, and then archived. The control frame's version rose too, or a host of 0.2.0 with its long log would have won the cold start.
 
 Every slot starts again on endpoint 0, with a new directory and a new age. A guest of `reimage_command` is not restored by that, so the manual has the step.
+
+## The third release
+
+**The cell log's layout did not change, and its version rose all the same.** The new log starts at index 1 with the old history id. With equal versions, a host
+that still ran 0.3.0 would talk to upgraded ones, and after 32 cold starts its log no longer lists the branch of index 1, so it would cover theirs and win.
+`start` could also have told a restored log from a new one only by replaying it. The forks of each group go into the new log, or a cursor would name an
+unknown branch and be refused, and the record of what a restore withdrew would be gone.
+
+**Its jars call probes that no longer exist**, and so do those of 0.2.0.
+
+| option | why not |
+| --- | --- |
+| Keep the old probes as empty methods | Code for an old format in the worker, for ever. |
+| Replace each deleted probe with `POP`s, and rename the others | The jar keeps the old step prices and guards, and each later change of a probe needs another table. |
+| Use `application.jar` | Only the administrator has it, and only the last build. |
+| Undo the instrumentation, and build as for a new jar | Chosen. It depends only on the released instrumenters, which never change. |
+
+Every probe follows the code for its own arguments, so one backward pass that counts the stack removes nearly all. `ReleasedJarsTest` runs the releases' own
+instrumenters on Jackson, Guava and Kotlin's library, over 4,000 classes, and compares each restored method with the original. Four things cannot be
+restored, and stay as 0.3.0 ran them: finalizers, constants such as `availableProcessors`, parallel operations, and `ThreadLocal` against its subclass.
+One trap: 0.3.0 turned `System.nanoTime()` into a guard and the constant 1. Removing only the guard would have turned a rejection into a wrong value.
+
+**The grid's rows for gateways changed.** A kept, modified grid jar reads the old rows, and the new build that the manual told its operator to roll out could not.
+So `upgrade` takes that build, and refuses such a group without it.
+
+Reading a release (`Released*`, `CheckedReplay`) is now apart from writing the present format (`OfflineState`, `StateMigration`). The price is a second scan of
+each `state.dat`.

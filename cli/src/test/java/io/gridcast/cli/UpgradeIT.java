@@ -159,7 +159,7 @@ class UpgradeIT {
           gridcast.runCommand((Object[]) (watch + name + ".cursor --dir grid").split(" ", -1));
       assertThat(outcome.exitCode()).as(outcome.toString()).isNotZero();
       assertThat(outcome.output()).doesNotContain("\"alarm\"");
-      assertThat(outcome.errors()).contains("history");
+      assertThat(outcome.errors()).containsAnyOf("has withdrawn", "history ");
     }
   }
 
