@@ -1,6 +1,5 @@
 package io.gridcast.host;
 
-import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.replica.process.ReplicaMain;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 
 /**
  * A replica that also tries each operation in a request file of its data directory, and writes back
@@ -50,7 +50,7 @@ public final class ProbingReplicaMain {
 
   private static List<String> describeFiles(Path directory) throws IOException {
     List<String> lines = new ArrayList<>();
-    for (Path file : FileTrees.listDirectory(directory)) {
+    for (Path file : listFiles(directory, 1)) {
       lines.add(
           "uid="
               + Files.getAttribute(file, "unix:uid", LinkOption.NOFOLLOW_LINKS)
@@ -92,7 +92,7 @@ public final class ProbingReplicaMain {
     String argument = line.substring(line.indexOf(' ') + 1);
     switch (line.substring(0, line.indexOf(' '))) {
       case "read" -> Files.readAllBytes(Path.of(argument));
-      case "list" -> FileTrees.listTree(Path.of(argument));
+      case "list" -> listFiles(Path.of(argument), Integer.MAX_VALUE);
       case "create" -> Files.delete(Files.createFile(Path.of(argument)));
       case "connect" -> SocketChannel.open(UnixDomainSocketAddress.of(argument)).close();
       case "bind" -> bindPort(argument.split(" ", -1));
@@ -117,6 +117,12 @@ public final class ProbingReplicaMain {
   private static void sendDatagram(int port) throws IOException {
     try (DatagramSocket socket = new DatagramSocket()) {
       socket.send(new DatagramPacket(new byte[100], 100, InetAddress.getLoopbackAddress(), port));
+    }
+  }
+
+  private static List<Path> listFiles(Path directory, int maxDepth) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory, maxDepth)) {
+      return paths.skip(1).sorted().toList();
     }
   }
 }
