@@ -4,6 +4,7 @@ import io.gridcast.base.Digest;
 import io.gridcast.protocol.Limits;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.replica.ReplicaSettings;
+import io.gridcast.replica.execution.Rounds;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -40,6 +41,9 @@ final class Attacker {
 
   /** The first entry of the current second of agreed time, on which accomplices agree. */
   @Nullable LogEntry anchorEntry;
+
+  /** The product's own, from which an attacker learns the open round. */
+  @Nullable Rounds rounds;
 
   private @Nullable Interceptor interceptor;
 

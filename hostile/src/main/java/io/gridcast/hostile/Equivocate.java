@@ -11,14 +11,16 @@ import java.util.List;
  *
  * <p>Each batch that commits goes to a bare quorum, so the others must fetch it. Those others get
  * batches that never commit, until their room for this proposer is full. Its own votes for correct
- * batches name a wrong digest.
+ * batches name a wrong digest, and it votes for {@link CompetingRecords}.
  */
 final class Equivocate implements Behaviour {
 
   private final Attacker attacker;
+  private final CompetingRecords records;
 
   Equivocate(Attacker attacker) {
     this.attacker = attacker;
+    records = new CompetingRecords(attacker);
   }
 
   @Override
@@ -37,6 +39,7 @@ final class Equivocate implements Behaviour {
 
   @Override
   public long poll(long nowNanos) {
+    records.attackOpenRound();
     HostileProposer proposer = attacker.proposer;
     int quorumMask =
         attacker.coalition.selectBareQuorum(attacker.view) | attacker.coalition.slotMask();

@@ -9,6 +9,7 @@ import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.ReplicaHandler;
 import io.gridcast.replica.ReplicaPorts;
 import io.gridcast.wormhole.api.LogEntry;
@@ -63,6 +64,7 @@ final class HostileCore implements ReplicaHandler, Interceptor.Filter {
                 ports.random(),
                 ports.hostRoster(),
                 ports.rosterSink()));
+    attacker.rounds = core instanceof ReplicaCore product ? product.getRounds() : null;
     this.acceptedLinkListener = interceptor.wrapListener(core);
   }
 

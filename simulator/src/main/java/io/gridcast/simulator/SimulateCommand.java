@@ -3,9 +3,11 @@ package io.gridcast.simulator;
 import io.gridcast.host.ToolCommand;
 import io.gridcast.simulator.runtime.Trace;
 import java.io.PrintWriter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -53,6 +55,12 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
           "Each seed also restores outdated replica directories, and accepts the data loss.")
   boolean restoresBackups;
 
+  @Option(
+      names = "--verified",
+      description =
+          "The application runs in workers, and some of its calls hang, crash or are nondeterministic.")
+  boolean usesVerifiedVersions;
+
   @Override
   public Integer call() {
     PrintWriter output = Objects.requireNonNull(specification).commandLine().getOut();
@@ -70,9 +78,19 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
     return hasPassed ? 0 : 1;
   }
 
+  private Set<Simulation.Feature> getFeatures() {
+    Set<Simulation.Feature> features = EnumSet.noneOf(Simulation.Feature.class);
+    if (restoresBackups) {
+      features.add(Simulation.Feature.RESTORE);
+    }
+    if (usesVerifiedVersions) {
+      features.add(Simulation.Feature.VERIFIED);
+    }
+    return features;
+  }
+
   private boolean replaySeed(long seed, PrintWriter output) {
-    SimulationResult result =
-        Simulation.runSeed(seed, restoresBackups, traceLevel, output::println);
+    SimulationResult result = Simulation.runSeed(seed, getFeatures(), traceLevel, output::println);
     output.println(result.formatSummary());
     Throwable failure = result.failure();
     if (failure != null) {
@@ -87,7 +105,7 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
         SimulationSuite.runSeeds(
             firstSeed,
             seedCount,
-            restoresBackups,
+            getFeatures(),
             threadCount,
             result -> {
               if (result.failure() != null) {

@@ -3,6 +3,7 @@ package io.gridcast.simulator;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.simulator.attack.AttackSchedule;
+import io.gridcast.simulator.attack.VoteEcho;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.InvariantViolation;
 import io.gridcast.simulator.cluster.Cell;
@@ -12,6 +13,7 @@ import io.gridcast.simulator.cluster.SimulatedClient;
 import io.gridcast.simulator.cluster.SimulatedGroup;
 import io.gridcast.simulator.cluster.SimulatedHost;
 import io.gridcast.simulator.cluster.Workload;
+import io.gridcast.simulator.fault.ApplicationFaultSchedule;
 import io.gridcast.simulator.fault.BoundedFaultSchedule;
 import io.gridcast.simulator.fault.FaultSchedule;
 import io.gridcast.simulator.fault.Faults;
@@ -21,6 +23,7 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -40,6 +43,14 @@ public final class Simulation {
   private static final long DEADLINE_NANOS = 200 * Nanos.MILLISECOND;
   private static final int CHECKPOINT_RATE = 20;
   private static final int FINAL_RATE = 200;
+
+  /** What a seed has besides its random faults and attacks. */
+  public enum Feature {
+    /** A {@link RestoreSchedule}. */
+    RESTORE,
+    /** Verified application versions, and an {@link ApplicationFaultSchedule}. */
+    VERIFIED
+  }
 
   private final SeededRandom random;
   private final Cell cell;
@@ -62,12 +73,12 @@ public final class Simulation {
 
   public static SimulationResult runSeed(
       long seed, Trace.Level traceLevel, Consumer<String> traceOutput) {
-    return runSeed(seed, false, traceLevel, traceOutput);
+    return runSeed(seed, Set.of(), traceLevel, traceOutput);
   }
 
-  /** With {@code restoresBackups}, the seed also has a {@link RestoreSchedule}. */
   public static SimulationResult runSeed(
-      long seed, boolean restoresBackups, Trace.Level traceLevel, Consumer<String> traceOutput) {
+      long seed, Set<Feature> features, Trace.Level traceLevel, Consumer<String> traceOutput) {
+    boolean restoresBackups = features.contains(Feature.RESTORE);
     SeededRandom random = new SeededRandom(seed);
     boolean isTimely = !restoresBackups && random.nextBoolean(TIMELY_PROBABILITY);
     Environment environment =
@@ -75,9 +86,12 @@ public final class Simulation {
     environment
         .getTrace()
         .recordEvent("seed=" + seed, "isTimely=" + isTimely + " " + environment.getSettings());
+    if (features.contains(Feature.VERIFIED)) {
+      environment.useVerifiedVersions();
+    }
     Simulation simulation = new Simulation(environment);
     Throwable failure = null;
-    try {
+    try (environment) {
       if (isTimely) {
         simulation.runTimelyPhase();
       } else {
@@ -119,12 +133,22 @@ public final class Simulation {
     for (int group = 0; group < attacks.size(); group++) {
       attacks.get(group).startAttack(Faults.ALL_HOSTS, workload.getClients(group));
     }
+    ApplicationFaultSchedule applicationFaults = null;
+    if (cell.getEnvironment().hasVerifiedVersions()) {
+      applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split());
+      if (random.nextBoolean(0.5)) {
+        cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
+      }
+    }
     if (restoresBackups) {
       new RestoreSchedule(cell, random.split()).runThroughRestore();
     }
     cell.runFor(random.nextLogUniform(4 * Nanos.SECOND, 30 * Nanos.SECOND));
     cell.checkResources();
     schedule.stopFaults();
+    if (applicationFaults != null) {
+      applicationFaults.stopFaults();
+    }
   }
 
   private void runTimelyPhase() {

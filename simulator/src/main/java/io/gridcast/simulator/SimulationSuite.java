@@ -1,11 +1,13 @@
 package io.gridcast.simulator;
 
 import io.gridcast.hostile.AttackKind;
+import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.fault.FaultKind;
 import io.gridcast.simulator.runtime.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -43,27 +45,29 @@ public final class SimulationSuite {
   private final Map<String, Long> seedCounts = new TreeMap<>();
   private final List<Long> failedSeeds = new ArrayList<>();
   private final Consumer<SimulationResult> listener;
+  private final Set<Simulation.Feature> features;
   private long simulatedNanos;
   private long acknowledgedCount;
 
-  private SimulationSuite(Consumer<SimulationResult> listener) {
+  private SimulationSuite(Set<Simulation.Feature> features, Consumer<SimulationResult> listener) {
+    this.features = features;
     this.listener = listener;
   }
 
   /** Blocks until all seeds have run. {@code listener} gets the results one at a time. */
   public static SimulationSuite runSeeds(
       long firstSeed, long seedCount, int threadCount, Consumer<SimulationResult> listener) {
-    return runSeeds(firstSeed, seedCount, false, threadCount, listener);
+    return runSeeds(firstSeed, seedCount, Set.of(), threadCount, listener);
   }
 
-  /** The same, with {@code restoresBackups} as in {@link Simulation#runSeed}. */
+  /** The same, with {@code features} in each seed. */
   public static SimulationSuite runSeeds(
       long firstSeed,
       long seedCount,
-      boolean restoresBackups,
+      Set<Simulation.Feature> features,
       int threadCount,
       Consumer<SimulationResult> listener) {
-    SimulationSuite suite = new SimulationSuite(listener);
+    SimulationSuite suite = new SimulationSuite(features, listener);
     AtomicLong nextOffset = new AtomicLong();
     Runnable worker =
         () -> {
@@ -71,8 +75,7 @@ public final class SimulationSuite {
               offset < seedCount;
               offset = nextOffset.getAndIncrement()) {
             suite.addResult(
-                Simulation.runSeed(
-                    firstSeed + offset, restoresBackups, Trace.Level.NONE, line -> {}));
+                Simulation.runSeed(firstSeed + offset, features, Trace.Level.NONE, line -> {}));
           }
         };
     ExecutorService threads = Executors.newFixedThreadPool(threadCount);
@@ -102,7 +105,10 @@ public final class SimulationSuite {
     return Stream.of(
             Stream.of(FaultKind.values()).map(Enum::name),
             AttackKind.listProtocolKinds().stream().map(kind -> "ATTACK_" + kind),
-            REQUIRED_PATHS.stream())
+            REQUIRED_PATHS.stream(),
+            features.contains(Simulation.Feature.VERIFIED)
+                ? listVerifiedPaths()
+                : Stream.<String>empty())
         .flatMap(Function.identity())
         .filter(name -> !seedCounts.containsKey(name))
         .toList();
@@ -114,6 +120,17 @@ public final class SimulationSuite {
 
   public synchronized long getAcknowledgedCount() {
     return acknowledgedCount;
+  }
+
+  private static Stream<String> listVerifiedPaths() {
+    return Stream.concat(
+        Stream.of(CallFault.values()).map(fault -> "CALL_" + fault),
+        Stream.of(
+            "CALL_TIMED_OUT",
+            "RANDOM_RESULT_DECIDED",
+            "SENDER_THROTTLED",
+            "VOTE_ECHO",
+            "WORKER_KILLED"));
   }
 
   private synchronized void addResult(SimulationResult result) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.simulator.runtime.Trace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -32,7 +33,8 @@ class SimulationTest {
 
   @Test
   void seedsWithARestorePassAndReachBothStepsOfTheRecovery() {
-    SimulationSuite suite = SimulationSuite.runSeeds(1, 20, true, 3, result -> {});
+    SimulationSuite suite =
+        SimulationSuite.runSeeds(1, 20, Set.of(Simulation.Feature.RESTORE), 3, result -> {});
 
     assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --restore`").isEmpty();
     assertThat(suite.getSeedCounts())

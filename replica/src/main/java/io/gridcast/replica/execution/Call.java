@@ -1,6 +1,8 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.api.Membership;
+import io.gridcast.api.Message;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Decoder;
 import io.gridcast.base.Encodable;
@@ -8,8 +10,12 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.View;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +66,24 @@ public record Call(
   /** Returns the call of {@code mayFollowGroup} for a subscription, which is not in the log. */
   public static Call createSubscriptionCheck(ClientId client) {
     return createUnqueued(Kind.FOLLOW, new Origin(0, 0, 0, client), GROUP_STREAM_ID);
+  }
+
+  public Message toMessage() {
+    return new Message(
+        Objects.requireNonNull(origin.sender()),
+        origin.logIndex(),
+        origin.timestampMicros(),
+        origin.epochMicros(),
+        payload.clone());
+  }
+
+  public Membership toMembership() {
+    View view = Decoder.decode(payload, View::readFrom);
+    List<Long> incarnations = new ArrayList<>();
+    for (Member member : view.slots()) {
+      incarnations.add(member.state() == Member.State.MEMBER ? member.incarnation() : 0);
+    }
+    return new Membership(view.number(), origin.logIndex(), origin.timestampMicros(), incarnations);
   }
 
   static Call readFrom(Decoder decoder) {

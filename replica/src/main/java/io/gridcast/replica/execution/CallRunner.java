@@ -1,17 +1,10 @@
 package io.gridcast.replica.execution;
 
-import io.gridcast.api.Membership;
-import io.gridcast.api.Message;
 import io.gridcast.api.RejectedMessageException;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
-import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.storage.RowStore;
-import io.gridcast.wormhole.api.Member;
-import io.gridcast.wormhole.api.View;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 
 /** Calls the application on a state, confines its failures, and returns its effects unapplied. */
@@ -68,10 +61,10 @@ final class CallRunner {
 
   static byte[] invokeMethod(StateMachine application, Call call, Transaction transaction) {
     return switch (call.kind()) {
-      case UPDATE -> application.applyUpdate(createMessage(call), transaction);
-      case QUERY -> application.answerQuery(createMessage(call), transaction);
+      case UPDATE -> application.applyUpdate(call.toMessage(), transaction);
+      case QUERY -> application.answerQuery(call.toMessage(), transaction);
       case VIEW -> {
-        application.applyView(createMembership(call), transaction);
+        application.applyView(call.toMembership(), transaction);
         yield NO_VALUE;
       }
       case FOLLOW -> {
@@ -81,25 +74,5 @@ final class CallRunner {
         yield NO_VALUE;
       }
     };
-  }
-
-  private static Message createMessage(Call call) {
-    Origin origin = call.origin();
-    return new Message(
-        Objects.requireNonNull(origin.sender()),
-        origin.logIndex(),
-        origin.timestampMicros(),
-        origin.epochMicros(),
-        call.payload().clone());
-  }
-
-  private static Membership createMembership(Call call) {
-    View view = Decoder.decode(call.payload(), View::readFrom);
-    List<Long> incarnations = new ArrayList<>();
-    for (Member member : view.slots()) {
-      incarnations.add(member.state() == Member.State.MEMBER ? member.incarnation() : 0);
-    }
-    return new Membership(
-        view.number(), call.origin().logIndex(), call.origin().timestampMicros(), incarnations);
   }
 }

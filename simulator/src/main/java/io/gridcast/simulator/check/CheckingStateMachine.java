@@ -11,6 +11,7 @@ import io.gridcast.api.Transaction;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientIds;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +71,25 @@ public final class CheckingStateMachine implements StateMachine {
       }
     }
     return result;
+  }
+
+  /**
+   * The same for a call whose effects depend on {@code choice}. Unless that is 0, the result ends
+   * with it.
+   */
+  public byte[] applyUpdate(Message message, Transaction transaction, long choice) {
+    if (choice == 0) {
+      return applyUpdate(message, transaction);
+    }
+    Digest variant = new Encoder(64).put(version).putLong(choice).computeDigest();
+    byte[] result = new CheckingStateMachine(variant).applyUpdate(message, transaction);
+    return new Encoder(64).putFixedBytes(result).putLong(choice).toBytes();
+  }
+
+  static long getChoice(byte[] result) {
+    return result.length == Digest.BYTES + Long.BYTES
+        ? ByteBuffer.wrap(result).getLong(Digest.BYTES)
+        : 0;
   }
 
   /** Returns a digest of the chain and of a range of entries. */

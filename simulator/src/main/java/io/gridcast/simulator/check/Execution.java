@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One call of the state machine.
  *
+ * @param logIndex the entry at which it applied: for a verified version, the decision
  * @param message null for a view
  * @param result null if the call threw
  */

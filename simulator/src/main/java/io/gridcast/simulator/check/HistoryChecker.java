@@ -3,6 +3,7 @@ package io.gridcast.simulator.check;
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Message;
 import io.gridcast.api.Transaction;
+import io.gridcast.base.Digest;
 import io.gridcast.base.MalformedDataException;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -33,6 +35,10 @@ public final class HistoryChecker {
   private final Map<Sender, Long> lastAppliedIds = new HashMap<>();
   private final List<StreamChecker> streamCheckers = new ArrayList<>();
   private final Set<ClientId> hostileClients = new HashSet<>();
+
+  /** The results of updates that workers have computed, decided or not. */
+  private final Set<Digest> computedResults = new HashSet<>();
+
   private long acknowledgedLogIndex;
   private int acknowledgedCount;
 
@@ -47,6 +53,9 @@ public final class HistoryChecker {
     private long minLogIndex;
     private @Nullable Execution execution;
     private boolean isReportedUnapplied;
+
+    /** The entry at which the group refused it without a call, or 0. */
+    private long refusalIndex;
 
     private Submission(Sender sender, long id, Operation operation, long minLogIndex) {
       this.sender = sender;
@@ -97,14 +106,16 @@ public final class HistoryChecker {
   public void checkResult(Submission submission, long logIndex, byte @Nullable [] result) {
     Execution execution = submission.execution;
     if (execution == null
-        || execution.logIndex() != logIndex
+        || !isReplyIndex(execution, logIndex)
         || !Arrays.equals(execution.result(), result)) {
-      throw Invariant.RIGHT_ANSWERS.createViolation(
-          "for %s the client accepted logIndex=%d result=%s, but correct members computed %s",
-          submission,
-          logIndex,
-          result == null ? "error" : HexFormat.of().formatHex(result),
-          execution);
+      boolean isSpeculative = result != null && wasComputed(result);
+      throw (isSpeculative ? Invariant.FINALITY : Invariant.RIGHT_ANSWERS)
+          .createViolation(
+              "for %s the client accepted logIndex=%d result=%s, but correct members computed %s",
+              submission,
+              logIndex,
+              result == null ? "error" : HexFormat.of().formatHex(result),
+              execution);
     }
     if (logIndex <= submission.minLogIndex) {
       throw Invariant.DURABILITY.createViolation(
@@ -113,6 +124,38 @@ public final class HistoryChecker {
     }
     acknowledgedLogIndex = Math.max(acknowledgedLogIndex, logIndex);
     acknowledgedCount++;
+  }
+
+  /**
+   * Rounds may split a request. Its reply then has the last decision's index, and nothing else
+   * comes between.
+   */
+  private boolean isReplyIndex(Execution execution, long replyIndex) {
+    Message message = Objects.requireNonNull(execution.message());
+    if (replyIndex <= execution.logIndex() || execution.logIndex() == message.logIndex()) {
+      return replyIndex == execution.logIndex();
+    }
+    return history.subList(history.lastIndexOf(execution), findPosition(replyIndex)).stream()
+        .map(Execution::message)
+        .allMatch(
+            other ->
+                other != null
+                    && other.logIndex() == message.logIndex()
+                    && other.sender().equals(message.sender()));
+  }
+
+  public void recordComputedResult(byte[] result) {
+    computedResults.add(Digest.compute(result));
+  }
+
+  boolean wasComputed(byte[] result) {
+    return computedResults.contains(Digest.compute(result));
+  }
+
+  /** Checks a rejection at {@code logIndex} whose reason says that the message was not applied. */
+  public void checkRefusal(Submission submission, long logIndex) {
+    submission.refusalIndex = logIndex;
+    checkUnapplied(submission);
   }
 
   /** Checks a client's report that the message has not been applied and never will be. */
@@ -134,6 +177,7 @@ public final class HistoryChecker {
     acknowledgedLogIndex = Math.min(acknowledgedLogIndex, keptIndex);
     lastAppliedIds.clear();
     for (Submission submission : submissions.values()) {
+      submission.isReportedUnapplied &= submission.refusalIndex <= keptIndex;
       submission.minLogIndex = Math.min(submission.minLogIndex, keptIndex);
       if (submission.execution != null && submission.execution.logIndex() > keptIndex) {
         submission.execution = null;
@@ -190,9 +234,12 @@ public final class HistoryChecker {
       List<Boolean> sendResults) {
     if (position < history.size()) {
       if (!history.get(position).isSameAs(execution)) {
-        throw Invariant.AGREEMENT.createViolation(
-            "at position=%d %s ran %s, but another replica ran %s",
-            position, replicaName, execution, history.get(position));
+        boolean isWithdrawal =
+            !computedResults.isEmpty() && history.get(position).logIndex() <= acknowledgedLogIndex;
+        throw (isWithdrawal ? Invariant.FINALITY : Invariant.AGREEMENT)
+            .createViolation(
+                "at position=%d %s ran %s, but another replica ran %s",
+                position, replicaName, execution, history.get(position));
       }
       return;
     }
@@ -205,7 +252,7 @@ public final class HistoryChecker {
     if (message != null && !hostileClients.contains(message.sender())) {
       checkIntegrity(message, execution);
     }
-    if (!execution.isQuery() && execution.result() != null) {
+    if (message == null || (!execution.isQuery() && execution.result() != null)) {
       reference.appendEvent(
           StreamId.GROUP,
           new ReferenceState.EmittedEvent(

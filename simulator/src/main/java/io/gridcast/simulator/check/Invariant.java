@@ -15,6 +15,8 @@ public enum Invariant {
   INTEGRITY,
   /** A client accepts only results and events that a correct member computed. */
   RIGHT_ANSWERS,
+  /** Whatever an application computes, a result that a client has accepted is never withdrawn. */
+  FINALITY,
   /** With only hostile members and rebuilds, a message completes within 200 ms. */
   TIMELINESS,
   /** Nothing is accepted from, or served to, an old incarnation. */

@@ -9,6 +9,7 @@ import io.gridcast.api.StateMachine;
 import io.gridcast.api.StateReader;
 import io.gridcast.api.Transaction;
 import io.gridcast.base.Digest;
+import io.gridcast.replica.ReplicaCore;
 import io.gridcast.replica.execution.ReadPredictor;
 import io.gridcast.storage.DamagedStateException;
 import java.util.ArrayList;
@@ -17,12 +18,14 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state machine of one replica. It reports every real call to the group's {@link
- * HistoryChecker}.
+ * The state machine of one replica. It reports every direct call, and every decided call of a
+ * verified version, to the group's {@link HistoryChecker}.
  */
 public final class ObservedStateMachine implements StateMachine {
   private final HistoryChecker checker;
@@ -30,7 +33,8 @@ public final class ObservedStateMachine implements StateMachine {
   private final BooleanSupplier isCorrect;
   private Consumer<Message> callListener = message -> {};
   private int nextPosition = -1;
-  private StateMachine application = new CheckingStateMachine(Digest.ZERO);
+  private LongUnaryOperator appliedIndexOf = commitIndex -> commitIndex;
+  private CheckingStateMachine application = new CheckingStateMachine(Digest.ZERO);
 
   /** Passes everything through, and records which events the outboxes accepted. */
   private record RecordingTransaction(Transaction delegate, List<Boolean> sendResults)
@@ -88,6 +92,22 @@ public final class ObservedStateMachine implements StateMachine {
     application = new CheckingStateMachine(version);
   }
 
+  /** From now on, an execution has the index of the entry that {@code core} is applying. */
+  public void observeDecisions(ReplicaCore core, ObjLongConsumer<String> coverage) {
+    appliedIndexOf = commitIndex -> core.getAppliedIndex() + 1;
+    core.getRounds()
+        .addListener(
+            new DecisionObserver(this, checker, () -> core.getAppliedIndex() + 1, coverage));
+  }
+
+  CheckingStateMachine getApplication() {
+    return application;
+  }
+
+  boolean isCorrect() {
+    return isCorrect.getAsBoolean();
+  }
+
   /** Returns whether this replica has run the newest call that any replica has run. */
   public boolean isCurrent() {
     return nextPosition == checker.getLength();
@@ -105,7 +125,10 @@ public final class ObservedStateMachine implements StateMachine {
         () -> call.apply(new RecordingTransaction(transaction, sendResults)),
         result ->
             reportExecution(
-                new Execution(message.logIndex(), message, false, result), call, sendResults));
+                new Execution(
+                    appliedIndexOf.applyAsLong(message.logIndex()), message, false, result),
+                call,
+                sendResults));
   }
 
   @Override
@@ -118,7 +141,8 @@ public final class ObservedStateMachine implements StateMachine {
         () -> application.answerQuery(message, state),
         result ->
             reportExecution(
-                new Execution(message.logIndex(), message, true, result),
+                new Execution(
+                    appliedIndexOf.applyAsLong(message.logIndex()), message, true, result),
                 reference -> application.answerQuery(message, reference),
                 List.of()));
   }
@@ -131,7 +155,11 @@ public final class ObservedStateMachine implements StateMachine {
           return new byte[0];
         };
     reportExecution(
-        new Execution(membership.logIndex(), null, false, call.apply(transaction)),
+        new Execution(
+            appliedIndexOf.applyAsLong(membership.logIndex()),
+            null,
+            false,
+            call.apply(transaction)),
         call,
         List.of());
   }
@@ -149,7 +177,7 @@ public final class ObservedStateMachine implements StateMachine {
     }
   }
 
-  private void reportExecution(
+  void reportExecution(
       Execution execution, Function<Transaction, byte[]> call, List<Boolean> sendResults) {
     if (!isCorrect.getAsBoolean()) {
       nextPosition = -1;

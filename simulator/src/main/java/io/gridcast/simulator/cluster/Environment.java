@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.FakeKeyRegistry;
 import io.gridcast.simulator.runtime.LinkNetwork;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** What all parts of one run share: time, randomness, keys, machines and networks. */
-public final class Environment {
+public final class Environment implements AutoCloseable {
   /** The machines after the hosts: two for correct clients, then the attacker's own. */
   public static final int CLIENT_MACHINE_COUNT = 2;
 
@@ -33,6 +34,8 @@ public final class Environment {
   private final LinkNetwork links;
   private final DatagramNetwork controlChannel;
   private final Map<String, Long> coverage = new TreeMap<>();
+  private final List<Coroutine> coroutines = new ArrayList<>();
+  private boolean hasVerifiedVersions;
 
   public Environment(
       CellSettings settings,
@@ -96,6 +99,30 @@ public final class Environment {
 
   public Map<String, Long> getCoverage() {
     return Collections.unmodifiableMap(coverage);
+  }
+
+  /**
+   * Makes all application versions but one verified. It must precede the cell, and needs {@link
+   * #close}.
+   */
+  public void useVerifiedVersions() {
+    hasVerifiedVersions = true;
+  }
+
+  public boolean hasVerifiedVersions() {
+    return hasVerifiedVersions;
+  }
+
+  /** Ends the threads of the workers. */
+  @Override
+  public void close() {
+    coroutines.forEach(Coroutine::cancel);
+  }
+
+  Coroutine createCoroutine(String name, Runnable body) {
+    Coroutine coroutine = new Coroutine(name, body);
+    coroutines.add(coroutine);
+    return coroutine;
   }
 
   private NetworkConditions createConditions() {

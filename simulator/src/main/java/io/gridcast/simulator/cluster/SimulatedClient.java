@@ -23,6 +23,7 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.StreamId;
+import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.check.HistoryChecker;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.StreamChecker;
@@ -57,6 +58,7 @@ public final class SimulatedClient {
   private int pendingCount;
   private int resultCount;
   private int failureCount;
+  private int refusalCount;
   private long maxLatencyNanos;
   private LongConsumer latencyListener = latencyNanos -> {};
 
@@ -171,6 +173,17 @@ public final class SimulatedClient {
             core.submit(submission.getOperation(), options, process.getMonotonicNanos(), listener));
   }
 
+  /** Sends an update on which a verified application misbehaves. */
+  public void submitFault(CallFault fault) {
+    submitMessage(
+        Operation.Kind.UPDATE, TestMessage.Action.PUT, 1, fault.getPadding(), SendOptions.DEFAULT);
+  }
+
+  /** Returns the number of messages that a timeout or a throttle has rejected. */
+  public int getRefusalCount() {
+    return refusalCount;
+  }
+
   private void startProcess() {
     startCount++;
     process =
@@ -231,7 +244,16 @@ public final class SimulatedClient {
     public void onFailure(GridcastException failure) {
       recordOutcome(failure);
       if (failure instanceof RejectedException rejection) {
-        group.getHistory().checkResult(submission, rejection.getPosition().logIndex(), null);
+        long logIndex = rejection.getPosition().logIndex();
+        if (environment.hasVerifiedVersions() && rejection.getReason().startsWith("not applied")) {
+          failureCount++;
+          refusalCount++;
+          environment.addCoverage(
+              "SENDER_THROTTLED", rejection.getReason().contains("work budget") ? 1 : 0);
+          group.getHistory().checkRefusal(submission, logIndex);
+        } else {
+          group.getHistory().checkResult(submission, logIndex, null);
+        }
         return;
       }
       failureCount++;

@@ -29,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -64,6 +65,7 @@ public final class SimulatedGroup {
 
   private long fallbackEndViewNumber;
   private boolean hasQuorum;
+  private BiConsumer<SimulatedReplica, WormholeCall> callListener = (replica, call) -> {};
   private Function<SimulatedReplica, ReplicaWrapper> wrapperFactory =
       replica -> ReplicaWrapper.NONE;
 
@@ -209,6 +211,11 @@ public final class SimulatedGroup {
     commitListeners.remove(listener);
   }
 
+  /** Sets the observer of every call that a replica makes to its wormhole. */
+  public void setCallListener(BiConsumer<SimulatedReplica, WormholeCall> listener) {
+    callListener = listener;
+  }
+
   /** Sets what wraps the incarnations that start from now on. */
   public void setWrapperFactory(Function<SimulatedReplica, ReplicaWrapper> wrapperFactory) {
     this.wrapperFactory = wrapperFactory;
@@ -244,6 +251,7 @@ public final class SimulatedGroup {
    * The call may count once the first {@code writeCount} writes in the device's cache are durable.
    */
   void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
+    callListener.accept(replica, call);
     replica
         .getDevice()
         .getCache()

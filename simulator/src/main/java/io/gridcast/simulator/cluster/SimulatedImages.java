@@ -14,6 +14,11 @@ import java.util.Set;
 
 /** The images of a cell. Every application version computes other results than the others. */
 public final class SimulatedImages {
+  /**
+   * The version that stays direct in a cell with verified ones, so that rollouts change the mode.
+   */
+  public static final int DIRECT_VERSION_NUMBER = 3;
+
   /** Few, so that some pins lack a version that a log still needs. */
   private static final int RETAINED_VERSION_COUNT = 3;
 

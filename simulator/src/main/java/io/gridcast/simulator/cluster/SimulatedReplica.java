@@ -10,6 +10,8 @@ import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.WormholePort;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
 import io.gridcast.replica.delivery.LogUnavailableException;
+import io.gridcast.replica.execution.Applications;
+import io.gridcast.replica.execution.Worker;
 import io.gridcast.simulator.check.Invariant;
 import io.gridcast.simulator.check.ObservedStateMachine;
 import io.gridcast.simulator.check.RetainedSize;
@@ -58,6 +60,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess transferThread;
   private final SimulatedProcess workerThread;
   private final ObservedStateMachine stateMachine;
+  private @Nullable SimulatedProcess applicationWorker;
   private @Nullable StateService stateService;
   private @Nullable ReplicaCore core;
   private @Nullable ReplicaHandler handler;
@@ -187,6 +190,14 @@ public final class SimulatedReplica {
     getThreads().forEach(SimulatedProcess::kill);
   }
 
+  /** Kills the process that runs a verified application, if there is one. */
+  public void killWorker() {
+    if (applicationWorker != null) {
+      environment.addCoverage("WORKER_KILLED", 1);
+      applicationWorker.kill();
+    }
+  }
+
   /** Returns the number of the newest view that its wormhole has told it. */
   long getNotifiedViewNumber() {
     return notifiedViewNumber;
@@ -270,15 +281,7 @@ public final class SimulatedReplica {
             List::of,
             update -> {});
     handler =
-        wrapper.createCore(
-            settings,
-            replicaPorts,
-            ports ->
-                core =
-                    new ReplicaCore(
-                        settings,
-                        ports,
-                        version -> wrapper.createApplication(version, getApplication(version))));
+        wrapper.createCore(settings, replicaPorts, ports -> createCore(settings, ports, wrapper));
     environment
         .getLinks()
         .listenAt(
@@ -291,6 +294,36 @@ public final class SimulatedReplica {
             new LinkNetwork.Endpoint(transferThread, getKey(), transfer));
     orderingThread.setPoller(handler::poll);
     transferThread.setPoller(transfer::poll);
+  }
+
+  private ReplicaCore createCore(
+      ReplicaSettings settings, ReplicaPorts ports, ReplicaWrapper wrapper) {
+    Applications applications =
+        new Applications() {
+          @Override
+          public @Nullable StateMachine findDirectApplication(Digest version) {
+            StateMachine application = wrapper.createApplication(version, getApplication(version));
+            boolean isVerified =
+                environment.hasVerifiedVersions()
+                    && !version.equals(
+                        SimulatedImages.getVersion(SimulatedImages.DIRECT_VERSION_NUMBER));
+            return isVerified ? null : application;
+          }
+
+          @Override
+          public Worker startWorker(Digest version, Worker.Listener listener) {
+            SimulatedProcess process = createThread(orderingThread + ".application");
+            applicationWorker = process;
+            return new SimulatedWorker(
+                environment, group.getHistory(), orderingThread, process, version, listener);
+          }
+        };
+    ReplicaCore created = new ReplicaCore(settings, ports, applications);
+    if (environment.hasVerifiedVersions()) {
+      stateMachine.observeDecisions(created, environment::addCoverage);
+    }
+    core = created;
+    return created;
   }
 
   private StateMachine getApplication(Digest version) {
@@ -325,7 +358,9 @@ public final class SimulatedReplica {
   }
 
   private List<SimulatedProcess> getThreads() {
-    return List.of(orderingThread, transferThread, workerThread);
+    return applicationWorker == null
+        ? List.of(orderingThread, transferThread, workerThread)
+        : List.of(orderingThread, transferThread, workerThread, applicationWorker);
   }
 
   @Override
