@@ -38,6 +38,7 @@ class ArchitectureTest {
     "io.gridcast.replica.execution",
     "io.gridcast.replica.ordering",
     "io.gridcast.replica.peers",
+    "io.gridcast.replica.rounds",
     "io.gridcast.storage.tree",
     "io.gridcast.grid.application"
   };

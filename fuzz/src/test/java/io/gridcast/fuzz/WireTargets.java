@@ -3,6 +3,7 @@ package io.gridcast.fuzz;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.PeerFrame;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.wormhole.admin.AdminCodec;
@@ -30,6 +31,7 @@ final class WireTargets {
         FuzzTarget.createCodec("peer-frame", PeerFrame.class, PeerFrame::readFrom),
         FuzzTarget.createCodec("request", Request.class, Request::readFrom),
         FuzzTarget.createCodec("batch", Batch.class, Batch::readProposal),
+        FuzzTarget.createCodec("record-header", RecordHeader.class, RecordHeader::readFrom),
         createAdminTarget("admin-request", AdminRequest.class),
         createAdminTarget("admin-status", WormholeStatus.class));
   }

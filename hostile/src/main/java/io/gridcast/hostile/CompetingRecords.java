@@ -30,7 +30,7 @@ final class CompetingRecords {
     attackedIndex = round.index();
     injectVote(RecordHeader.Kind.TIMEOUT, new byte[0]);
     byte[] forgedEffects = new Outcome(true, new byte[Digest.BYTES]).encode();
-    injectVote(RecordHeader.Kind.RESULT, Round.encodeResult(List.of(forgedEffects)));
+    injectVote(RecordHeader.Kind.RESULT, round.encodeResult(List.of(forgedEffects)));
     ClientId sender = round.calls().get(0).origin().sender();
     if (sender != null) {
       injectVote(RecordHeader.Kind.THROTTLE, ClientIds.write(new Encoder(8), sender).toBytes());

@@ -122,7 +122,7 @@ public final class SimulationSuite {
     return acknowledgedCount;
   }
 
-  private static Stream<String> listVerifiedPaths() {
+  static Stream<String> listVerifiedPaths() {
     return Stream.concat(
         Stream.of(CallFault.values()).map(fault -> "CALL_" + fault),
         Stream.of(

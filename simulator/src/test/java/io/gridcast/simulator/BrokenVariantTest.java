@@ -2,8 +2,10 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.simulator.runtime.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,40 @@ class BrokenVariantTest {
         "io.gridcast.wormhole.core.VoteTally",
         "voteCount >= Thresholds.QUORUM",
         "voteCount >= 3");
+  }
+
+  @Test
+  void verifiedSeedsCatchAnOverlayThatOutlivesAnotherDecision() throws IOException {
+    assertVerifiedSeedsCatch(
+        "DURABILITY",
+        "io.gridcast.replica.rounds.Speculation",
+        "!Arrays.equals(results.get(index), decidedEffects.get(index))",
+        "false");
+  }
+
+  @Test
+  void verifiedSeedsCatchACheckpointWithoutThrottles() throws IOException {
+    assertVerifiedSeedsCatch(
+        "FINALITY|AGREEMENT|NO_CRASH.*DivergedStateException",
+        "io.gridcast.replica.execution.Rounds",
+        ".put(throttles)",
+        ".putInt(0)");
+  }
+
+  @Test
+  void scenarioCatchesAJoinerThatRejectsDecidedCalls() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.delivery.DeliveryQueue",
+            "entry, record, listener)",
+            "entry, context.isMember() || entry.index() < 40 ? record : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(), new byte[0]), listener)");
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    VerifiedScenarioTest.class,
+                    "acceptedRandomResultsSurviveRebuildsAndAPowerFailure"))
+        .hasMessageStartingWith("FINALITY");
   }
 
   @Test
@@ -237,13 +273,22 @@ class BrokenVariantTest {
 
   /** Runs inside a variant. These seeds pass on the unpatched product. */
   void runSeedsUntilOneFails() {
+    runSeedsUntilOneFails(Set.of());
+  }
+
+  private static void runSeedsUntilOneFails(Set<Simulation.Feature> features) {
     for (long seed = 1; seed <= MAX_SEED; seed++) {
-      SimulationResult result = Simulation.runSeed(seed);
+      SimulationResult result = Simulation.runSeed(seed, features, Trace.Level.NONE, line -> {});
       if (result.failure() != null) {
         System.out.println(result.formatSummary());
         throw new AssertionError(result.formatSummary());
       }
     }
+  }
+
+  /** Runs inside a variant's class loader. */
+  void runVerifiedSeedsUntilOneFails() {
+    runSeedsUntilOneFails(Set.of(Simulation.Feature.VERIFIED));
   }
 
   private void assertScenarioDoesNotConverge(
@@ -260,5 +305,14 @@ class BrokenVariantTest {
     BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
     assertThatThrownBy(() -> variant.runTest(BrokenVariantTest.class, "runSeedsUntilOneFails"))
         .hasMessageContaining("FAILED " + invariant);
+  }
+
+  private void assertVerifiedSeedsCatch(
+      String invariantPattern, String className, String original, String replacement)
+      throws IOException {
+    BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
+    assertThatThrownBy(
+            () -> variant.runTest(BrokenVariantTest.class, "runVerifiedSeedsUntilOneFails"))
+        .hasMessageFindingMatch("FAILED (" + invariantPattern + ")");
   }
 }

@@ -46,11 +46,14 @@ final class Scenario {
   private final long seed;
 
   /** Boots a cell, and waits until all slots are members and all clients have a lease. */
-  Scenario(CellSettings settings, long seed) {
+  Scenario(CellSettings settings, long seed, boolean isVerified) {
     this.seed = seed;
     Trace.Level traceLevel = Trace.Level.valueOf(System.getProperty("gridcast.trace", "NONE"));
     environment =
         new Environment(settings, new SeededRandom(seed), traceLevel, System.out::println);
+    if (isVerified) {
+      environment.useVerifiedVersions();
+    }
     cell = new Cell(environment);
     faults = new Faults(cell);
     group = cell.getGroup(0);
@@ -59,6 +62,10 @@ final class Scenario {
     waitUntil(
         "leases",
         () -> workload.getClients().stream().allMatch(client -> client.getStatus().leased()));
+  }
+
+  Scenario(CellSettings settings, long seed) {
+    this(settings, seed, false);
   }
 
   Scenario(CellSettings settings) {

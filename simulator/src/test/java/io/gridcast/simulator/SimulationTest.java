@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.runtime.Trace;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +44,22 @@ class SimulationTest {
             "STEP_RESTORE_OLDER_CHECKPOINT",
             "STEP_TRUNCATE_LOG",
             "TRUNCATION_CHECKED_AGAINST_BACKUP");
+  }
+
+  @Test
+  void seedsWithAVerifiedApplicationPassAndReachEachOfItsFaults() {
+    Set<Simulation.Feature> features = Set.of(Simulation.Feature.VERIFIED);
+    Map<Long, SimulationResult> results = new HashMap<>();
+
+    SimulationSuite suite =
+        SimulationSuite.runSeeds(1, 24, features, 3, result -> results.put(result.seed(), result));
+
+    assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --verified`").isEmpty();
+    assertThat(suite.getSeedCounts().keySet())
+        .containsAll(SimulationSuite.listVerifiedPaths().toList());
+    assertThat(Simulation.runSeed(2, features, Trace.Level.NONE, line -> {}))
+        .as("a replay, although workers have threads")
+        .isEqualTo(results.get(2L));
   }
 
   @Test

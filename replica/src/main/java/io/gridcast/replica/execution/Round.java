@@ -10,22 +10,22 @@ import java.util.List;
  * The calls at the head of the queue, on whose effects the members vote next.
  *
  * @param index the entry that opened it
- * @param generation local to this replica: results that were computed for a round remain valid for
- *     later rounds of its generation, as long as the earlier calls are decided as computed
  */
-public record Round(long index, long generation, List<Call> calls, GroupLimits limits) {
+public record Round(long index, List<Call> calls, GroupLimits limits) {
   public static final int MAX_CALLS = 1024;
 
   /** A result ends with the call whose effects take it past this size. */
   public static final int MAX_RESULT_BYTES = 512 * 1024;
 
   /** Returns the body of a {@code RESULT} record, from the encoded effects of the first calls. */
-  public static byte[] encodeResult(List<byte[]> encodedEffects) {
-    int byteCount = Integer.BYTES;
+  public byte[] encodeResult(List<byte[]> encodedEffects) {
+    int byteCount = 2 * Long.BYTES + Integer.BYTES;
     for (byte[] effects : encodedEffects) {
       byteCount += Integer.BYTES + effects.length;
     }
-    Encoder encoder = new Encoder(byteCount).putInt(encodedEffects.size());
+    Encoder encoder = new Encoder(byteCount);
+    encoder.putLong(calls.get(0).number()).putLong(calls.get(0).origin().logIndex());
+    encoder.putInt(encodedEffects.size());
     for (byte[] effects : encodedEffects) {
       encoder.putBytes(effects);
     }
@@ -34,10 +34,20 @@ public record Round(long index, long generation, List<Call> calls, GroupLimits l
 
   /** Returns the encoded effects in the body of a {@code RESULT} record of this round. */
   List<byte[]> decodeResult(byte[] body) {
+    Decoder decoder = new Decoder(body);
+    // A replay with a version of the other mode can give an old round's index to other calls.
+    if (decoder.getLong() != calls.get(0).number()
+        || decoder.getLong() != calls.get(0).origin().logIndex()) {
+      throw new MalformedDataException("the result is not for the calls of round=" + index);
+    }
     List<byte[]> encodedEffects =
-        Decoder.decode(body, in -> in.getList(calls.size(), item -> item.getBytes(body.length)));
-    if (encodedEffects.isEmpty()) {
-      throw new MalformedDataException("the result of round=" + index + " has no call");
+        decoder.getList(calls.size(), item -> item.getBytes(Effects.MAX_ENCODED_BYTES));
+    if (encodedEffects.isEmpty() || decoder.getRemaining() > 0) {
+      throw new MalformedDataException(
+          "the result has callCount="
+              + encodedEffects.size()
+              + " and trailingBytes="
+              + decoder.getRemaining());
     }
     return encodedEffects;
   }

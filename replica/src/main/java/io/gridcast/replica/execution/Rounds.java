@@ -80,16 +80,15 @@ public final class Rounds {
   public @Nullable Round findOpenRound() {
     if (cachedRound == null && roundIndex != NO_ROUND) {
       cachedRound =
-          new Round(
-              roundIndex,
-              getGeneration(),
-              applier.listCalls(roundEndNumber, roundLimit),
-              limits.get());
+          new Round(roundIndex, applier.listCalls(roundEndNumber, roundLimit), limits.get());
     }
     return cachedRound;
   }
 
-  /** See {@link Round#generation}. */
+  /**
+   * Returns a number that is local to this replica. While it is unchanged, results that were
+   * computed for one round hold for later ones, if the earlier calls are decided as computed.
+   */
   public long getGeneration() {
     return invalidationCount + sessions.getRoster().getChangeCount();
   }

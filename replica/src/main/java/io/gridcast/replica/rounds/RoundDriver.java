@@ -22,6 +22,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -168,13 +169,12 @@ public final class RoundDriver implements Rounds.DecisionListener {
   }
 
   private String findCause(Call call) {
-    if (failure != null && failure.callNumber == call.number()) {
-      return failure.cause;
-    }
     if (votes.containsKey(RecordHeader.Kind.RESULT)) {
       return "mismatch";
     }
-    return supervisor.isLoadOverdue() ? "load" : WorkerSupervisor.TIMEOUT_CAUSE;
+    return Objects.requireNonNullElse(
+        speculation.findInterruptionCause(call),
+        supervisor.isLoadOverdue() ? "load" : WorkerSupervisor.TIMEOUT_CAUSE);
   }
 
   private void enterRound(long index) {
@@ -196,7 +196,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
     if (!votes.containsKey(RecordHeader.Kind.RESULT)) {
       List<byte[]> result = speculation.findResult(round);
       if (result != null) {
-        castVote(RecordHeader.Kind.RESULT, Round.encodeResult(result), nowNanos);
+        castVote(RecordHeader.Kind.RESULT, round.encodeResult(result), nowNanos);
       } else if (!votes.containsKey(RecordHeader.Kind.TIMEOUT) && isExpectedToFail(round)) {
         castVote(RecordHeader.Kind.TIMEOUT, new byte[0], nowNanos);
         retryNanos = clock.getNanos() + ROUND_TIMEOUT_NANOS; // The failure may have been local.

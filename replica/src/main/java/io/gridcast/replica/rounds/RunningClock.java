@@ -37,8 +37,12 @@ final class RunningClock {
    */
   boolean isDue(long deadlineNanos) {
     if (deadlineNanos > runningNanos) {
-      pollScheduler.accept(pollNanos + Math.min(deadlineNanos - runningNanos, POLL_INTERVAL_NANOS));
+      pollBy(deadlineNanos);
     }
     return deadlineNanos <= runningNanos;
+  }
+
+  void pollBy(long deadlineNanos) {
+    pollScheduler.accept(pollNanos + Math.min(deadlineNanos - runningNanos, POLL_INTERVAL_NANOS));
   }
 }

@@ -69,6 +69,8 @@ final class Speculation implements WorkerSupervisor.RunListener {
   private boolean isFirstRunningCallStarted;
   private long continuedBytes;
   private long predictionResumeNanos;
+  private List<Call> interruptedCalls = List.of();
+  private @Nullable String interruptionCause;
 
   Speculation(
       WorkerSupervisor supervisor, RowServer rowServer, RunningClock clock, Listener listener) {
@@ -78,7 +80,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     this.listener = listener;
   }
 
-  /** See {@link io.gridcast.replica.execution.Round#generation}. */
+  /** See {@link io.gridcast.replica.execution.Rounds#getGeneration}. */
   void setGeneration(long newGeneration) {
     if (generation != newGeneration) {
       generation = newGeneration;
@@ -123,6 +125,13 @@ final class Speculation implements WorkerSupervisor.RunListener {
   /** Returns whether the current worker may have made {@code call}. */
   boolean hasSent(Call call) {
     return workerNumber == supervisor.getWorkerNumber() && maxSentCallNumber >= call.number();
+  }
+
+  /** Returns why the last worker ended, if it had {@code call} and reported no result for it. */
+  @Nullable String findInterruptionCause(Call call) {
+    return interruptedCalls.stream().anyMatch(other -> other.number() == call.number())
+        ? interruptionCause
+        : null;
   }
 
   /** Has the idle worker compute what {@link #findResult} lacks. */
@@ -186,6 +195,8 @@ final class Speculation implements WorkerSupervisor.RunListener {
 
   @Override
   public void onWorkerLost(String cause) {
+    interruptedCalls = List.copyOf(runningCalls);
+    interruptionCause = cause;
     Call call = runningCalls.peek();
     if (call != null && isFirstRunningCallStarted) {
       listener.onCallFailed(call, cause);

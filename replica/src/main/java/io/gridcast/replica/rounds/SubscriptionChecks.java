@@ -25,6 +25,7 @@ final class SubscriptionChecks implements WorkerSupervisor.RunListener {
   private final Map<ClientId, Long> denialEndNanos = new HashMap<>();
   private final Set<ClientId> waitingClients = new LinkedHashSet<>();
   private @Nullable ClientId runningClient;
+  private boolean isRetry;
 
   SubscriptionChecks(WorkerSupervisor supervisor, RunningClock clock) {
     this.supervisor = supervisor;
@@ -72,14 +73,20 @@ final class SubscriptionChecks implements WorkerSupervisor.RunListener {
         : null;
   }
 
+  /** Something else may have ended the worker, so a check that has not timed out gets a second. */
   @Override
   public void onWorkerLost(String cause) {
-    finishCheck(false);
+    if (isRetry || cause.equals(WorkerSupervisor.TIMEOUT_CAUSE)) {
+      finishCheck(false);
+    } else {
+      isRetry = true;
+    }
   }
 
   private void finishCheck(boolean isAllowed) {
     ClientId client = runningClient;
     runningClient = null;
+    isRetry = false;
     if (client == null) {
       return;
     }

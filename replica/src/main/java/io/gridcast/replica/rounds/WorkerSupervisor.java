@@ -16,6 +16,9 @@ final class WorkerSupervisor implements Worker.Listener {
   static final String TIMEOUT_CAUSE = "timeout";
   private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A call that hangs in its prediction would otherwise pause the group twice for 2 s. */
+  private static final long PREDICTION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Delays the successor of a worker that has ended before its first run. */
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -44,6 +47,7 @@ final class WorkerSupervisor implements Worker.Listener {
 
   private long callStartNanos;
   private boolean hasNewResult;
+  private boolean isPredicting;
 
   WorkerSupervisor(Applications applications, RunningClock clock) {
     this.applications = applications;
@@ -77,7 +81,8 @@ final class WorkerSupervisor implements Worker.Listener {
       hasNewResult = false;
       callStartNanos = clock.getNanos();
     }
-    if (runListener != null && clock.isDue(callStartNanos + CALL_TIMEOUT_NANOS)) {
+    long timeoutNanos = isPredicting ? PREDICTION_TIMEOUT_NANOS : CALL_TIMEOUT_NANOS;
+    if (runListener != null && clock.isDue(callStartNanos + timeoutNanos)) {
       onExit(TIMEOUT_CAUSE);
     }
     if (worker == null && version != null && clock.isDue(restartNanos)) {
@@ -106,8 +111,9 @@ final class WorkerSupervisor implements Worker.Listener {
   void startRun(WorkerMessages.Run run, RunListener listener) {
     runListener = listener;
     hasRun = true;
+    isPredicting = false;
     callStartNanos = clock.getNanos();
-    clock.isDue(callStartNanos + CALL_TIMEOUT_NANOS);
+    clock.pollBy(callStartNanos + CALL_TIMEOUT_NANOS);
     Objects.requireNonNull(worker).send(run.encode());
   }
 
@@ -139,6 +145,7 @@ final class WorkerSupervisor implements Worker.Listener {
       isLoaded = true;
       return null;
     }
+    isPredicting = report.status() == WorkerMessages.Status.PREDICTING;
     hasNewResult |= !report.results().isEmpty();
     WorkerMessages.Rows answer = runListener.onReport(report);
     switch (report.status()) {

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.StreamSupport;
 
 /** A state without checkpoints, for tests of what is applied to it. */
-final class InMemoryStateStore implements StateStore {
+public final class InMemoryStateStore implements StateStore {
   final TreeMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
   boolean isDamaged;
   int scanCount;

@@ -164,6 +164,10 @@ public final class SimulatedReplica {
     return core == null ? 0 : core.getCounter(counter);
   }
 
+  public boolean isQueueFull() {
+    return core != null && core.getRounds().isQueueFull();
+  }
+
   /** Makes a call that the core did not, as code injected into the process can. */
   public void injectCall(WormholeCall call) {
     orderingThread.submitEvent(() -> Objects.requireNonNull(wormholePort).send(call));
