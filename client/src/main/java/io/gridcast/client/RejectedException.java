@@ -2,7 +2,9 @@ package io.gridcast.client;
 
 /** The group ordered the message and refused it, so it changed no state. */
 public final class RejectedException extends GridcastException {
-  /** The reason of a refusal for the sender's work budget starts with this text. */
+  /**
+   * The reason of a refusal for the sender's work budget, or of a timeout, starts with this text.
+   */
   private static final String TEMPORARY_REASON_PREFIX = "not applied";
 
   private final MessagePosition position;
@@ -17,7 +19,10 @@ public final class RejectedException extends GridcastException {
     return String.valueOf(getMessage());
   }
 
-  /** Returns whether it was refused for the sender's work budget, and may be sent again later. */
+  /**
+   * Returns whether it was refused for the sender's work budget or timed out, and may be sent again
+   * later.
+   */
   public boolean isTemporary() {
     return getReason().startsWith(TEMPORARY_REASON_PREFIX);
   }

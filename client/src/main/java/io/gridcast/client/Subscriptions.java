@@ -6,12 +6,17 @@ import io.gridcast.protocol.Event;
 import io.gridcast.protocol.Fingerprint;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.StreamId;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A client's subscriptions, at most one for each stream. */
 final class Subscriptions {
   private static final StreamId[] STREAMS = StreamId.values();
+  private static final long LOCATE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** These attempts outlast a throttle of 8 s. A check that keeps timing out is a denial. */
+  private static final int MAX_REFUSED_LOCATES = 20;
 
   /** A subscription within one history. It has no follower until its start is located. */
   private final class Entry implements ResultListener {
@@ -21,6 +26,8 @@ final class Subscriptions {
     final Consumer<GridcastException> failureListener;
     @Nullable StreamFollower follower;
     boolean needsLocate = true;
+    int refusedLocateCount;
+    long locateAtNanos = Long.MIN_VALUE;
 
     /**
      * Holds back the caller's later messages until {@code NOW} is located, which may be repeated.
@@ -108,7 +115,12 @@ final class Subscriptions {
 
     @Override
     public void onFailure(GridcastException failure) {
-      if (failure instanceof RejectedException) {
+      if (failure instanceof RejectedException rejection
+          && rejection.isTemporary()
+          && ++refusedLocateCount < MAX_REFUSED_LOCATES) {
+        needsLocate = true;
+        locateAtNanos = polledAtNanos + LOCATE_RETRY_NANOS;
+      } else if (failure instanceof RejectedException) {
         failEntry(this, new SubscriptionDeniedException(stream));
       } else if (failure instanceof ExpiredException
           || failure instanceof OutcomeUnknownException) {
@@ -289,6 +301,9 @@ final class Subscriptions {
   }
 
   private long pollEntry(Entry entry, long nowNanos) {
+    if (nowNanos < entry.locateAtNanos) {
+      return entry.locateAtNanos;
+    }
     if (entry.needsLocate && (lease.findHistoryId() != null || !entry.start.isFirstSequence())) {
       entry.needsLocate = false;
       if (entry.start.isFirstSequence()) {

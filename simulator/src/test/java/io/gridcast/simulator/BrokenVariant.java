@@ -62,10 +62,15 @@ final class BrokenVariant extends ClassLoader {
     Method method = reloaded.getDeclaredMethod(methodName);
     constructor.setAccessible(true);
     method.setAccessible(true);
+    Object test = constructor.newInstance();
     try {
-      method.invoke(constructor.newInstance());
+      method.invoke(test);
     } catch (InvocationTargetException e) {
       throw e.getCause();
+    } finally {
+      if (test instanceof AutoCloseable closeable) {
+        closeable.close();
+      }
     }
   }
 

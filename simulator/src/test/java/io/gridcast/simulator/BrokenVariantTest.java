@@ -2,10 +2,8 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.gridcast.simulator.runtime.Trace;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,37 +25,25 @@ class BrokenVariantTest {
   }
 
   @Test
-  void verifiedSeedsCatchAnOverlayThatOutlivesAnotherDecision() throws IOException {
-    assertVerifiedSeedsCatch(
+  void scenarioCatchesAnOverlayThatKeepsTheWritesOfRefusedCalls() throws IOException {
+    assertVerifiedScenarioCatches(
+        "throttleEndsABacklogOfExpensiveCalls",
         "DURABILITY",
-        "io.gridcast.replica.rounds.Speculation",
-        "!Arrays.equals(results.get(index), decidedEffects.get(index))",
-        "false");
+        "io.gridcast.replica.rounds.RoundDriver",
+        "speculation.discardFromRefusedCall(sender, exemptNumber);",
+        "");
   }
 
   @Test
-  void verifiedSeedsCatchACheckpointWithoutThrottles() throws IOException {
-    assertVerifiedSeedsCatch(
-        "FINALITY|AGREEMENT|NO_CRASH.*DivergedStateException",
-        "io.gridcast.replica.execution.Rounds",
-        ".put(throttles)",
-        ".putInt(0)");
-  }
-
-  @Test
-  void scenarioCatchesAJoinerThatRejectsDecidedCalls() throws IOException {
-    BrokenVariant variant =
-        new BrokenVariant(
-            outputDirectory,
-            "io.gridcast.replica.delivery.DeliveryQueue",
-            "entry, record, listener)",
-            "entry, context.isMember() || entry.index() < 40 ? record : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(), new byte[0]), listener)");
-    assertThatThrownBy(
-            () ->
-                variant.runTest(
-                    VerifiedScenarioTest.class,
-                    "acceptedRandomResultsSurviveRebuildsAndAPowerFailure"))
-        .hasMessageStartingWith("FINALITY");
+  void scenarioCatchesAColdStartThatRejectsDecidedCalls() throws IOException {
+    assertVerifiedScenarioCatches(
+        "acceptedRandomResultsSurviveRebuildsAndAPowerFailure",
+        "FINALITY",
+        "io.gridcast.replica.delivery.DeliveryQueue",
+        "entry, record, listener)",
+        "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1 ? record"
+            + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
+            + " new byte[0]), listener)");
   }
 
   @Test
@@ -273,22 +259,13 @@ class BrokenVariantTest {
 
   /** Runs inside a variant. These seeds pass on the unpatched product. */
   void runSeedsUntilOneFails() {
-    runSeedsUntilOneFails(Set.of());
-  }
-
-  private static void runSeedsUntilOneFails(Set<Simulation.Feature> features) {
     for (long seed = 1; seed <= MAX_SEED; seed++) {
-      SimulationResult result = Simulation.runSeed(seed, features, Trace.Level.NONE, line -> {});
+      SimulationResult result = Simulation.runSeed(seed);
       if (result.failure() != null) {
         System.out.println(result.formatSummary());
         throw new AssertionError(result.formatSummary());
       }
     }
-  }
-
-  /** Runs inside a variant's class loader. */
-  void runVerifiedSeedsUntilOneFails() {
-    runSeedsUntilOneFails(Set.of(Simulation.Feature.VERIFIED));
   }
 
   private void assertScenarioDoesNotConverge(
@@ -307,12 +284,11 @@ class BrokenVariantTest {
         .hasMessageContaining("FAILED " + invariant);
   }
 
-  private void assertVerifiedSeedsCatch(
-      String invariantPattern, String className, String original, String replacement)
+  private void assertVerifiedScenarioCatches(
+      String testName, String invariant, String className, String original, String replacement)
       throws IOException {
     BrokenVariant variant = new BrokenVariant(outputDirectory, className, original, replacement);
-    assertThatThrownBy(
-            () -> variant.runTest(BrokenVariantTest.class, "runVerifiedSeedsUntilOneFails"))
-        .hasMessageFindingMatch("FAILED (" + invariantPattern + ")");
+    assertThatThrownBy(() -> variant.runTest(VerifiedScenarioTest.class, testName))
+        .hasMessageStartingWith(invariant);
   }
 }

@@ -52,7 +52,7 @@ class SimulationTest {
     Map<Long, SimulationResult> results = new HashMap<>();
 
     SimulationSuite suite =
-        SimulationSuite.runSeeds(1, 24, features, 3, result -> results.put(result.seed(), result));
+        SimulationSuite.runSeeds(1, 24, features, 4, result -> results.put(result.seed(), result));
 
     assertThat(suite.getFailedSeeds()).as("failed seeds of `simulate --verified`").isEmpty();
     assertThat(suite.getSeedCounts().keySet())

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaCounter;
+import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.simulator.attack.VoteEcho;
 import io.gridcast.simulator.check.CallFault;
 import io.gridcast.simulator.check.TestMessage;
@@ -28,7 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A verified application misbehaves. The checkers follow every decision, reply and event. */
-class VerifiedScenarioTest {
+class VerifiedScenarioTest implements AutoCloseable {
   private static final long CALL_TIMEOUT_NANOS = 2 * Nanos.SECOND;
 
   private final Scenario scenario = new Scenario(CellSettings.DEFAULT, 1, true);
@@ -46,7 +49,8 @@ class VerifiedScenarioTest {
   }
 
   @AfterEach
-  void endWorkers() {
+  @Override
+  public void close() {
     scenario.environment.close();
   }
 
@@ -91,12 +95,11 @@ class VerifiedScenarioTest {
     }
     assertThat(sender.getRefusalCount()).as("3 of 5 correct members always agree").isZero();
 
-    List.of(0, 1).forEach(scenario::rebuildSlot);
-    sender.submitFault(CallFault.RANDOM_BIT);
-    scenario.sendMessages(2);
     long executionCount = scenario.getCoverage("CALL_RANDOM_BIT");
     cyclePower();
-    scenario.sendMessages(20);
+    scenario.sendMessages(10);
+    List.of(0, 1).forEach(scenario::rebuildSlot);
+    scenario.sendMessages(10);
     scenario.waitForConvergence();
 
     assertThat(scenario.getCoverage("CALL_RANDOM_BIT")).isEqualTo(executionCount);
@@ -182,28 +185,35 @@ class VerifiedScenarioTest {
   }
 
   @Test
-  void fullQueueDelaysRequestsAndLosesNone() {
-    List<SimulatedClient> writers =
-        IntStream.range(20, 32)
-            .mapToObj(
-                index ->
-                    new SimulatedClient(
-                        scenario.environment, scenario.group, ClientId.ofSubstation(index)))
-            .toList();
-    scenario.cell.runFor(Nanos.SECOND);
+  void throttledConsoleResumesItsSubscriptionOnceTheThrottleEnds() {
     sender.submitFault(CallFault.HANG);
-    scenario.cell.runFor(20 * Nanos.MILLISECOND);
-    Runnable submitQueries =
-        () ->
-            writers.forEach(
-                writer ->
-                    writer.submitMessage(
-                        Operation.Kind.QUERY,
-                        TestMessage.Action.PUT,
-                        0,
-                        new byte[65_000],
-                        SendOptions.DEFAULT));
-    IntStream.range(0, 16).forEach(count -> submitQueries.run()); // 12 MiB.
+    sender.submitFault(CallFault.HANG);
+    scenario.waitForConvergence();
+
+    sender.restartProcess();
+    submitUpdates(sender, 1);
+    submitUpdates(bystander, 5);
+    scenario.waitForConvergence(); // It includes the delivery of every event.
+
+    assertThat(sender.getRefusalCount()).isEqualTo(3);
+  }
+
+  @Test
+  void fullQueueDelaysRequestsAndLosesNone() {
+    List<RawClient> writers =
+        IntStream.range(20, 32)
+            .mapToObj(index -> scenario.createHostileClient(ClientId.ofSubstation(index)))
+            .toList();
+    byte[] payload = new TestMessage(TestMessage.Action.PUT, 0, 0, new byte[65_000]).encode();
+    Operation query = new Operation(Operation.Kind.QUERY, payload);
+    sender.submitFault(CallFault.HANG);
+    for (int sequence = 1; sequence <= Limits.SESSION_WINDOW; sequence++) { // 12 MiB in all.
+      scenario.cell.runFor(100 * Nanos.MILLISECOND);
+      for (RawClient writer : writers) {
+        writer.sendRequest(
+            Faults.ALL_HOSTS, writer.signRequest(1, sequence, query, query, query, query));
+      }
+    }
     scenario.waitUntil("a full queue", scenario.getReplica(0)::isQueueFull);
     scenario.cell.runFor(50 * Nanos.MILLISECOND); // For the votes that were already cast.
     long batchCount = countBatches();
@@ -213,10 +223,21 @@ class VerifiedScenarioTest {
     assertThat(countBatches()).isEqualTo(batchCount);
 
     scenario.waitUntil(
-        "the answers", () -> writers.stream().noneMatch(SimulatedClient::hasPendingMessages));
+        "the answers",
+        () -> writers.stream().allMatch(writer -> countAnswers(writer) == Limits.SESSION_WINDOW));
     scenario.waitForConvergence();
-    assertThat(writers).allMatch(writer -> writer.getResultCount() == 16);
     assertThat(bystander.getResultCount()).isOne();
+  }
+
+  private static long countAnswers(RawClient client) {
+    return client.getReplies().stream()
+        .filter(
+            reply ->
+                reply.outcomes().stream().allMatch(Outcome::succeeded)
+                    && reply.status() == ReplicaFrame.Status.APPLIED)
+        .map(ReplicaFrame.Reply::requestId)
+        .distinct()
+        .count();
   }
 
   private long countBatches() {

@@ -35,6 +35,11 @@ public final class Rounds {
 
     /** A {@code TIMEOUT} has rejected {@code call}. */
     void onCallTimedOut(Call call);
+
+    /**
+     * A {@code THROTTLE} refuses the queued calls of {@code sender}, but for {@code exemptNumber}.
+     */
+    default void onSenderThrottled(ClientId sender, long exemptNumber) {}
   }
 
   private final List<DecisionListener> decisionListeners = new ArrayList<>();
@@ -247,15 +252,21 @@ public final class Rounds {
     decisionListeners.forEach(observer -> observer.onCallTimedOut(rejected));
   }
 
+  /** The next round ends with the exempt call, so members need not make that call again. */
   private void applyThrottle(Round round, ClientId sender, LogEntry entry) {
-    long firstNumber =
-        round.calls().stream()
-            .filter(call -> sender.equals(call.origin().sender()))
-            .mapToLong(Call::number)
-            .findFirst()
-            .orElse(Call.NOT_QUEUED);
-    invalidationCount++;
-    throttles.throttleSender(sender, firstNumber, entry.timestampMicros());
+    long exemptNumber = Call.NOT_QUEUED;
+    for (int index = 0; index < round.calls().size(); index++) {
+      Call call = round.calls().get(index);
+      if (sender.equals(call.origin().sender())) {
+        exemptNumber = call.number();
+        roundLimit = index + 1;
+        break;
+      }
+    }
+    throttles.throttleSender(sender, exemptNumber, entry.timestampMicros());
+    for (DecisionListener observer : decisionListeners) {
+      observer.onSenderThrottled(sender, exemptNumber);
+    }
   }
 
   private void closeRound() {

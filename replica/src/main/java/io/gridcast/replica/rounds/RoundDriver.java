@@ -144,6 +144,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
     speculation.handleDecision(encodedEffects);
   }
 
+  @Override
+  public void onSenderThrottled(ClientId sender, long exemptNumber) {
+    speculation.discardFromRefusedCall(sender, exemptNumber);
+  }
+
   /**
    * Raises the alarm for a call that a timeout has rejected, and replaces a worker that made it.
    */

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,18 @@ final class Speculation implements WorkerSupervisor.RunListener {
   /** The encoded effects of the queue's first calls. */
   private final List<byte[]> results = new ArrayList<>();
 
+  /** The calls to which {@code results} belong. */
+  private final List<Call> finishedCalls = new ArrayList<>();
+
   /** The calls of the worker's current run that have no result yet. */
   private final ArrayDeque<Call> runningCalls = new ArrayDeque<>();
 
+  /** What the worker reported after the last of {@code results}. */
   private WorkerMessages.Status lastStatus = WorkerMessages.Status.READY;
+
+  /** The first call of the current run that a throttle has refused since. */
+  private long refusedNumber = Long.MAX_VALUE;
+
   private long generation;
 
   /** The worker of the last run. */
@@ -84,7 +93,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
   void setGeneration(long newGeneration) {
     if (generation != newGeneration) {
       generation = newGeneration;
-      discardResults();
+      discardResultsFrom(0);
     }
   }
 
@@ -93,12 +102,32 @@ final class Speculation implements WorkerSupervisor.RunListener {
     for (int index = 0; index < decidedEffects.size(); index++) {
       if (index == results.size()
           || !Arrays.equals(results.get(index), decidedEffects.get(index))) {
-        discardResults();
+        discardResultsFrom(0);
         return;
       }
     }
-    results.subList(0, decidedEffects.size()).clear();
+    removeResults(0, decidedEffects.size());
     isPartlyDecided = true;
+  }
+
+  /** Keeps the results before the first call of {@code sender} that a throttle refuses. */
+  void discardFromRefusedCall(ClientId sender, long exemptNumber) {
+    Predicate<Call> isRefused =
+        call -> sender.equals(call.origin().sender()) && call.number() != exemptNumber;
+    for (int index = 0; index < finishedCalls.size(); index++) {
+      if (isRefused.test(finishedCalls.get(index))) {
+        discardResultsFrom(index);
+        return;
+      }
+    }
+    refusedNumber =
+        runningCalls.stream()
+            .filter(isRefused)
+            .mapToLong(Call::number)
+            .reduce(refusedNumber, Math::min);
+    if (lastStatus != WorkerMessages.Status.DAMAGED) {
+      stopAtRefusedCall();
+    }
   }
 
   /** Returns the effects that make up the round's result, or null if some are missing. */
@@ -146,7 +175,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
           results.isEmpty() ? WorkerMessages.Overlay.DECIDED : WorkerMessages.Overlay.CONTINUED;
     }
     if (overlay != WorkerMessages.Overlay.CONTINUED) {
-      results.clear();
+      removeResults(0, results.size());
       isPartlyDecided = false;
       continuedBytes = 0;
     }
@@ -157,6 +186,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     maxSentCallNumber = hasSent(runningCalls.getLast()) ? maxSentCallNumber : lastNumber;
     workerNumber = supervisor.getWorkerNumber();
     lastStatus = WorkerMessages.Status.READY;
+    refusedNumber = Long.MAX_VALUE;
     isRunning = true;
     isOverlayStale = false;
     isFirstRunningCallStarted = calls.size() == 1;
@@ -177,11 +207,16 @@ final class Speculation implements WorkerSupervisor.RunListener {
     }
     for (WorkerMessages.Result result : report.results()) {
       isFirstRunningCallStarted = false;
-      chargeWork(runningCalls.remove(), result.workNanos());
-      addResult(result.effects());
+      stopAtRefusedCall();
+      Call call = runningCalls.remove();
+      chargeWork(call, result.workNanos());
+      addResult(call, result.effects());
     }
-    lastStatus = report.status();
-    switch (lastStatus) {
+    if (report.status() != WorkerMessages.Status.DAMAGED) {
+      stopAtRefusedCall();
+    }
+    lastStatus = isOverlayStale ? lastStatus : report.status();
+    switch (report.status()) {
       case READING -> {
         return answerRead(report.read());
       }
@@ -205,7 +240,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
     }
   }
 
-  private void addResult(byte[] effects) {
+  private void addResult(Call call, byte[] effects) {
     if (continuedBytes > MAX_CONTINUED_BYTES + Round.MAX_RESULT_BYTES) {
       throw new MalformedDataException(
           "resultBytes=" + continuedBytes + " exceeds the run's limit");
@@ -213,12 +248,13 @@ final class Speculation implements WorkerSupervisor.RunListener {
     continuedBytes += effects.length;
     if (!isOverlayStale) {
       results.add(effects);
+      finishedCalls.add(call);
     }
   }
 
   private WorkerMessages.Rows answerRead(WorkerMessages.Read read) {
     if (isPartlyDecided && read.namesEvents()) {
-      discardResults(); // The stored events may no longer match the overlay's count of them.
+      discardResultsFrom(0); // The stored events may no longer match the overlay's count of them.
     }
     if (isOverlayStale) {
       return WorkerMessages.Rows.CANCELLATION;
@@ -251,9 +287,22 @@ final class Speculation implements WorkerSupervisor.RunListener {
     return !isOverlayStale && workerNumber == supervisor.getWorkerNumber();
   }
 
-  private void discardResults() {
-    results.clear();
+  private void stopAtRefusedCall() {
+    Call next = runningCalls.peek();
+    if (next != null && next.number() >= refusedNumber) {
+      discardResultsFrom(results.size());
+    }
+  }
+
+  private void discardResultsFrom(int index) {
+    removeResults(index, results.size());
+    lastStatus = WorkerMessages.Status.READY;
     isOverlayStale = true;
+  }
+
+  private void removeResults(int fromIndex, int toIndex) {
+    results.subList(fromIndex, toIndex).clear();
+    finishedCalls.subList(fromIndex, toIndex).clear();
   }
 
   private void pausePredictions() {

@@ -183,6 +183,23 @@ class RoundsTest {
   }
 
   @Test
+  void throttleKeepsTheResultsBeforeTheFirstRefusedCall() {
+    member.commitRequest(OTHER, createUpdates("a"));
+    member.commitRequest(SENDER, createUpdates("b", "c"));
+    member.commitRequest(OTHER, createUpdates("d"));
+    member.commitRecord(member.computeResult());
+    member.computeResult();
+    callCount = 0;
+
+    byte[] body = ClientIds.write(new Encoder(8), SENDER).toBytes();
+    member.commitRecord(member.createRecord(RecordHeader.Kind.THROTTLE, body));
+    member.decideAllRounds();
+
+    assertOutcomesStartWith("a", "b", THROTTLED, "d");
+    assertThat(callCount).as("only the call that saw the refused one's write").isOne();
+  }
+
+  @Test
   void secondTimeoutRefusesTheSendersCallsUntilTheFirstIsRepaid() {
     member.commitRequest(SENDER, createUpdates("a"));
     member.commitRequest(SENDER, createUpdates("b", "c"));

@@ -185,6 +185,11 @@ final class VerifiedMember
   }
 
   @Override
+  public void onSenderThrottled(ClientId sender, long exemptNumber) {
+    speculation.discardFromRefusedCall(sender, exemptNumber);
+  }
+
+  @Override
   public void onStreamChanged(StreamKey stream) {}
 
   @Override

@@ -61,6 +61,8 @@ final class DecisionObserver implements Rounds.DecisionListener {
     coverage.accept("CALL_TIMED_OUT", 1);
     if (call.kind() == Call.Kind.VIEW) {
       reportView(null, REJECTED_CALL); // The group stream has the view regardless.
+    } else if (replica.isCorrect()) {
+      checker.checkTimeout(call.toMessage());
     }
   }
 

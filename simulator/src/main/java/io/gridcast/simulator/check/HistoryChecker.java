@@ -148,6 +148,18 @@ public final class HistoryChecker {
     computedResults.add(Digest.compute(result));
   }
 
+  /** Checks a correct replica's rejection of {@code message} by a timeout. */
+  void checkTimeout(Message message) {
+    Submission submission = findSubmission(message.payload());
+    if (submission != null
+        && submission.execution != null
+        && submission.sender.client.equals(message.sender())) {
+      throw Invariant.FINALITY.createViolation(
+          "%s was rejected by a timeout, but had been decided as %s",
+          submission, submission.execution);
+    }
+  }
+
   boolean wasComputed(byte[] result) {
     return computedResults.contains(Digest.compute(result));
   }
