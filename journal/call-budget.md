@@ -1,5 +1,7 @@
 # A budget on application calls
 
+Version 0.4.0 keeps only the counters and guards of this design: see [the worker process](worker-process.md).
+
 ## Problem
 
 On a `dev` cell of 0.1.0, a view on which the application loops kept the group from ever starting, and one call of

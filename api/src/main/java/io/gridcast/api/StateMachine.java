@@ -4,11 +4,12 @@ package io.gridcast.api;
  * A replicated application, loaded from a jar through {@link java.util.ServiceLoader}.
  *
  * <p>All calls come from one thread, in the agreed order. They must be deterministic and keep all
- * state in the {@link Transaction}: no clock, random source, I/O or mutable field. If a call
- * throws, its effects are discarded and the sender gets the same error reply from every replica. To
- * learn which keys to read ahead, a replica may first make a call on an empty state, abort it with
- * an exception, and discard it. To find the price of an expensive call, it makes that call again
- * and discards the second one's effects.
+ * state in the {@link Transaction}: no clock, random source or I/O, and only caches in fields. A
+ * call whose effects differ between the members is rejected. If a call throws, its effects are
+ * discarded and the sender gets the same error reply from every replica.
+ *
+ * <p>A member may make a call several times, or not at all. To learn which keys to read ahead, it
+ * may first make the call on an empty state, end it with an exception, and discard it.
  */
 public interface StateMachine {
   int MAX_PAYLOAD_BYTES = 66 * 1024;
