@@ -193,7 +193,10 @@ public record ImageStore(Path directory) {
   private Path findApplicationJar(Digest version) throws IOException {
     for (Digest image : listImages()) {
       Path jar = ImageManifest.getApplicationJar(getImageDirectory(image), version);
-      if (Files.exists(jar) && Digest.compute(Files.readAllBytes(jar)).equals(version)) {
+      // An earlier release added other probes, and did not remove a forged mode entry.
+      if (listApplications(image).contains(version)
+          && Files.exists(jar)
+          && Digest.compute(Files.readAllBytes(jar)).equals(version)) {
         return jar;
       }
     }
