@@ -7,3 +7,5 @@
 **Cause, by reading.** mayReplayCyclicValues withholds them, and each replayed frame postpones the interrogation (StaleValueDetector.lastReplayNanos).
 
 **Fix and test.** Neither exists, for lack of time.
+
+**Outcome in 0.4.0.** Fixed. No polled value is withheld, and each that differs raises a labelled alarm. See [the gateway as a pipe](gateway-pipe.md).

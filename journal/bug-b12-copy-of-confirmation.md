@@ -41,3 +41,5 @@ by that address, or not mirror it.
 `lateTerminationOfEarlierCommandDoesNotProveAcceptance`, `doesNotReportSuccessForCopyOfTermination` and `doesNotSendOperateAfterLateRefusalOfItsSelect`.
 Expected to fail: `doesNotReportSuccessForCopyOfSelectConfirmation`, `doesNotReportSuccessForCopyOfTerminationLongBeforeRefusal` and
 `doesNotReportSuccessForCopyOfConfirmationWithQueuedCommand`.
+
+**Outcome in 0.4.0.** Fixed, unless `--confirmations single` is declared falsely. A confirmation that may be a copy gives `unknown`. See [the gateway as a pipe](gateway-pipe.md).

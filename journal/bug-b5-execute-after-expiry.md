@@ -22,3 +22,5 @@ they cannot be the default: an outstation may support only one of the two sets, 
 
 **Test.** `GatewayCommandOrderTest.doesNotWriteCommandThatExpiresWhileThreadIsSuspended`. Expected to fail:
 `doesNotWriteCommandThatExpiresWhileProcessIsSuspended`.
+
+**Outcome in 0.4.0.** Closed as impossible without time tags. With them, the tag is now at most the expiry less the outstation's window, so the outstation refuses a late frame. See [the gateway as a pipe](gateway-pipe.md).

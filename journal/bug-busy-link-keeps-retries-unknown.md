@@ -14,3 +14,5 @@ an event buffer then lost both alarms of a pulse that waited behind its window. 
 and a lost alarm is worse than this bug.
 
 **Test.** `GatewayBusyLinkTest.secondRetryOfUnconfirmedSelectSucceedsWhileReceiveWindowStaysFull`, expected to fail.
+
+**Outcome in 0.4.0.** A select with an ambiguous positive confirmation now operates. Its result stays `unknown`, since IEC 104 cannot attribute the confirmation. See [the gateway as a pipe](gateway-pipe.md).

@@ -11,3 +11,5 @@
 in real time would give that command a wrong result, or this one `unknown` in place of a late, correct one.
 
 **Test.** `GatewayBusyLinkTest.repeatedRefusalHasResultWhileReceiveWindowStaysFull`, expected to fail.
+
+**Outcome in 0.4.0.** Fixed. No command is deferred, and the timeout runs in real time. See [the gateway as a pipe](gateway-pipe.md).

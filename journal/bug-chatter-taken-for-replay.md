@@ -25,3 +25,5 @@ interrogation raises a last change. The dropped match of a polled point also dro
 
 **Test.** `GatewayChatterTest`, `GatewayOutageTest.committedFingerprintExcludesOneOfTwoEqualReports` and `reportWithTimeTagOfPrecedingNewReportIsNotDroppedAsReplay`.
 `GatewayChatterTest.raisesPulseThatEqualsOneWhoseAcknowledgementIsUnverified` and `raisesPulseThatFollowsPulseOfScannedPointWithEarlierTimeTag` are expected to fail.
+
+**Outcome in 0.4.0.** Fixed. Every report at an alarm address raises an alarm, and doubt only labels it. See [the gateway as a pipe](gateway-pipe.md).

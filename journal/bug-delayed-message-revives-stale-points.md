@@ -21,3 +21,5 @@ So an expiry only narrows the trigger: a message of any age can outlive its conn
 It was not kept.
 
 **Test.** `GatewayOutageTest.renewalThatArrivesAfterEndOfConnectionDoesNotMakeOldPointsTopical`, expected to fail.
+
+**Outcome in 0.4.0.** Fixed. A heartbeat has the time of its test frame, so the 4 s count from the last contact with the outstation. See [the gateway as a pipe](gateway-pipe.md).

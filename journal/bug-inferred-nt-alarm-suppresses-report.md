@@ -7,3 +7,5 @@
 **Cause, by reading.** AlarmDetector.addStoredPoint: the stored inferred alarm matches either NT value.
 
 **Fix and test.** Neither exists, for lack of time.
+
+**Outcome in 0.4.0.** Fixed. Every report at an alarm address raises an alarm, and doubt only labels it. See [the gateway as a pipe](gateway-pipe.md).

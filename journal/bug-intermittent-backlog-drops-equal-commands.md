@@ -7,3 +7,5 @@
 **Cause, by reading.** A command that starts under a full window bypasses the deferral and inherits `chainStartNanos`, so the next one is deferred again.
 
 **Fix and test.** Neither exists, for lack of time.
+
+**Outcome in 0.4.0.** Fixed. No command is deferred, and the timeout runs in real time. See [the gateway as a pipe](gateway-pipe.md).

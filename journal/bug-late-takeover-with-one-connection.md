@@ -18,3 +18,5 @@ lease lapsed, after 5 to 10 s. The takeover took 3.8 s, but [short outages lost 
 after 3 s. In the second it must not, since an outstation without an event buffer loses the events between two connections.
 
 **Test.** `GatewayTakeoverTest.gatewayWithoutGroupLeavesOnlyConnectionToStandby`. Expected to fail: `standbyGetsOnlyConnectionAsSoonAsItHasLease`.
+
+**Outcome in 0.4.0.** Closed as impossible: a gateway cannot tell whether its standby is cut off too. The manual lists it with the limits of IEC 104. See [the gateway as a pipe](gateway-pipe.md).

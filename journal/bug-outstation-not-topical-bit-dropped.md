@@ -17,3 +17,5 @@ interrogation. The interrogation publishes the quality. An invalidation sets the
 The row and `StoredReading` would need a second bit, which changes both formats.
 
 **Test.** `GatewayNotTopicalTest`. Its `raisesUnreportedChangeBetweenConnections` is expected to fail.
+
+**Outcome in 0.4.0.** Fixed. A stored reading keeps the outstation's NT bit, and invalidation uses a separate one. See [the gateway as a pipe](gateway-pipe.md).

@@ -19,3 +19,5 @@ connections, as in [measurements-starve-interrogation](bug-measurements-starve-i
 remove the backlog, which is in the outstation's queue.
 
 **Test.** `TelemetryPublisherTest.reportOfLoadedPointDoesNotWaitForPrefetchedPage`, expected to fail.
+
+**Outcome in 0.4.0.** Fixed. The gateway reads no stored value for telemetry. See [the gateway as a pipe](gateway-pipe.md).

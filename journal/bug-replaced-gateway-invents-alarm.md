@@ -16,3 +16,5 @@ needs each point's last alarm in the stored row, which was not built.
 
 **Test.** `GatewayOutageTest.replacedGatewayInfersNoAlarmFromChangeThatSuccessorHasStored`. `replacedGatewayRaisesInferredAlarmThatReportConfirms` and
 `replacedGatewayInfersAlarmIfSuccessorHasRaisedNone` guard the alarms that must remain. `replacedGatewayInfersAlarmIfSuccessorHasRaisedOneAtAnotherPoint` is expected to fail.
+
+**Outcome in 0.4.0.** Fixed. The group accepts a replaced connection's records as late, and compares them with that connection's own or an earlier reading. See [the gateway as a pipe](gateway-pipe.md).

@@ -31,3 +31,5 @@ flight. On a slow link with steady traffic it would never have run.
 
 **Test.** `GatewayReplayTest.flagsReplayThatFollowsLongInterrogation` and `updateInFlightDoesNotExtendWaitForReplay`. Expected to fail, with the same frames as the first:
 `dropsReplayThatFollowsLongInterrogation`.
+
+**Outcome in 0.4.0.** The second alarm has `possible_repeat`. IEC 104 cannot tell a replay from an equal new change. See [the gateway as a pipe](gateway-pipe.md).

@@ -7,3 +7,5 @@
 **Cause, by reading.** publishObjects accepts it as equal to the stored reading; the interrogation then differs.
 
 **Fix and test.** Neither exists, for lack of time.
+
+**Outcome in 0.4.0.** Such an alarm now always has `possible_repeat`. IEC 104 cannot tell a queued value from a change. See [the gateway as a pipe](gateway-pipe.md).

@@ -7,3 +7,5 @@
 **Cause, by reading.** `CommandExchange.handleResponse` computes `repeatDeadlineNanos` from `sendNanos`, not from the restarted timeout.
 
 **Fix and test.** Neither exists, for lack of time.
+
+**Outcome in 0.4.0.** Fixed, unless `--confirmations single` is declared falsely. A confirmation that may be a copy gives `unknown`. See [the gateway as a pipe](gateway-pipe.md).

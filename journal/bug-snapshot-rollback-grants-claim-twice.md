@@ -34,3 +34,5 @@ The objection above was wrong: an epoch need not step the clock, so the agreed t
 Counting markers alone would fail, because a rebooted host syncs its promise before the cold start, which wrote a marker for the rolled-back log. So would catching up on old records
 from a coordinator that dies before its epoch is stored. A host therefore writes a marker only for a record of its current term that it did not start with.
 `restartWithoutRebootCountsTheOutage` now reboots 3 hosts, and `rebootOfAQuorumBeginsAnEpochAndStillCountsTheOutage` keeps its check of the clock for 4 to 6.
+
+**Outcome in 0.4.0.** The gateway syncs each command's number, expiry and checksum before its write, and refuses a repeat (`CommandScenarioTest.doesNotRepeatCommandWhoseClaimTheGroupHasLost`). That no host can notice a rollback of all memories is now an assumption of the threat model. See [the gateway as a pipe](gateway-pipe.md).

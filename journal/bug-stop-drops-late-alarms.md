@@ -26,3 +26,5 @@ if the outage outlasts the 5 s and the outstation has no buffer, the process's m
 
 **Test.** `GatewayOutageTest.stopRaisesLateAlarmsUntilItsDeadline`, `stopLogsLateAlarmsThatRemainAtItsDeadline` and `stopDuringOutageLogsUncommittedAlarms`.
 `stopDuringOutageLosesNoAlarm` is expected to fail.
+
+**Outcome in 0.4.0.** Fixed. A stop syncs the uncommitted records to the spool, and the next start commits them. See [the gateway as a pipe](gateway-pipe.md).

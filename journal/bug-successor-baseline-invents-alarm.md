@@ -18,3 +18,5 @@ More than 512 addresses would also keep the bug. The row's lease cannot decide: 
 does not carry it. Omitting each alarm from such a read would lose real alarms to avoid flagged ones.
 
 **Test.** `GatewayOutageTest.replacedGatewayInfersNoAlarmFromFirstValueThatSuccessorHasStored` is expected to fail.
+
+**Outcome in 0.4.0.** Fixed. The group accepts a replaced connection's records as late, and compares them with that connection's own or an earlier reading. See [the gateway as a pipe](gateway-pipe.md).

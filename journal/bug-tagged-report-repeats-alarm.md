@@ -18,3 +18,5 @@ of frames then has two executions that need different alarms.
 **Test.** `GatewayReplayTest.flagsSecondTransmissionOfPulse` and `lateReplayOfInferredAlarmIsFlaggedAndNotStoredAsGood`. Expected to fail, with the same frames:
 `doubleTransmissionOfPulseRaisesOneAlarmForEachChange`, `lateReplayOfInferredAlarmIsNotRaisedOrStored` and
 `AlarmDetectorTest.dropsSecondTransmissionThatFollowsNextChange`.
+
+**Outcome in 0.4.0.** The second alarm has `possible_repeat`. IEC 104 cannot tell a replay from an equal new change. See [the gateway as a pipe](gateway-pipe.md).

@@ -21,3 +21,5 @@ alarms: [b2-new-alarm-taken-for-replay](bug-b2-new-alarm-taken-for-replay.md).
 **Test.** `GatewayReplayTest.flagsLateReplayOfPointThatIsNotInterrogated`, `flagsAcknowledgedPulseThatSecondQueueRepeats` and
 `dropsLateReplayThatEqualsInterrogatedStatus`. Expected to fail: `dropsLateReplayOfPointThatIsNotInterrogated`, and the tests with this bug's name in
 `GatewayRestartTest` and `ReplayFilterTest`.
+
+**Outcome in 0.4.0.** The second alarm has `possible_repeat`. IEC 104 cannot tell a replay from an equal new change. See [the gateway as a pipe](gateway-pipe.md).

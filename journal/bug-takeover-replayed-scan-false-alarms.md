@@ -19,3 +19,5 @@ pulse that only scans show, after each reconnection to any outstation. Deferring
 alarm. Neither was built. A scan that is replayed after the timeout, over 5 s after the last replayed report, still raises an unflagged alarm.
 
 **Test.** `GatewayReplayedScanTest`. Its `scanBeforeFirstReplayedReportRaisesNoAlarm` is expected to fail.
+
+**Outcome in 0.4.0.** Such an alarm now always has `possible_repeat`. IEC 104 cannot tell a queued value from a change. See [the gateway as a pipe](gateway-pipe.md).

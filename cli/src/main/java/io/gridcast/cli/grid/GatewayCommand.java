@@ -218,7 +218,7 @@ public final class GatewayCommand extends GridSubcommand {
   }
 
   private InetSocketAddress parseEndpoint() {
-    Matcher matcher = ENDPOINT.matcher(outstation.strip());
+    Matcher matcher = ENDPOINT.matcher(Values.cleanText(outstation));
     if (matcher.matches()) {
       int port = matcher.group(2) == null ? DEFAULT_PORT : Integer.parseInt(matcher.group(2));
       if (port >= 1 && port <= Inventory.MAX_PORT) {
@@ -234,7 +234,7 @@ public final class GatewayCommand extends GridSubcommand {
   private BitSet parseAlarmAddresses() {
     BitSet addresses = new BitSet();
     for (String range : alarmRanges) {
-      Matcher matcher = ADDRESS_RANGE.matcher(range.strip());
+      Matcher matcher = ADDRESS_RANGE.matcher(Values.cleanText(range));
       int first = matcher.matches() ? Integer.parseInt(matcher.group(1)) : -1;
       int last = first < 0 || matcher.group(2) == null ? first : Integer.parseInt(matcher.group(2));
       if (first < 0 || last < first || last > Asdu.MAX_OBJECT_ADDRESS) {

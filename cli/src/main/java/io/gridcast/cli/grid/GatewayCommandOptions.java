@@ -83,7 +83,7 @@ final class GatewayCommandOptions {
   private Map<Integer, PointId> parseFeedbackPoints() {
     Map<Integer, PointId> points = new HashMap<>();
     for (String pair : feedbackPairs) {
-      Matcher matcher = FEEDBACK.matcher(pair.strip());
+      Matcher matcher = FEEDBACK.matcher(Values.cleanText(pair));
       int address = matcher.matches() ? Integer.parseInt(matcher.group(1)) : 0;
       if (address < 1
           || Math.max(address, Integer.parseInt(matcher.group(3))) > Asdu.MAX_OBJECT_ADDRESS) {

@@ -36,6 +36,22 @@ class WindowScenarioTest extends ScenarioFixture {
     assertThat(simulation.advanceUntil(() -> !isGood(STATUS), 60_000)).isFalse();
   }
 
+  @Test
+  void reportsOldInterrogatedValueBehindWindowAndInterrogatesAgain() {
+    startSettledGateway(BUFFERED.withDeviation(OutstationVariant.Deviation.EVENTS_FIRST));
+    advanceTime(880_000);
+    saturateLink();
+    waitUntil(() -> substation.interrogationCount == 3, 30_000);
+    reportValues(STATUS, 1);
+    simulation.workload = () -> {};
+    advanceTime(10_000);
+
+    assertThat(primary.logLines)
+        .anyMatch(line -> line.contains("older value than its last report"));
+    assertThat(readPoint(STATUS).value()).isEqualTo(1);
+    assertThat(isGood(STATUS)).isTrue();
+  }
+
   private void startGateway(int sendWindow) {
     createSimulation(
         new OutstationVariant(
