@@ -18,6 +18,11 @@ final class Heartbeats {
 
   private static final long SATURATION_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** The settling count of a connection whose predecessor has closed cleanly. */
+  private static final int CLEAN_SETTLING_COUNT = 5;
+
+  private static final int MAX_SILENT_HEARTBEAT_COUNT = 15;
+
   private record TestFrame(long sendNanos, long agreedMicros, long acknowledgedCount) {}
 
   private final GatewayContext context;
@@ -31,6 +36,7 @@ final class Heartbeats {
   private long heartbeatCount;
   private long lastSendNanos = Long.MIN_VALUE;
   private long lastIndex;
+  private long receivedCountAtSettling;
 
   /** The connection is settled after {@code settlingCount} heartbeats. */
   Heartbeats(
@@ -59,6 +65,16 @@ final class Heartbeats {
   /** Returns whether the last heartbeat was the first, or has settled the connection. */
   boolean isInterrogationDue() {
     return heartbeatCount == 1 || heartbeatCount == settlingCount;
+  }
+
+  /**
+   * Returns whether no I frame has followed the interrogation on settling. The late STARTDT of a
+   * predecessor that did not close cleanly can stop data transfer, while test frames are confirmed.
+   */
+  boolean mayHaveBeenStopped() {
+    return settlingCount > CLEAN_SETTLING_COUNT
+        && heartbeatCount >= settlingCount + MAX_SILENT_HEARTBEAT_COUNT
+        && link.getReceivedCount() == receivedCountAtSettling;
   }
 
   /** Returns when the test frame of the last heartbeat was sent. */
@@ -96,7 +112,9 @@ final class Heartbeats {
     if (fullAtNanos >= confirmed.sendNanos() || mayHaveBeenFull) {
       return false;
     }
-    heartbeatCount++;
+    if (++heartbeatCount == settlingCount) {
+      receivedCountAtSettling = link.getReceivedCount();
+    }
     lastSendNanos = confirmed.sendNanos();
     lastIndex = records.getNextIndex();
     dueNanos = lastSendNanos + INTERVAL_NANOS;

@@ -160,6 +160,8 @@ final class OutstationConnection {
     telemetry.handleHeartbeat();
     if (!hasPendingCommand && commands.needsReconnection()) {
       beginClose(DisconnectCause.RECONNECTION, "reconnecting, since a command is still unanswered");
+    } else if (heartbeats.mayHaveBeenStopped()) {
+      beginClose(DisconnectCause.RECONNECTION, "reconnecting, since the outstation sends no data");
     }
   }
 

@@ -1,6 +1,5 @@
 package io.gridcast.gateway.outstation;
 
-import io.gridcast.gateway.outstation.PointValue.Type;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -68,10 +67,11 @@ public final class DemoSubstation implements Equipment, OutstationListener {
     this.log = log;
     this.outstation = new Outstation(commonAddress, variant, this, this, random);
     for (int feeder = 0; feeder < FEEDER_COUNT; feeder++) {
-      outstation.setPoint(new PointValue(Type.DOUBLE, FIRST_BREAKER + feeder, BREAKER_ON));
+      outstation.setPoint(
+          new PointValue(PointValue.Type.DOUBLE, FIRST_BREAKER + feeder, BREAKER_ON));
     }
-    outstation.setPoint(new PointValue(Type.SINGLE, TRIP_SIGNAL, 0));
-    outstation.setPoint(new PointValue(Type.SINGLE, FAN, 0));
+    outstation.setPoint(new PointValue(PointValue.Type.SINGLE, TRIP_SIGNAL, 0));
+    outstation.setPoint(new PointValue(PointValue.Type.SINGLE, FAN, 0));
     sampleMeasurements();
   }
 
@@ -210,6 +210,7 @@ public final class DemoSubstation implements Equipment, OutstationListener {
 
   private void sampleMeasurement(int address, double mean, double maxRelativeError) {
     double value = mean * (1 + random.nextDouble(-maxRelativeError, maxRelativeError));
-    outstation.setPoint(new PointValue(Type.FLOAT, address, Math.rint(value * 100) / 100));
+    outstation.setPoint(
+        new PointValue(PointValue.Type.FLOAT, address, Math.rint(value * 100) / 100));
   }
 }

@@ -151,10 +151,15 @@ public final class Outstation {
 
   /** Queues the points from {@code firstAddress} to {@code lastAddress} as cyclic values. */
   public void queueScan(int firstAddress, int lastAddress) {
+    queueScan(firstAddress, lastAddress, variant.hasDeviation(Deviation.BUFFERED_SCANS));
+  }
+
+  /** Queues a scan that is replayed like an event if {@code isBuffered}, whatever the variant. */
+  public void queueScan(int firstAddress, int lastAddress, boolean isBuffered) {
     List<PointValue> values =
         List.copyOf(points.subMap(firstAddress, true, lastAddress, true).values());
     for (Asdu scan : encoder.encodeValues(values, Causes.CYCLIC)) {
-      queues.addEvent(scan, variant.hasDeviation(Deviation.BUFFERED_SCANS));
+      queues.addEvent(scan, isBuffered);
     }
   }
 

@@ -20,6 +20,7 @@ import static io.gridcast.grid.message.CommandResult.Status.SUCCEEDED;
 import static io.gridcast.grid.message.CommandResult.Status.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.gateway.iec104.Asdu;
 import io.gridcast.gateway.outstation.Equipment.Decision;
 import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.gateway.outstation.OutstationVariant;
@@ -29,6 +30,7 @@ import io.gridcast.grid.message.Command;
 import io.gridcast.grid.message.CommandResult;
 import io.gridcast.grid.message.CommandResult.Status;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Which confirmation gives a command a definite result. */
 class ConfirmationScenarioTest extends ScenarioFixture {
+  private static final int NEGATIVE_BIT = 0x40;
   private static final OutstationVariant REPEATING =
       BUFFERED.withConfirmations(Confirmations.REPEATED);
 
@@ -215,6 +218,54 @@ class ConfirmationScenarioTest extends ScenarioFixture {
     startSettledGateway(BUFFERED.withDeviation(Deviation.NO_TERMINATIONS), AWAIT_TERMINATION);
     assertThat(runCommand(DIRECT_OPERATE)).isEqualTo(UNKNOWN);
     assertThat(waitUntil(() -> substation.startedLinks.size() > 1, 13_000)).isGreaterThan(9000);
+  }
+
+  @Test
+  void negativeTerminationGivesUnknown() {
+    startSettledGateway(
+        BUFFERED.withDeviation(Deviation.NO_TERMINATIONS), SINGLE_CONFIRMATIONS, AWAIT_TERMINATION);
+    long commandNumber = sendCommand(DIRECT_OPERATE);
+    advanceTime(1000);
+    substation.outstation.queueEvent(
+        substation.lastRequest.withCause(Asdu.CAUSE_ACTIVATION_TERMINATION | NEGATIVE_BIT));
+    CommandResult result = awaitResult(commandNumber);
+    assertThat(result.status()).isEqualTo(UNKNOWN);
+    assertThat(result.detail()).contains("negatively");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "46, 7, 0, 513, d1070002, SUCCEEDED",
+    "45, 7, 0, 513, d1070002, UNKNOWN", // Another type.
+    "46, 73, 0, 513, d1070002, UNKNOWN", // The refusal of a deactivation.
+    "46, 7, 1, 513, d1070002, UNKNOWN", // Another originator.
+    "46, 7, 0, 514, d1070002, UNKNOWN", // Another common address.
+    "46, 7, 0, 513, d2070002, UNKNOWN", // Another object address.
+    "46, 7, 0, 513, d1070001, UNKNOWN", // Another value.
+    "46, 7, 0, 513, d1070082, UNKNOWN" // Another qualifier.
+  })
+  void confirmationCountsOnlyIfItMirrorsCommand(
+      int typeId, int cause, int originator, int commonAddress, String object, Status expected) {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    scriptDecisions(new Decision(Response.POSITIVE, UNLIMITED_MILLIS));
+    long commandNumber = sendCommand(DIRECT_OPERATE);
+    advanceTime(1000);
+    substation.outstation.queueEvent(
+        new Asdu(typeId, 1, cause, originator, commonAddress, HexFormat.of().parseHex(object)));
+    assertThat(awaitResult(commandNumber).status()).isEqualTo(expected);
+  }
+
+  @Test
+  void confirmationCountsOnlyIfItsFrameAcknowledgesCommand() {
+    startSettledGateway(BUFFERED, SINGLE_CONFIRMATIONS);
+    assertThat(runCommand(DIRECT_OPERATE)).isEqualTo(SUCCEEDED);
+    primary.socket.discardWrites();
+    long commandNumber = sendCommand(DIRECT_OPERATE);
+    advanceTime(500);
+    substation.outstation.queueEvent(
+        substation.lastRequest.withCause(Asdu.CAUSE_ACTIVATION_CONFIRMATION));
+    assertThat(awaitResult(commandNumber).status()).isEqualTo(UNKNOWN);
+    assertThat(primary.logLines).anyMatch(line -> line.contains("ignoring a confirmation"));
   }
 
   private List<Status> runCommands(Command.Action action, int commandCount) {

@@ -1,6 +1,7 @@
 package io.gridcast.gateway.simulation;
 
 import static io.gridcast.gateway.simulation.GatewayOption.SINGLE_CONFIRMATIONS;
+import static io.gridcast.gateway.simulation.SimulatedSubstation.BREAKER;
 import static io.gridcast.gateway.simulation.SimulatedSubstation.INTERROGATION_ONLY;
 import static io.gridcast.gateway.simulation.SimulatedSubstation.STATUS;
 import static io.gridcast.grid.message.Command.Action.DIRECT_OPERATE;
@@ -9,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.gateway.outstation.OutstationLink;
 import io.gridcast.gateway.outstation.PointValue;
+import io.gridcast.grid.message.ConnectionAppend;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,20 @@ class OutageScenarioTest extends ScenarioFixture {
     advanceTime(5000);
     expectAlarms(STATUS, "1 0 ".repeat(20).strip());
     assertThat(substation.startedLinks).hasSize(1);
+  }
+
+  @Test
+  void fullGroupStillRaisesAlarmsAndKeepsPointsGood() {
+    startSettledGateway(UNBUFFERED);
+    primary.uplink.refusalReason = "state quota exceeded";
+    primary.uplink.isRefused =
+        request -> request instanceof ConnectionAppend append && append.mayGrowState();
+    substation.outstation.setPoint(new PointValue(PointValue.Type.SINGLE, 599, 0));
+    reportValues(599, 1);
+    reportValues(STATUS, 1, 0);
+    assertThat(simulation.advanceUntil(() -> !isGood(BREAKER), 30_000)).isFalse();
+    expectAlarms(STATUS, "1 0");
+    assertThat(listAlarms(599)).singleElement().asString().startsWith("1");
   }
 
   /** bug-replaced-gateway-invents-alarm. */

@@ -109,7 +109,7 @@ final class SimulatedSubstation implements Equipment, OutstationListener {
     if (startedLinks.stream().anyMatch(OutstationLink::isStarted)) {
       int freeCount = MAX_TELEMETRY_BACKLOG - outstation.getBacklogCount();
       for (int index = 0; index < Math.min(frameCount, freeCount); index++) {
-        outstation.queueScan(MEASUREMENT, MEASUREMENT);
+        outstation.queueScan(MEASUREMENT, MEASUREMENT, false);
       }
     }
   }

@@ -39,8 +39,10 @@ final class SimulatedUplink implements GroupPort {
   /** The probability that a request is held back for up to 8 s, so that later ones overtake it. */
   double holdProbability;
 
-  /** Selects the requests that the group refuses as {@code not applied}. */
+  /** Selects the requests that the group refuses with {@link #refusalReason}. */
   Predicate<Object> isRefused = request -> false;
+
+  String refusalReason = "not applied: busy";
 
   /** Confirms an append before its commit, to simulate a broken rule. */
   boolean confirmsEarly;
@@ -135,7 +137,7 @@ final class SimulatedUplink implements GroupPort {
   private <R> Runnable executeRequest(
       Object request, Supplier<R> operation, CompletableFuture<Committed<R>> future) {
     if (isRefused.test(request)) {
-      return () -> future.completeExceptionally(Rejections.createRejection("not applied: busy"));
+      return () -> future.completeExceptionally(Rejections.createRejection(refusalReason));
     }
     try {
       Committed<R> committed = createCommitted(operation.get());

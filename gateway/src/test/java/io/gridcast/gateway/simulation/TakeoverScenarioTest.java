@@ -1,6 +1,7 @@
 package io.gridcast.gateway.simulation;
 
 import static io.gridcast.gateway.simulation.GatewayOption.SINGLE_CONFIRMATIONS;
+import static io.gridcast.gateway.simulation.SimulatedSubstation.STATUS;
 import static io.gridcast.grid.message.Command.Action.DIRECT_OPERATE;
 import static io.gridcast.grid.message.Command.Action.SELECT;
 import static io.gridcast.grid.message.CommandResult.Status.SUCCEEDED;
@@ -9,7 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.gateway.outstation.Equipment.Decision;
 import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
+import io.gridcast.gateway.outstation.OutstationVariant.EventBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of two gateways is connected, and how soon the other takes over. */
 class TakeoverScenarioTest extends ScenarioFixture {
@@ -77,6 +81,43 @@ class TakeoverScenarioTest extends ScenarioFixture {
     assertThat(substation.startedLinks).hasSize(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"process", "uplink", "socket"})
+  void replacedGatewayStartsNoDataTransferAfterDelay(String delayedPart) {
+    acquireLeaseAtOutstationThatStopsOldConnection();
+    switch (delayedPart) {
+      case "process" -> primary.pauseProcess(6500);
+      case "uplink" -> primary.uplink.setOutage(6500);
+      default -> primary.socket.stallConnection(6500);
+    }
+    standby.startProcess();
+    advanceTime(10_000);
+    reportValues(STATUS, 1);
+    expectAlarms(STATUS, "1");
+    assertThat(substation.startedLinks).hasSize(1);
+  }
+
+  @Test
+  void holderReconnectsAfterHeldStartOfSuspendedGatewayHasStoppedIt() {
+    acquireLeaseAtOutstationThatStopsOldConnection();
+    primary.socket.stallConnection(6500);
+    advanceTime(200);
+    primary.pauseProcess(UNLIMITED_MILLIS);
+    standby.startProcess();
+    advanceTime(10_000);
+    assertThat(standby.isConnected()).isFalse();
+    waitUntil(standby::isConnected, 60_000);
+  }
+
+  @Test
+  void idleOutstationKeepsConnectionAfterTakeover() {
+    startSettledGateway(BUFFERED);
+    primary.killProcess();
+    standby.startProcess();
+    advanceTime(300_000);
+    assertThat(substation.startedLinks).hasSize(2);
+  }
+
   /** bug-late-takeover-with-one-connection: the gateway cannot tell whose uplink is cut. */
   @Test
   void keepsOnlyConnectionFor8SecondsWithoutGroup() {
@@ -95,5 +136,12 @@ class TakeoverScenarioTest extends ScenarioFixture {
     advanceTime(100_000);
     substation.isReachable = true;
     waitUntil(primary::isConnected, 8500);
+  }
+
+  /** Returns once the primary's acquisition has committed, before its receipt arrives. */
+  private void acquireLeaseAtOutstationThatStopsOldConnection() {
+    createSimulation(BUFFERED.withEventBuffer(EventBuffer.LATE_REPLAY));
+    primary.startProcess();
+    waitUntil(() -> !simulation.group.getGroupStream().isEmpty(), 1000);
   }
 }

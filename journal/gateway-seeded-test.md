@@ -1,0 +1,72 @@
+# Testing the gateway on simulated time
+
+**Problem.** The gateway's tests took 7 minutes, mostly waiting for real timers, and each covered one case that a tester had found. Five known issues came from
+earlier fixes. The redesign had a model in Python, but nothing tied the Java code to it.
+
+**Decision.** Run the shipped gateway core, grid application and outstation in one thread, under the model's variants and oracles. Scripted scenarios use the same harness,
+so each also passes the oracles. A model that did not write the gateway or the application wrote the tests from the design's rules.
+
+| tests | count | time, on a shared machine |
+| --- | --- | --- |
+| scenarios | about 145 | 5 s |
+| seeds in CI | 500 | 25 s |
+| injected defects | 14 | 9 s |
+
+## How an alarm is tied to its change
+
+The model carried a change id in each value. A real frame has no room for one. Unique values would identify a change, but would remove the equal pulses that caused
+most old bugs. So the oracle records what the outstation sent on each connection, and requires the n-th report alarm of that connection's lease to be its n-th report.
+That also checks order, and that no frame is acknowledged before its alarm.
+
+## What the seeds found
+
+The model acquired leases and claims atomically, and had no pause or stall. Both findings were in such gaps.
+
+| seeds | finding | fix |
+| --- | --- | --- |
+| 34 and 5 more of 500 | A command's timeout paused while its connection closed, so its result came up to 1.25 s late. | It runs on. |
+| 6686, alone in 12,000 | A gateway was paused between its acquisition and STARTDT. The late frame stopped its successor's data transfer. Test frames were still confirmed, so stale values stayed good, without end. | The lease fences STARTDT. |
+
+The fence cannot stop a frame that the network holds while the sender is suspended. A scenario for that still showed stale values without end. Reconnecting after any
+unanswered interrogation would reset a mute outstation for ever. So only a connection with an unclean predecessor reconnects, if nothing follows its second interrogation for 15 heartbeats.
+That bounds the case to about 55 s.
+
+## Where the test was wrong
+
+- **Progress.** Seeds 193, 196, 203 and 449 never operated. With k = 3, a round trip of 0.6 s and 60 frames of telemetry ahead of it, each confirmation left the outstation over
+  10 s after its select. The design says that such a select must not operate. The oracle now measures that delay at the outstation. It ends the telemetry only if every confirmation
+  was too late, and then still requires the execute. About 1 seed in 200 runs that long.
+- **Telemetry.** Unlike the model, the first workload buffered its saturating telemetry in the standby's event queue, which overflowed or drained too slowly in 15 of 12,000 seeds.
+  It now follows the model. Scans of alarm points are still buffered.
+- **Pauses.** A stop resumed a paused gateway one tick later than the oracle assumed, which counted 24 results as late.
+
+## Do the oracles detect a broken rule?
+
+Switches in the product would be the simplest way to show that, but would ship. CI instead injects 14 defects at the gateway's ports. The model's 16 mutations were also applied once
+to the Java sources, each for seeds 0 to 499:
+
+| mutation | failing seeds, for the oracle with the most |
+| --- | --- |
+| acknowledge before the commit | 500 |
+| no spool | 13 |
+| no index check | 132 |
+| refuse late records | 76 |
+| drop possible repeats | 454 |
+| withhold polled values until settled | 477 |
+| no label on a polled alarm | 500 |
+| no marker for untagged reports | 103 |
+| no settling | 106 |
+| stamp a heartbeat at its commit | 43 |
+| heartbeats ignore the window | 185 |
+| no second interrogation | 5 |
+| N(R) alone attributes a confirmation | 129 |
+| trust the first write on a connection | 56 |
+| an unattributed select loses its selection | 262 |
+| feedback without a later heartbeat | 0; the scenario `feedbackIgnoresPositionWhoseChangeWaitsBehindBacklog` detects it |
+
+One injected defect was a wrong guess: passing interrogated values off as scans failed no seed, since a settled connection's scans verify a point too.
+
+## The outstation
+
+It shares `Asdu` and the time tag's encoding with the gateway, and has its own link layer, so that an error in sequence numbers cannot cancel out. j60870 checks each side separately.
+It could not be the shipped outstation: it is under the GPL, and has its own threads and timers.
