@@ -19,6 +19,7 @@ import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.wormhole.api.LogEntry;
 import io.gridcast.wormhole.api.Thresholds;
 import io.gridcast.wormhole.api.WormholeCall;
@@ -70,6 +71,23 @@ class VerifiedScenarioTest implements AutoCloseable {
     assertThat(alarms)
         .hasSize(Thresholds.SLOT_COUNT)
         .allMatch(alarm -> alarm.matches("index=\\d+ sender=console-0 cause=" + cause));
+  }
+
+  @Test
+  void faultyCallsCauseNoTimeoutOfACorrectOne() {
+    SeededRandom random = new SeededRandom(1);
+    for (int count = 0; count < 25; count++) {
+      scenario.workload.submitBurst(random.nextInt(20), 2 * Nanos.MILLISECOND);
+      scenario.cell.runFor(Nanos.MILLISECOND);
+      random
+          .chooseElement(scenario.workload.getClients())
+          .submitFault(random.chooseElement(List.of(CallFault.values())));
+      scenario.runTraffic(20, random.nextUniform(1, 3 * Nanos.SECOND));
+    }
+    scenario.waitForConvergence();
+
+    assertThat(scenario.getCoverage("CALL_TIMED_OUT")).isPositive();
+    assertThat(scenario.getCoverage("CORRECT_CALL_TIMED_OUT")).isZero();
   }
 
   @Test

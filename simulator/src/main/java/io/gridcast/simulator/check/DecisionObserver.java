@@ -62,6 +62,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
     if (call.kind() == Call.Kind.VIEW) {
       reportView(null, REJECTED_CALL); // The group stream has the view regardless.
     } else if (replica.isCorrect()) {
+      coverage.accept("CORRECT_CALL_TIMED_OUT", CallFault.findIn(call.payload()) == null ? 1 : 0);
       checker.checkTimeout(call.toMessage());
     }
   }
