@@ -1,6 +1,8 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
+import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
@@ -70,8 +72,15 @@ final class DiskAuditor {
 
   private void checkBatches(WormholeCall call, List<Digest> digests) {
     BatchLog batchLog = new SegmentedBatchLog(disk, null, SimulatedReplica.SEGMENT_BYTES);
-    for (Digest digest : digests) {
-      if (batchLog.read(digest) == null) {
+    Deque<Digest> remaining = new ArrayDeque<>(digests);
+    for (Digest digest; (digest = remaining.poll()) != null; ) {
+      byte[] batch = batchLog.read(digest);
+      if (batch != null
+          && call instanceof WormholeCall.Vote vote
+          && vote.digest().equals(digest)
+          && RecordHeader.isRecord(batch)) {
+        remaining.addAll(Decoder.decode(batch, RecordHeader::readFrom).chunkDigests());
+      } else if (batch == null) {
         throw Invariant.DURABILITY.createViolation(
             "%s sent %s, but a power failure would lose batch=%s", replica, call, digest);
       }
