@@ -61,7 +61,8 @@ public final class FaultyApplication implements StateMachine {
         System.out.println("printed by the application");
         yield System.in.read();
       }
-      default -> addNumbers(1, 2); // A member compiles the method, unlike a new one.
+      case "plain" -> addNumbers(1, 2); // A member compiles the method, unlike a new one.
+      default -> System.nanoTime(); // As a library would that logs a malformed message.
     };
   }
 

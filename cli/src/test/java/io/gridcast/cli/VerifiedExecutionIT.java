@@ -24,11 +24,13 @@ import io.gridcast.hostile.OrderChannel;
 import io.gridcast.monitoring.status.DeploymentStatus;
 import io.gridcast.monitoring.status.ReplicaReport;
 import io.gridcast.provisioning.bundle.Deployment;
+import io.gridcast.provisioning.bundle.HostBundle;
 import io.gridcast.provisioning.config.Inventory;
 import io.gridcast.worker.instrument.Jars;
 import io.gridcast.wormhole.admin.CellStatus;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +102,7 @@ class VerifiedExecutionIT {
 
   @Test
   void faultyCallsLoseNoConfirmedWriteAcrossARebuildAndAPowerFailure() throws Exception {
+    checkTrainingLog();
     GroupClient writer = connectSubstation();
     AtomicBoolean isWriting = new AtomicBoolean(true);
     CompletableFuture<Void> writes =
@@ -130,6 +133,15 @@ class VerifiedExecutionIT {
 
     assertThat(readRows()).containsExactlyInAnyOrderElementsOf(confirmedRows);
     assertThat(listAlarms()).noneMatch(alarm -> alarm.type().name().contains("DIVERGED"));
+  }
+
+  /** The application aborts both sample updates, at each of 4 replicas. */
+  private void checkTrainingLog() throws IOException {
+    HostBundle host = cell.getHosts().get(0).getBundle();
+    Path image = host.getImageStore().getImageDirectory(host.image());
+    assertThat(Files.readAllLines(Path.of(image + ".cache", "training.log")))
+        .filteredOn(line -> line.endsWith("cause=guard"))
+        .hasSizeBetween(1, 8);
   }
 
   private void runRejectedCases() throws Exception {

@@ -61,7 +61,10 @@ final class TrainingClient implements LinkListener {
         });
   }
 
-  /** Sends one request with a message of each kind, and waits for its first reply. */
+  /**
+   * Sends one request with a message of each kind, and waits for its first reply. Without {@code
+   * updates}, it does not call the application.
+   */
   void submitRequest(List<byte[]> updates) throws InterruptedException {
     List<Operation> operations = new ArrayList<>();
     for (byte[] update : updates) {
@@ -70,7 +73,9 @@ final class TrainingClient implements LinkListener {
 
     operations.add(
         new Operation(Operation.Kind.MULTICAST, new byte[sequence % 2 == 0 ? 200 : 8192]));
-    operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
+    if (!updates.isEmpty()) {
+      operations.add(new Operation(Operation.Kind.QUERY, new byte[16]));
+    }
     operations.add(
         new Operation(
             Operation.Kind.LOCATE_STREAM, new Encoder(1).putEnum(StreamId.OUTBOX).toBytes()));

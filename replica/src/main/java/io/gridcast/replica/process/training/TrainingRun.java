@@ -1,6 +1,7 @@
 package io.gridcast.replica.process.training;
 
 import io.gridcast.api.ClientId;
+import io.gridcast.base.Digest;
 import io.gridcast.protocol.GroupDescriptor;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.crypto.Identity;
@@ -8,6 +9,7 @@ import io.gridcast.replica.ReplicaSettings;
 import io.gridcast.replica.process.ReplicaConfig;
 import io.gridcast.replica.process.ReplicaMain;
 import io.gridcast.replica.process.worker.WorkerPool;
+import io.gridcast.worker.ExecutionMode;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.Thresholds;
 import java.io.File;
@@ -42,17 +44,20 @@ public final class TrainingRun {
 
   private final Path directory;
   private final String imageDirectory;
-  private final List<byte[]> updates;
   private final Identity authority = Identity.generate();
   private final TrainingWormhole wormhole;
+  private final ExecutionMode mode;
+  private List<byte[]> updates;
 
   private TrainingRun(Path directory, String imageDirectory, List<byte[]> updates)
       throws IOException {
     this.directory = directory;
     this.imageDirectory = imageDirectory;
     this.updates = updates;
-    wormhole =
-        new TrainingWormhole(ImageManifest.read(Path.of(imageDirectory)).getTargetApplication());
+    Digest version = ImageManifest.read(Path.of(imageDirectory)).getTargetApplication();
+    wormhole = new TrainingWormhole(version);
+    mode =
+        ExecutionMode.readMode(ImageManifest.getApplicationJar(Path.of(imageDirectory), version));
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -92,6 +97,9 @@ public final class TrainingRun {
   private void submitRequests(List<TrainingClient> clients) throws InterruptedException {
     for (int index = 0; index < REQUESTS_PER_PHASE; index++) {
       clients.get(index % clients.size()).submitRequest(updates);
+      if (mode == ExecutionMode.VERIFIED) {
+        updates = List.of(); // They are not in its format, and each may cost a new worker.
+      }
     }
   }
 
