@@ -3,6 +3,7 @@ package io.gridcast.storage.engine;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.lsm.Manifest;
+import io.gridcast.storage.lsm.MergePolicy;
 import io.gridcast.storage.lsm.Snapshot;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.util.LinkedHashSet;
@@ -135,7 +136,8 @@ public final class GroupEngine {
     if (files.isEmpty()) {
       restoreTarget = null;
       Snapshot snapshot = new Snapshot(manifest.runs(), catalog, context.cache());
-      addReport(listener -> listener.onRestored(target, snapshot));
+      long budgetBytes = MergePolicy.getWriteBudgetBytes(manifest, context.options());
+      addReport(listener -> listener.onRestored(target, snapshot, budgetBytes));
     }
   }
 

@@ -152,10 +152,11 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
 
   private final class Listener implements StoreListener {
     @Override
-    public void onRestored(Checkpoint checkpoint, Snapshot restored) {
+    public void onRestored(Checkpoint checkpoint, Snapshot restored, long newBudgetBytes) {
       if (checkpoint.equals(restoreTarget)) {
         restoreTarget = null;
         snapshot = restored;
+        writeBudgetBytes = newBudgetBytes;
         newestSyncedIndex = checkpoint.index();
         engine.confirmRestore(checkpoint);
       }
