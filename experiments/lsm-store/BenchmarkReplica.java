@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+
 /** Either store on its real runtime, with blocking calls in the role of the ordering thread. */
 final class BenchmarkReplica implements AutoCloseable {
   static final boolean IS_LSM = !Boolean.getBoolean("tree");
@@ -66,7 +67,8 @@ final class BenchmarkReplica implements AutoCloseable {
     int firstPort = Integer.getInteger("port", 22000);
     List<InetSocketAddress> addresses =
         IntStream.range(0, Thresholds.SLOT_COUNT)
-            .mapToObj(index -> InetSocketAddress.createUnresolved("127.0.0.1", firstPort + 2 * index))
+            .mapToObj(
+                index -> InetSocketAddress.createUnresolved("127.0.0.1", firstPort + 2 * index))
             .toList();
     Disk disk = FileSystemDisk.openWritable(directory);
     List<Integer> groups = IntStream.range(0, GROUP_COUNT).boxed().toList();

@@ -1,13 +1,15 @@
 import io.gridcast.protocol.link.Link;
 import io.gridcast.storage.transfer.TransferDecorator;
 import io.gridcast.storage.transfer.TransferHandler;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 
-/** Answers until the joiner trusts it with a full window, and then falls silent or sends garbage. */
+/**
+ * Answers until the joiner trusts it with a full window, and then falls silent or sends garbage.
+ */
 record HostileSource(boolean isSilent) implements TransferDecorator {
   private static final int CORRECT_FRAME_COUNT = 40;
 
@@ -32,7 +34,8 @@ record HostileSource(boolean isSilent) implements TransferDecorator {
           if (method.getName().equals("equals")) {
             return proxy == arguments[0];
           }
-          if (method.getName().equals("sendBuffer") && frameCount.incrementAndGet() > CORRECT_FRAME_COUNT) {
+          if (method.getName().equals("sendBuffer")
+              && frameCount.incrementAndGet() > CORRECT_FRAME_COUNT) {
             if (isSilent) {
               return null;
             }

@@ -5,6 +5,7 @@ import io.gridcast.wormhole.api.View;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,7 +13,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import java.lang.management.ManagementFactory;
 
 /**
  * Restores the state that ScatteredBenchmark left, each time in a new process, with 6 source
@@ -44,9 +44,11 @@ public final class RebuildBenchmark {
         processes.add(joiner);
         View joinView = TransferBenchmark.addJoiner(view, JOINER_SLOT, joiner);
         sources.forEach(source -> TransferBenchmark.sendView(source, joinView));
-        CompletableFuture<String> result = CompletableFuture.supplyAsync(() -> TransferBenchmark.sendView(joiner, joinView));
+        CompletableFuture<String> result =
+            CompletableFuture.supplyAsync(() -> TransferBenchmark.sendView(joiner, joinView));
         String syncs = SyncProbe.measureSyncs(directory.resolve("probe"), () -> !result.isDone());
-        String sourceCpu = TransferBenchmark.sendView(sources.get(JOINER_SLOT - 1), joinView).split(" ")[0];
+        String sourceCpu =
+            TransferBenchmark.sendView(sources.get(JOINER_SLOT - 1), joinView).split(" ")[0];
         System.out.printf("%s: %s source_%s %s%n", mode, result.get(), sourceCpu, syncs);
         joiner.getOutputStream().close();
         joiner.waitFor();
@@ -59,20 +61,29 @@ public final class RebuildBenchmark {
   }
 
   private static void runScript(Path directory, String script) throws Exception {
-    new ProcessBuilder("sh", "-c", script).directory(directory.toFile()).inheritIO().start().waitFor();
+    new ProcessBuilder("sh", "-c", script)
+        .directory(directory.toFile())
+        .inheritIO()
+        .start()
+        .waitFor();
   }
 
-  private static Process startPeer(int slot, Path directory, Path stateDirectory, String mode) throws IOException {
-    List<String> command = new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+  private static Process startPeer(int slot, Path directory, Path stateDirectory, String mode)
+      throws IOException {
+    List<String> command =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
     command.add(0, ProcessHandle.current().info().command().orElseThrow());
-    Stream.of("-cp", System.getProperty("java.class.path"), Peer.class.getName(), slot, directory, stateDirectory, mode)
+    Stream.of(
+            "-cp",
+            System.getProperty("java.class.path"),
+            Peer.class.getName(),
+            slot,
+            directory,
+            stateDirectory,
+            mode)
         .forEach(argument -> command.add(argument.toString()));
     return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
-
-
-
-
 
   /** Prints its key, restores on the first view, and answers each view with its resource usage. */
   public static final class Peer {

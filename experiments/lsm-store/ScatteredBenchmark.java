@@ -6,18 +6,18 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.DoubleSummaryStatistics;
-import java.util.concurrent.FutureTask;
 
 /**
  * Uniformly chosen rows of a large state. Arguments: DIRECTORY PHASE..., where README.md lists the
- * phases. The state stays in DIRECTORY for later runs. Each value names its row, and reads check it.
+ * phases. The state stays in DIRECTORY for later runs. Each value names its row, and reads check
+ * it.
  */
 public final class ScatteredBenchmark {
   private static final long ROW_COUNT = Long.getLong("rows", 20_000_000);
@@ -65,7 +65,6 @@ public final class ScatteredBenchmark {
           case "reads" -> measureCachedReads();
           case "cold-reads" -> measureColdReads(count, 0);
           case "cold-scans" -> measureColdReads(count, 10);
-          case "nearby-syncs" -> measureNearbySyncs(count);
           default -> throw new IllegalArgumentException("unknown phase=" + phase);
         };
     replica.saveRoot();
@@ -101,9 +100,12 @@ public final class ScatteredBenchmark {
   private long writeUntilFullMerge() throws IOException {
     Map<String, DoubleSummaryStatistics> samples = new LinkedHashMap<>();
     BiConsumer<String, Double> addSample =
-        (name, value) -> samples.computeIfAbsent(name, unused -> new DoubleSummaryStatistics()).accept(value);
+        (name, value) ->
+            samples.computeIfAbsent(name, unused -> new DoubleSummaryStatistics()).accept(value);
     long checkpointCount = 0;
-    for (boolean wasMerging = false, isMerging = false; isMerging || !wasMerging; checkpointCount++) {
+    for (boolean wasMerging = false, isMerging = false;
+        isMerging || !wasMerging;
+        checkpointCount++) {
       writeCheckpoints(1, false);
       Manifest manifest = replica.readManifest();
       wasMerging = isMerging;
@@ -117,7 +119,9 @@ public final class ScatteredBenchmark {
         addSample.accept("scan10_us", measureMicros(500, ROW_COUNT, 10));
       }
     }
-    samples.forEach((name, sample) -> System.out.printf("%s=%.1f/%.1f ", name, sample.getAverage(), sample.getMax()));
+    samples.forEach(
+        (name, sample) ->
+            System.out.printf("%s=%.1f/%.1f ", name, sample.getAverage(), sample.getMax()));
     System.out.println("(mean/max)");
     return checkpointCount * WRITES_PER_CHECKPOINT;
   }
@@ -141,7 +145,10 @@ public final class ScatteredBenchmark {
   }
 
   private long measureCachedReads() throws Exception {
-    new ProcessBuilder("sh", "-c", "cat state* >/dev/null").directory(directory.toFile()).start().waitFor();
+    new ProcessBuilder("sh", "-c", "cat state* >/dev/null")
+        .directory(directory.toFile())
+        .start()
+        .waitFor();
     String result = "";
     for (int pass = 0; pass < 2; pass++) { // The first warms the compiler.
       result =
@@ -154,7 +161,9 @@ public final class ScatteredBenchmark {
                   measureMicros(100_000, 2800, 10),
                   measureMicros(3000, 2800, 1000));
     }
-    System.out.println(result + (BenchmarkReplica.IS_LSM ? " runs=" + replica.readManifest().getOverlapCount() : ""));
+    System.out.println(
+        result
+            + (BenchmarkReplica.IS_LSM ? " runs=" + replica.readManifest().getOverlapCount() : ""));
     return 1;
   }
 
@@ -162,13 +171,6 @@ public final class ScatteredBenchmark {
     BenchmarkReplica.evictFromPageCache(directory);
     System.out.printf("each_us=%.0f ", measureMicros(readCount, ROW_COUNT, scannedRowCount));
     return readCount;
-  }
-
-  private long measureNearbySyncs(int checkpointCount) throws Exception {
-    FutureTask<Long> writer = new FutureTask<>(() -> writeCheckpoints(checkpointCount, false));
-    new Thread(writer).start();
-    System.out.print(SyncProbe.measureSyncs(directory.resolve("probe"), () -> !writer.isDone()) + " ");
-    return writer.get();
   }
 
   /** Returns the mean time of a point read, or of a scan if {@code scannedRowCount} is positive. */
@@ -179,7 +181,10 @@ public final class ScatteredBenchmark {
       byte[] value =
           scannedRowCount == 0
               ? store.get(createKey(row))
-              : store.scan(createKey(row), END_KEY, scannedRowCount).get(scannedRowCount - 1).getValue();
+              : store
+                  .scan(createKey(row), END_KEY, scannedRowCount)
+                  .get(scannedRowCount - 1)
+                  .getValue();
       if (ByteBuffer.wrap(value).getLong() != row + Math.max(0, scannedRowCount - 1)) {
         throw new IllegalStateException("wrong value at row=" + row);
       }
@@ -211,6 +216,8 @@ public final class ScatteredBenchmark {
   private long[] readDeviceCounters() throws IOException {
     Path device = Path.of(Files.getFileStore(directory).name()).getFileName();
     Path file = Path.of("/sys/class/block").resolve(device).resolve("stat");
-    return Files.exists(file) ? Stream.of(Files.readString(file).trim().split(" +")).mapToLong(Long::parseLong).toArray() : new long[16];
+    return Files.exists(file)
+        ? Stream.of(Files.readString(file).trim().split(" +")).mapToLong(Long::parseLong).toArray()
+        : new long[16];
   }
 }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -207,6 +208,20 @@ class LsmStoreTest {
         .extracting(row -> row.getValue().length)
         .containsExactly(21, 20);
     assertThat(store.getDeviceReadCount()).isEqualTo(2);
+  }
+
+  /** Replicas on two images must agree on filters, merges and manifests. */
+  @Test
+  void historyHasTheRootOfFormatVersionOne() {
+    StateModel model = new StateModel(new Random(1), 3000);
+    for (int round = 0; round < 40; round++) {
+      model.writeEntries(round == 0 ? 5000 : 30, store);
+      model.putEntries(40, store);
+      checkpointAndCompact();
+    }
+    model.putEntries(20, store);
+    assertThat(writeCheckpoint().toString())
+        .isEqualTo("b461ae512ca1ca9b9c1836ad2bac9a88d4362a4eab2fb19fb6424c544d3452b8");
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.gridcast.protocol.crypto.Identity;
 import io.gridcast.protocol.crypto.TlsContext;
 import io.gridcast.storage.Disk;
 import io.gridcast.storage.FileSystemDisk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
+import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.api.Checkpoint;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,8 @@ class StateRuntimeTest {
   private final List<InetSocketAddress> addresses = new ArrayList<>();
   private final List<StateRuntime> runtimes = new ArrayList<>();
   private View view = View.INITIAL;
+  private BiFunction<Integer, StatePorts, TransferService> serviceFactory =
+      (slot, ports) -> new StateService(slot, StoreOptions.DEFAULT, ports);
   @TempDir Path directory;
 
   @BeforeEach
@@ -50,6 +55,24 @@ class StateRuntimeTest {
   @AfterEach
   void closeRuntimes() {
     runtimes.forEach(StateRuntime::close);
+  }
+
+  @Test
+  void transfersLsmFilesOverTlsAndReusesThemAfterRestart() throws Exception {
+    serviceFactory =
+        (slot, ports) ->
+            LsmService.createService(
+                slot, List.of(0), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports);
+    StateStore source = restoreStore(0, Checkpoint.INITIAL);
+    StateModel model = new StateModel(new Random(1), 60_000);
+    model.putEntries(60_000, source);
+    Checkpoint checkpoint = writeCheckpoint(source);
+    assertThat(restoreStore(1, checkpoint).getStatistics().fetchedBytes())
+        .isEqualTo(source.getRetainedBytes());
+
+    closeRuntimes();
+    runtimes.clear();
+    model.assertStateMatches(restoreStore(1, checkpoint));
   }
 
   @Test
@@ -98,7 +121,8 @@ class StateRuntimeTest {
         StateRuntime.start(
             new StateRuntime.Settings(
                 slot, addresses, new TlsContext(identity), disk, null, wakeups::release),
-            TransferDecorator.NONE);
+            TransferDecorator.NONE,
+            ports -> serviceFactory.apply(slot, ports));
     runtimes.add(runtime);
     view =
         view.replaceSlot(

@@ -1,0 +1,150 @@
+# A deterministic LSM store
+
+The store is built and tested in the module `storage`. Replicas do not use it yet: the last section lists what is left.
+The `package-info.java` files of `blockfile`, `table`, `lsm` and `engine` describe its formats and threads.
+
+## Problem
+
+The runs behind [state-store.md](state-store.md) held cold data beside a few hot keys. Under scattered writes the B+tree rewrites
+a 32 KiB leaf for each row, and a joiner repeats all those checkpoints while it catches up. One run of `live-4gb.toml` on f204e09d,
+with 7 hosts on one quiet 32-core machine and its disk, had no wrong answer, but:
+
+- Of 85,778 messages 68,141 completed, and 52,687 were late, 2,486 of them commands.
+- The p50 was 1,228 ms and the p99 14.9 s. Outside rebuilds they were 7.3 and 47 ms.
+- 7 of 8 rebuilds were overdue. The longest took 128 s, and the exposure bound was exceeded twice.
+- Loading 15.7 million records of 2 rows took 429 s. A message cost 13.9 ms of CPU, and a replica 273 MiB.
+
+## Method and roofline
+
+`experiments/lsm-store` drives one store on real files, threads and TLS, on JDK 25 with C2. The state has 20 million rows with keys of 9
+bytes and values of 100 to 300. A checkpoint follows 830 uniform overwrites, which is 10 s at 83 a second. The steady state is one
+*cycle*, from the end of one merge of all runs to the end of the next: 5.2 million writes. Byte counts repeat from cycle to cycle.
+
+| quantity | limit |
+| --- | --- |
+| bytes for a write | 213 for the row. With a quarter of spare space the oldest run is rewritten 4 times for each written byte, so 1,065. Each tier of merges adds 213, and a replica adds its log block of up to 4,096. |
+| a cached point read | one `pread` and 3 µs of SHA-256 for 4 KiB, against 24 µs for 32 KiB |
+| verifying 5.0 GB | 3.6 s of CPU at 1.4 GB/s; 1.5 s of the quiet machine's disk at 3.4 GB/s |
+| fetching 5.0 GB | 4.0 s at 10 Gbit/s |
+
+## The new store beside the tree
+
+A quiet 32-core machine. Reads and rebuilds are 3 alternating runs, and the other rows one. The LSM store was in the middle of a cycle,
+with 19 runs and 4,759 MiB; the tree had 4,147 MiB. Rebuilds had no other load, and 2 of their 6 sources were hostile.
+
+| measure | B+tree | LSM |
+| --- | --- | --- |
+| bytes that the device writes for a row | 40,127 | **2,017**, and it reads 2,043 |
+| checkpoint, p50 / worst | 176 / 289 ms, all cached and not paced | **2.9** / 30 ms |
+| CPU for a write | 210 µs | 12 µs |
+| point read: scattered from the page cache | 36 to 38 µs | 12 to 14 |
+| from the device | 122 to 142 µs | 87 to 112 |
+| of 2,800 hot rows | 0.53 to 0.55 µs | 0.44 to 0.66 |
+| scan of 10 rows: scattered from the page cache | 39 to 41 µs | 33 to 48 |
+| from the device | 128 to 141 µs | **218 to 290** |
+| of hot rows | 1.5 µs | **8.2 to 10.5** |
+| scan of 1,000 rows: scattered; hot | 352 to 362; 87 to 94 µs | **558 to 576; 142 to 209** |
+| rebuild from linked files | impossible; a restart takes 2.6 to 2.8 s | 2.9 to 3.4 s, nothing written, 7.6 to 8.4 s of CPU |
+| from peers and a predecessor's directory | | 4.6 to 5.4 s |
+| from peers alone | 5.4 to 6.6 s, 16 to 18 s of CPU | 5.9 to 7.0 s, **17 to 19 s of CPU** |
+| p99 of a nearby sync in a rebuild | 2.9 to 4.9 ms | 3.3 to 5.3 ms |
+| loading through checkpoints | 37 s, 222 bytes a row | **66 s**, 668 bytes a row |
+| heap for digests, indexes and filters, mean / most | none; 6 to 24 MiB off the heap | **75 / 96 MiB** |
+
+Two goals are missed. **Scans are slower**, since each seeks in every run. A cache of merged ranges would close the gap for hot rows;
+it was not built, because no profile of a replica shows the need yet. **A fetch takes 14 s of CPU for 4 GB**, not 10. Verifying alone takes
+almost half of that. The rest is the transport that both stores share, and the writes; it was not profiled further.
+
+## The tree with small leaves and parallel reads
+
+On a shared machine at a load average above 40, so only the bytes are exact. `parallel-tree-reads.patch` has the code.
+
+| leaf / branch | bytes for a row | p50 of a checkpoint with nothing cached | the same with 12 readers |
+| --- | --- | --- | --- |
+| 32 / 8 KiB | 40,094 | | |
+| 8 / 4 KiB | 14,448 | 671 ms | 511 ms |
+| 4 / 4 KiB | 11,133 | 858 ms | 555 ms |
+| LSM | 1,939 | 49 ms | |
+
+A scattered row dirties its leaf and nearly two branches of its own, so no leaf size reaches 10 KB, even before the log block. A rebuild would
+also still rewrite everything.
+
+## The merge policy
+
+Newer runs are merged in tiers, and all runs once the newer ones reach a fraction of the oldest. One cycle each, on a memory file system:
+
+| runs in a tier | fraction | block | bytes for a row | runs, mean / most | disk, most | heap, most |
+| --- | --- | --- | --- | --- | --- | --- |
+| 4 | 1/4 | 4 KiB | 2,383 | 12 / 26 | 5,350 MiB | 95 MiB |
+| **8** | **1/4** | **4 KiB** | **1,939** | **17 / 34** | **5,375** | **96** |
+| 16 | 1/4 | 4 KiB | 1,716 | 25 / 57 | 5,330 | 95 |
+| 8 | 1/2 | 4 KiB | 1,563 | 18 / 33 | 6,461 | 136 |
+| 8 | 1/8 | 4 KiB | 2,593 | 17 / 40 | 4,794 | 74 |
+| 8 | 1/4 | 8 KiB | 1,906 | 17 / 31 | 5,266 | 61 |
+
+The aim is 3 KB a message, of which a shard's log is expected to take about 1. The bold row is the one within 2 KB that has the fewest runs and the
+least to transfer. Blocks of 8 KiB save a third of the heap, but double the hashing of each read; choose them if a shard's heap matters more.
+Levelled compaction was not built: on paper it rewrites a row about 5 times on each of 4 levels, or 4.5 KB.
+
+- **Ten times the rows** (200 million, values of 20 to 60 bytes, 10.4 GiB, 8,300 writes a checkpoint): 500 bytes for a row of 53, so the same
+  factor of 9; 18 runs on average; 280 MiB of heap, at most 410.
+- **Values of 4 to 12 KiB** are written 2.1 times, and once while loading. They take up to 1.8 times their size on disk, since only a merge finds
+  garbage, and only the next one frees it.
+- **A flood** of 2 million scattered writes ran at 93,000 writes/s on the shared disk, with the throttle and the pacing on. It included no merge of all runs.
+
+## Choices, failures and wrong guesses
+
+- **A step belongs to the manifest, not to a committed checkpoint.** The first plan derived steps from the last committed checkpoint. On paper, members that
+  start before and after the next commit choose different steps, and with 2 silent members neither gets 4 votes. So the manifest holds its merges,
+  and a checkpoint never changes the open step. A step's inputs still follow from committed entries alone.
+- **Fetching an output is not enough.** After a power failure of all hosts, nobody has the outputs that are newer than the checkpoint. After 2 s without
+  a fetched file a replica therefore computes them. It keeps the older manifests while one of its checkpoints is incomplete: otherwise a
+  hostile peer could supply only the later outputs, and that checkpoint would never commit.
+- **A limit on the number of runs is the wrong throttle.** It would stop writers until a whole merge ends. Instead each 12 merged bytes admit one written byte.
+- **Short scans first read a block of every run**: 93 µs against the tree's 57, on the shared machine. With 4 bytes of each newer key in memory, a run
+  is read only if it has a row in the range: 53 µs. Remembering a hot key's block took its read from 1.6 to 0.55 µs.
+- **The oldest run has no filters.** A table without new writes is moved, not rewritten, but is rewritten once to lose its filters. That
+  raised a load's bytes for a row from 563 to 668, and saves 5.5 bytes of heap a row.
+- **A deletion looks its key up**, so every tombstone hides a value, and a merge can drop a queue's tombstones long before they reach the oldest run.
+  Those over rows of the oldest run remain until they are a quarter of its rows. The first scan after a restore steps over them, which was not measured.
+- **One sync for all groups was not reached.** A round writes all groups' files, syncs each, and syncs the directory once: 25 syncs for 12 groups every 10 s.
+  Java has no `syncfs`, and a file that groups share could not be named, linked or freed by group.
+- **Libraries.** Keys are hashed with hash4j's XXH3, whose output is specified. The filter's layout is defined here, because it is part of the root. Guava's
+  filter takes a key and not its hash, so it would hash again for each run. That was not measured.
+- **Reads use the page cache.** The feared read-ahead did not appear: a cold read moved 4.3 KB, and 7.7 in one run. The tree's `mincore` probe needs mappings,
+  which would keep deleted files allocated, so a read counts as the device's if it takes over 20 µs.
+- **Nothing waits for a predecessor's directory.** A FIFO or a lease there can block a worker for ever. One worker copies from the end of the list while
+  the peers supply its start.
+- **One read lease does not prove that a file has no writer.** On paper, a thread can be preempted inside `open` after its permission check, and resume
+  after the lease is gone. So `seal.pl` holds its leases, and kills the successor if one is broken or a size changes. Every read is still verified.
+
+## Checks
+
+`LsmModelTest` passed 500 seeds of lagging, crashing, full, damaged and rebuilt replicas (`-Dgridcast.storageSeedCount=500`; CI runs 24).
+`LsmCrashTest` fails the disk and its power before each operation of a history, and of a restore. Jazzer ran each of the 6 new targets for a minute without a finding.
+
+With `trial-switch.patch`, in which each checkpoint waits for one step in place of a vote, 600 simulator seeds passed. The trial found that a restored store
+did not yet know its write budget. It has not run in a real cell. These scenario tests failed with it:
+
+| test | cause |
+| --- | --- |
+| `checkpointThatTakesSecondsDelaysNoClient` | the patch's wait; it passes without |
+| `membersNeitherAnswerNorServeStateToOldKeys` | it sends the tree's request frame |
+| `heapAndDiskStopGrowingUnderSteadyLoad` | its state grows, one step for each checkpoint does not keep up with tiny tables, and their indexes are on the heap |
+| `largeEventsCostTheirSizePlusFivePercentAt128Kbit` (0.2% over), `receivesOneCopyOfLargeEventsAt64Kbit` | not found |
+
+## What the switch still needs
+
+1. **Assembly.** Use `LsmService.createService` in `StateRuntime`, `SimulatedReplica`, `DiskAuditor`, `ReplicaScript` and `DeliveryTest`, and add hash4j to `ImageStore`'s jars.
+2. **Records.** Sync `pollCompactionRecord` as a batch and vote for it, again after each void, with reserved vote room. Pass each committed one to `applyCompactionRecord`, in log order.
+   A record has 4 bytes for each value file, and up to 66 tables.
+3. **Throttle.** Delay votes for a group's requests, commands last, while `isWriteThrottled` holds.
+4. **`Checkpoints`.** The store may skip a checkpoint. Count only started checkpoints above the committed one, and compare only the roots that it reports. Delete `expediteCheckpoints`.
+5. **Joiners.** Until the store is restored, call `startRestore` with each newer committed checkpoint, and delete the pins.
+6. **Host.** Install `seal.pl` beside `restrict.pl`, run the replica under it, and leave sealed files out of `sandbox.sh`'s `chown`. Check that the eraser changes no linked file. Raise the limits for each
+   4 GB by 100 MiB of heap, and by 350 files (800 with large values) with 2 descriptors each. Add a predecessor that attacks its files to the hostile replicas.
+7. **Upgrade.** Move the tree's reader to `upgrade`, and feed its rows to `BulkLoader`. Backups and restores copy with `OfflineCheckpoint`. The runbooks name `state.dat`.
+8. **Frames.** `Impostor`, `Impostors`, `Probes` and `ReplicaScript` must use `PieceRequest`. The attacks on responses need only the new class's name.
+9. **Delete** `MerkleStateStore`, `CheckpointWriter`, `StateService`, `Restore`, `RestoreQueue`, `PredecessorSource`, `MissingNode`, the `Node*` classes, and `tree` and `file` except `Memtable`,
+   `RowArena` and `SequentialReader`. Then fold `LayeredStateStore`, `TransferService`, `Exporter` and `FetchQueue` into their one implementation, and port `NodeServerTest`.
+10. Let `plan` count 10 bytes for each written byte of state, rewrite `docs/storage.md`, and run `live-4gb.toml`, `peak.toml` and the reproductions of the checkpoints' known issues.
