@@ -9,7 +9,6 @@ import io.gridcast.cli.Installation.Run;
 import io.gridcast.client.ClientBundle;
 import io.gridcast.client.ClientRuntime;
 import io.gridcast.client.GroupAccess;
-import io.gridcast.client.GroupClient;
 import io.gridcast.client.RevokedException;
 import io.gridcast.grid.client.GridClient;
 import io.gridcast.grid.message.GridQuery;
@@ -28,7 +27,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -87,25 +85,6 @@ class UpgradeIT {
 
   @ParameterizedTest
   @EnumSource
-  void devUpgradesACellWithAnOperatorsApplication(ReleaseFixture fixture) throws Exception {
-    unpackFixture(fixture);
-    try (Run dev = startWithReplicasJvm("dev", "--dir", "permits", "--base-port", findBasePort(1));
-        ClientRuntime runtime = ClientRuntime.start()) {
-      dev.waitUntilReady();
-      GroupClient client =
-          runtime.connect(
-              ClientBundle.read(scratch.resolve("permits/clients/console-0.bundle")), 0);
-
-      for (int bay : List.of(12, 13)) {
-        assertThat(client.query(("show " + bay).getBytes(StandardCharsets.UTF_8)).join().value())
-            .asString(StandardCharsets.UTF_8)
-            .isEqualTo("bay " + bay + " is held by console-0");
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @EnumSource
   void refusesTheStateOfAnotherCell(ReleaseFixture fixture) throws Exception {
     unpackFixture(fixture);
     Path log = scratch.resolve("grid/hosts/host-6/state/wormhole");
@@ -116,36 +95,9 @@ class UpgradeIT {
     assertThat(scratch.resolve("grid/hosts/host-0/state/replicas/group-0/batches-0")).exists();
   }
 
-  /** The application appends its version to a row. Only group 0 had activated version b. */
-  @Test
-  void eachGroupKeepsItsResultsInAnUnfinishedRollout() throws Exception {
-    unpackFixture(ReleaseFixture.V0_2_0);
-    assertThat(startWithReplicasJvm("upgrade", "--dir", "rollout").waitForExit().errors())
-        .contains("groups with different applications");
-    try (Run dev =
-            gridcast.startCommand("dev", "--dir", "rollout", "--base-port", findBasePort(2));
-        ClientRuntime runtime = ClientRuntime.start()) {
-      dev.waitUntilReady(); // It pins its last build, which finishes the rollout.
-      ClientBundle bundle = ClientBundle.read(scratch.resolve("rollout/clients/console-0.bundle"));
-
-      assertThat(List.of(0, 1))
-          .map(group -> runtime.connect(bundle, group).query(new byte[1]).join().value())
-          .map(value -> new String(value, StandardCharsets.UTF_8))
-          .containsExactly("b:aabb", "b:aaaa");
-    }
-  }
-
   private void unpackFixture(ReleaseFixture fixture) throws Exception {
     fixture.unpackInto(scratch);
     gridcast = Installation.unpack(scratch);
-  }
-
-  private Run startWithReplicasJvm(Object... arguments) throws IOException {
-    List<Object> command = new ArrayList<>(List.of("env"));
-    ReleaseFixture.ENVIRONMENT.forEach((name, value) -> command.add(name + "=" + value));
-    command.add("bin/gridcast");
-    command.addAll(List.of(arguments));
-    return gridcast.startProgram(command, scratch.toFile());
   }
 
   /** The release has had a forced cold start, and then a restore that withdrew the third alarm. */
@@ -246,7 +198,7 @@ class UpgradeIT {
     return Files.readAllLines(scratch.resolve("expected/" + name + ".jsonl"));
   }
 
-  private static int findBasePort(int groupCount) throws IOException {
+  static int findBasePort(int groupCount) throws IOException {
     return Ports.findFreeRange(Inventory.getLocalPortCount(groupCount));
   }
 }

@@ -6,10 +6,7 @@ import io.gridcast.provisioning.bundle.ImageStore;
 import io.gridcast.provisioning.config.ConfigurationException;
 import io.gridcast.provisioning.config.HostSpec;
 import io.gridcast.provisioning.files.FileTrees;
-import io.gridcast.storage.DamagedStateException;
-import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.Image;
-import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.core.InitialGroup;
 import io.gridcast.wormhole.log.Genesis;
 import io.gridcast.wormhole.process.Wormhole;
@@ -129,7 +126,7 @@ final class HostUpgrade {
     try (ReleasedLogReader reader = new ReleasedLogReader(bundleImage, bundle.getCellId())) {
       log = reader.readLatestLog(hosts);
     }
-    log.groups().forEach(group -> checkDivergence(group, release));
+    log.groups().forEach(group -> GroupUpgrade.checkDivergence(group, release, progress));
     ReleasedApplications applications = new ReleasedApplications(log, bundleImage, options);
     ReleasedJvm jvm = ReleasedJvm.readJvm(bundle, bundleImage, options.environment());
     progress.accept(
@@ -148,7 +145,7 @@ final class HostUpgrade {
           new InitialGroup(
               group.id(),
               group.view(),
-              convertGroup(group, replay, hosts, directory),
+              new GroupUpgrade(group, replay, hosts, options).convertGroup(directory),
               applications.getConvertedVersion(group.id()),
               group.forks()));
       progress.accept(
@@ -209,65 +206,9 @@ final class HostUpgrade {
     return configuredImage;
   }
 
-  /** The replicas of a diverged group gave different answers, of which a replay would pick one. */
-  private void checkDivergence(ReleasedLog.Group group, Release release) {
-    String alarm = "group=%d has the alarm diverged: %s".formatted(group.id(), group.divergence());
-    if (group.divergence().startsWith("confirmed_results_may_be_lost,")) {
-      progress.accept("warning: " + alarm); // It concerns a checkpoint that has been committed.
-    } else if (!group.divergence().isEmpty() && !group.divergence().startsWith("undecided,")) {
-      throw new ConfigurationException(
-          alarm
-              + ". Start release "
-              + release
-              + " again, and repair the group as its runbook says");
-    }
-  }
-
   private List<ReleasedHost> listHosts(Release release) {
     return directories.entrySet().stream()
         .map(entry -> new ReleasedHost(release, entry.getValue(), entry.getKey()))
         .toList();
-  }
-
-  /**
-   * Returns whether the group gets the running release's grid application. Only an upgrade converts
-   * a gateway's rows, so a group that has some cannot get it by a later rollout.
-   */
-  private boolean checkGridConversion(Replay replay, ReleasedState state) throws IOException {
-    ReleasedImage image = replay.code().image();
-    Digest version = replay.code().lastVersion();
-    if (!image.containsGridClasses(version)) {
-      return false;
-    }
-    boolean isReplaced = image.isBundledGrid(version) || options.gridApplication() != null;
-    if (!isReplaced && StateMigration.hasGatewayRows(state)) {
-      throw new ConfigurationException(
-          ("group=%d has a gateway's data, which only the upgrade can convert, under a modified grid application."
-                  + " Build that with the new gridcast-grid.jar, and name the result with --application on every"
-                  + " host; if you never modified it, name gridcast-grid.jar itself")
-              .formatted(replay.group()));
-    }
-    return isReplaced;
-  }
-
-  /** Writes the group's state into {@code directory}, and returns its checkpoint. */
-  private Checkpoint convertGroup(
-      ReleasedLog.Group group, Replay replay, List<ReleasedHost> hosts, Path directory)
-      throws IOException, InterruptedException {
-    try (ReleasedNodes nodes =
-        new ReleasedNodes(
-            ReleasedHost.listStateFiles(hosts, group.id()), hosts.get(0).prepareScratchPath())) {
-      Digest root = new CheckedReplay(group, replay, hosts).computeRoot(nodes);
-      boolean convertsGrid = checkGridConversion(replay, new ReleasedState(nodes, root));
-      try (OfflineState state = new OfflineState(directory, nodes)) {
-        StateMigration.migrateState(
-            state.restoreRoot(root, group.tail().start().root()), convertsGrid, state::flushWrites);
-        return new Checkpoint(group.tail().getLastIndex(), state.flushWrites());
-      }
-    } catch (DamagedStateException e) {
-      throw new ConfigurationException(
-          "%s; add another host's %s of group=%d to its copy"
-              .formatted(e.getMessage(), NodeFile.FILE_NAME, group.id()));
-    }
   }
 }

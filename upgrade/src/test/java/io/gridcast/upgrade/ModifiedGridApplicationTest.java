@@ -3,10 +3,18 @@ package io.gridcast.upgrade;
 import static io.gridcast.upgrade.ReleaseFixture.OPTIONS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.gridcast.api.ClientId;
+import io.gridcast.api.Message;
+import io.gridcast.api.RejectedMessageException;
+import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.ImageStore;
+import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.worker.ApplicationLoader;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.ImageManifest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +22,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,7 +45,75 @@ class ModifiedGridApplicationTest {
         new ImageStore(fixture.unpackDirectory(directory, "fleet").resolve("images"));
     ReleasedImage image =
         ReleasedImage.openImage(fixture.getRelease(), store, store.listImages().get(0));
-    boolean isFirstRelease = fixture == ReleaseFixture.V0_1_0;
+    Digest version = addModifiedVersion(image, isInstalled);
+    List<String> notes = new ArrayList<>();
+
+    Digest convertedVersion = image.convertApplication(version, OPTIONS.withProgress(notes::add));
+
+    Path convertedImage =
+        store.getImageDirectory(store.buildImageOfVersions(List.of(convertedVersion)));
+    assertThat(Jars.readEntries(ImageManifest.getApplicationJar(convertedImage, convertedVersion)))
+        .extractingByKey(MODIFIED_ENTRY)
+        .satisfies(classFile -> assertThat(classFile).asString(ISO_8859_1).contains("SITE_RULE"));
+    assertThat(
+            ApplicationLoader.load(
+                ImageManifest.getApplicationJar(convertedImage, convertedVersion)))
+        .as("the released classes, which use the present decoder")
+        .satisfies(ModifiedGridApplicationTest::assertRejectsMalformedQuery);
+    assertThat(notes).anyMatch(note -> note.startsWith("warning: application=" + version));
+  }
+
+  @Test
+  void needsTheNewBuildForAGroupWithAGateway() throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(ReleaseFixture.V0_3_0, directory, "grid");
+    Digest bundledVersion = cell.image().listApplications().get(0);
+    Digest version = addModifiedVersion(cell.image(), false);
+
+    assertThatThrownBy(() -> convertGatewayGroup(cell, version, OPTIONS))
+        .hasMessageContainingAll("group=1 has a gateway's data", "--application");
+    assertThat(
+            convertGatewayGroup(
+                cell, version, OPTIONS.withGridApplication(BundledGridJar.locatePresentJar())))
+        .isEqualTo(convertGatewayGroup(cell, bundledVersion, OPTIONS));
+  }
+
+  @Test
+  void convertsTheJarThatLaterBuildsInherit() throws Exception {
+    ReleasedCell cell = ReleasedCell.unpackCell(ReleaseFixture.V0_1_0, directory, "grid");
+    addModifiedVersion(cell.image(), false);
+    Path siteJar = cell.image().getDirectory().resolve(ReleasedImage.APPLICATION_JAR);
+    Path keptJar = Files.copy(siteJar, directory.resolve("grid/application.jar"));
+    assertThatThrownBy(() -> ReleasedImage.readReplacement(keptJar))
+        .hasMessageContaining("this release's");
+
+    KeptApplicationJar.convertJar(directory.resolve("grid"), OPTIONS);
+
+    assertThat(Jars.readEntries(keptJar).get(MODIFIED_ENTRY))
+        .asString(ISO_8859_1)
+        .contains("SITE_RULE", "io/gridcast/base/")
+        .doesNotContain("wormhole");
+    assertThat(directory.resolve("grid/application-before-upgrade.jar"))
+        .hasSameBinaryContentAs(siteJar);
+  }
+
+  private static void assertRejectsMalformedQuery(StateMachine application) {
+    Message message = new Message(ClientId.ofConsole(0), 1, 1, new byte[1]);
+    assertThatThrownBy(() -> application.answerQuery(message, ReleasedJarsTest.UNUSED_STATE))
+        .isInstanceOf(RejectedMessageException.class);
+  }
+
+  private static Checkpoint convertGatewayGroup(
+      ReleasedCell cell, Digest version, UpgradeOptions options) throws Exception {
+    ReleasedApplications.GroupCode code =
+        ReleasedApplications.GroupCode.describeVersions(cell.image(), List.of(version));
+    Replay replay =
+        new Replay(cell.bundle().inventory().isolation(), ReleasedCell.createJvm(), code, 1);
+    return new GroupUpgrade(cell.readLog().groups().get(1), replay, cell.hosts(), options)
+        .convertGroup(cell.hosts().get(0).stageReplica(1));
+  }
+
+  private Digest addModifiedVersion(ReleasedImage image, boolean isInstalled) throws Exception {
+    boolean isFirstRelease = image.release() == Release.V0_1_0;
     Map<String, byte[]> entries =
         Jars.readEntries(
             isFirstRelease
@@ -57,18 +134,7 @@ class ModifiedGridApplicationTest {
             : ImageManifest.getApplicationJar(image.getDirectory(), version);
     Files.createDirectories(target.resolveSibling(""));
     Files.move(siteJar, target, StandardCopyOption.REPLACE_EXISTING);
-    List<String> notes = new ArrayList<>();
-
-    Digest convertedVersion =
-        image.convertApplication(
-            isFirstRelease ? image.listApplications().get(0) : version,
-            OPTIONS.withProgress(notes::add));
-
-    Path convertedImage =
-        store.getImageDirectory(store.buildImageOfVersions(List.of(convertedVersion)));
-    assertThat(Jars.readEntries(ImageManifest.getApplicationJar(convertedImage, convertedVersion)))
-        .extractingByKey(MODIFIED_ENTRY)
-        .satisfies(classFile -> assertThat(classFile).asString(ISO_8859_1).contains("SITE_RULE"));
-    assertThat(notes).anyMatch(note -> note.startsWith("warning: application=" + version));
+    FileTrees.makeReadable(image.getDirectory());
+    return version;
   }
 }

@@ -58,7 +58,7 @@ class ReleasedJarsTest {
           "Runtime\\.(availableProcessors|maxMemory)|Thread\\.getId|\\.parallel|StreamSupport\\."
               + "|^finalize\\(|^\\w+\\(.*sym/\\w+Canonicalizer.*System\\.currentTimeMillis");
 
-  private static final Transaction UNUSED_STATE =
+  static final Transaction UNUSED_STATE =
       (Transaction)
           new ReleasedObject(Transaction.class)
               .createProxy((proxy, method, arguments) -> null)

@@ -13,11 +13,13 @@ import io.gridcast.base.Digest;
 import io.gridcast.provisioning.bundle.Deployment;
 import io.gridcast.provisioning.files.FileTrees;
 import io.gridcast.worker.instrument.Jars;
+import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.ImageManifest;
 import io.gridcast.wormhole.api.View;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -155,6 +157,27 @@ class ReplayTest {
 
     assertThatThrownBy(() -> computeRoot(cell, group, createJvm("-Dapp.readsClock=true")))
         .hasMessageContaining("not deterministic");
+  }
+
+  @Test
+  void refusesOnlyADivergenceAfterTheLastCheckpoint() {
+    List<String> notes = new ArrayList<>();
+
+    checkDivergence("undecided,index=7", notes);
+    checkDivergence("confirmed_results_may_be_lost,index=8", notes);
+
+    assertThatThrownBy(() -> checkDivergence("index=9", notes))
+        .hasMessageContaining("diverged: index=9");
+    assertThat(notes).singleElement().asString().contains("warning", "index=8");
+  }
+
+  private static void checkDivergence(String evidence, List<String> notes) {
+    ReleasedLog.Range tail = new ReleasedLog.Range(Checkpoint.INITIAL, List.of());
+    GroupUpgrade.checkDivergence(
+        new ReleasedLog.Group(
+            0, View.INITIAL, tail, null, List.of(), List.of(), evidence, List.of()),
+        Release.V0_3_0,
+        notes::add);
   }
 
   private static Digest computeRoot(ReleasedCell cell, ReleasedLog.Group group, ReleasedJvm jvm)
