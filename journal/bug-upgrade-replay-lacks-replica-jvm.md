@@ -37,6 +37,9 @@ it would stop the documented upgrade of a backup without `run` for every cell th
 The refusal that was rejected above is now narrow enough. It needs an operator's application, a message after the last checkpoint, and a JVM that is neither
 recorded nor stated. And it has a remedy that always works: a restart of the old release without clients takes a checkpoint that covers every message.
 
+That remedy had a gap. Each host checks its own disk, so the fourth may refuse after three have converted, and the old release needs five logs.
+`upgrade --undo` closes it, from the files that the upgrade archives anyway.
+
 The replay first wrote into `state.dat`, as the conversion does. On paper that failed twice: it frees the older checkpoints, which are the evidence,
 and a refused replay leaves its own nodes, which a repetition would take for a replica's. So it now writes to a scratch file.
 

@@ -68,13 +68,15 @@ record CheckedReplay(ReleasedLog.Group group, Replay replay, List<ReleasedHost> 
     return replay.applyEntries(group.tail(), batches, nodes);
   }
 
+  /** Each host compares its own replicas' files. */
   private void compareUncommittedCheckpoints(Replay.Result result, ReleasedNodes nodes)
       throws IOException {
     if (result.checkpoints().isEmpty()) {
       return;
     }
-    List<Path> stateFiles = ReleasedHost.listStateFiles(hosts, group.id());
-    UncommittedCheckpoints stored = new UncommittedCheckpoints(getRelease(), nodes, stateFiles);
+    List<Path> stateFiles = ReleasedHost.listStateFiles(hosts.subList(0, 1), group.id());
+    UncommittedCheckpoints stored =
+        new UncommittedCheckpoints(getRelease(), nodes.limitSources(stateFiles.size()), stateFiles);
     for (Checkpoint checkpoint : result.checkpoints()) {
       if (stored.contradictsRoot(checkpoint.root())) {
         throw createMismatchRefusal(checkpoint);
@@ -91,8 +93,8 @@ record CheckedReplay(ReleasedLog.Group group, Replay replay, List<ReleasedHost> 
   private ConfigurationException createRefusal(String reason) {
     return new ConfigurationException(
         ("the last messages of group=%d may get other results than its clients were given: %s. To upgrade without"
-                + " applying them again, stop the clients, run the cell under release %s until it is healthy, and"
-                + " repeat the upgrade with new copies")
+                + " applying them again, stop the clients, run `upgrade --undo` on the hosts that are converted, run the cell"
+                + " under release %s until it is healthy, and repeat the upgrade with new copies")
             .formatted(group.id(), reason, getRelease()));
   }
 

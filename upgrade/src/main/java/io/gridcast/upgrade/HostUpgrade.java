@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Converts one stopped host. Each host computes the same state from the same logs, so the hosts
@@ -171,6 +172,26 @@ final class HostUpgrade {
     Wormhole.initializeDataDirectory(
         bundle.getWormholeDataDirectory(), bundle.getCellId(), bundle.getSlot(), genesis);
     progress.accept("upgraded to image=" + image.digest() + " state=" + Digest.compute(state));
+  }
+
+  /** The caller holds the host's lock. */
+  void undoUpgrade() throws IOException {
+    Optional<ReleasedHost> archivedHost =
+        Stream.of(Release.values())
+            .map(release -> listHosts(release).get(0))
+            .filter(ReleasedHost::isArchived)
+            .reduce((older, newer) -> newer);
+    if (archivedHost.isPresent() && archivedHost.get().canUndoUpgrade()) {
+      archivedHost.get().undoUpgrade();
+    }
+    Release release =
+        findRelease()
+            .orElseThrow(
+                () ->
+                    new ConfigurationException(
+                        "directory=%s has been started under this release, so its upgrade cannot be undone"
+                            .formatted(bundle.directory())));
+    progress.accept("holds the data of release " + release);
   }
 
   /**

@@ -24,8 +24,13 @@ import java.util.stream.Stream;
 record ReleasedHost(Release release, Path stateDirectory, int slot) {
   static final String WATERMARK_FILE = "watermark";
 
+  private static final String CLOCK_FILE = "clock-v1";
   private static final String IMAGE_FILE = "image";
   private static final String MOVED_PREFIX = "moved";
+  private static final String REPLICA_DIRECTORIES = "group-\\d+(_1)?|previous";
+
+  private static final List<String> STAGED_FILES =
+      List.of(NodeFile.FILE_NAME, RosterExporter.FILE_NAME);
 
   /** Without its clock file the cell begins an epoch, which expires the pending commands. */
   private static final List<String> LOG_FILES =
@@ -35,7 +40,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
           "snapshot",
           "fork-v1",
           "generation",
-          "clock-v1",
+          CLOCK_FILE,
           WATERMARK_FILE);
 
   /** Returns the release's file from the live cell log if that is its latest, else the archived. */
@@ -141,7 +146,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
         listStateFiles(List.of(this), group).stream()
             .max(Comparator.comparingLong(file -> file.toFile().length()));
     if (stateFile.isPresent()) {
-      for (String name : List.of(NodeFile.FILE_NAME, RosterExporter.FILE_NAME)) {
+      for (String name : STAGED_FILES) {
         Path file = stateFile.get().resolveSibling(name);
         if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
           Files.createLink(directory.resolve(name), file);
@@ -154,14 +159,11 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
 
   /** Deletes the live cell log, and replaces all replicas' directories with the staged ones. */
   void installReplicas(List<Path> stagedDirectories) throws IOException {
-    for (String name : LOG_FILES) {
-      Files.deleteIfExists(getLiveFile(name));
-    }
-    FileTrees.syncPath(stateDirectory.resolve("wormhole"));
+    deleteLiveLog();
     Path archive = FileTrees.createPrivateDirectory(getReplicaArchive());
     Path moved = Files.createTempDirectory(archive, MOVED_PREFIX);
     for (Path path : FileTrees.listDirectory(getReplicasDirectory())) {
-      if (path.getFileName().toString().matches("group-\\d+(_1)?|previous")) {
+      if (path.getFileName().toString().matches(REPLICA_DIRECTORIES)) {
         Files.move(path, moved.resolve(path.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       }
     }
@@ -173,6 +175,56 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
     for (Path directory : List.of(moved, archive, getReplicasDirectory())) {
       FileTrees.syncPath(directory);
     }
+  }
+
+  /** Returns whether an upgrade has begun, and neither release has stored a record since. */
+  boolean canUndoUpgrade() throws IOException {
+    return isArchived()
+        && !hasUnarchivedLog()
+        && !differsFromArchive(WATERMARK_FILE)
+        && !differsFromArchive(CLOCK_FILE);
+  }
+
+  /** Reverses {@link #installReplicas}. It can be repeated after a crash. */
+  void undoUpgrade() throws IOException {
+    deleteLiveLog();
+    for (Path path : FileTrees.listDirectory(getReplicasDirectory())) {
+      if (isStagedReplica(path)) {
+        FileTrees.deleteTree(path);
+      }
+    }
+    List<Path> archives = new ArrayList<>(FileTrees.listDirectory(getReplicaArchive()));
+    archives.remove(getStagingDirectory());
+    archives.sort(Comparator.comparingLong(archive -> -archive.toFile().lastModified()));
+    for (Path archive : archives) {
+      for (Path path : FileTrees.listDirectory(archive)) {
+        Path target = getReplicasDirectory().resolve(path.getFileName());
+        if (!isStagedReplica(path) && !Files.exists(target)) {
+          Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+        }
+      }
+    }
+    FileTrees.syncPath(FileTrees.createPrivateDirectory(getReplicasDirectory()));
+    for (int index = LOG_FILES.size() - 1; index >= 0; index--) { // The segments come last.
+      Path copy = getLogArchive().resolve(LOG_FILES.get(index));
+      if (Files.exists(copy)) {
+        FileTrees.writePrivateFile(getLiveFile(LOG_FILES.get(index)), Files.readAllBytes(copy));
+      }
+    }
+  }
+
+  /** A replica that has run has further files. */
+  private static boolean isStagedReplica(Path directory) throws IOException {
+    return directory.getFileName().toString().startsWith("group-")
+        && FileTrees.listDirectory(directory).stream()
+            .allMatch(file -> STAGED_FILES.contains(file.getFileName().toString()));
+  }
+
+  private void deleteLiveLog() throws IOException {
+    for (String name : LOG_FILES) {
+      Files.deleteIfExists(getLiveFile(name));
+    }
+    FileTrees.syncPath(stateDirectory.resolve("wormhole"));
   }
 
   /** A live log that only lacks files of its archive is one that an upgrade had begun to delete. */

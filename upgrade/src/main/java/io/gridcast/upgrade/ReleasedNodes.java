@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -25,7 +24,7 @@ import java.util.List;
  */
 final class ReleasedNodes implements NodeStore, Closeable {
   private final Path scratchDirectory;
-  private final Iterator<Path> unopenedFiles;
+  private final List<Path> stateFiles;
 
   /** The scratch file is the first. */
   private final List<NodeFile> openFiles = new ArrayList<>();
@@ -33,7 +32,7 @@ final class ReleasedNodes implements NodeStore, Closeable {
   /** It replaces {@code scratchDirectory}, and {@link #close} deletes it. */
   ReleasedNodes(List<Path> stateFiles, Path scratchDirectory) throws IOException {
     this.scratchDirectory = scratchDirectory;
-    unopenedFiles = stateFiles.iterator();
+    this.stateFiles = stateFiles;
     FileTrees.deleteTree(scratchDirectory);
     openFiles.add(scanFile(FileSystemDisk.openWritable(Files.createDirectories(scratchDirectory))));
   }
@@ -46,10 +45,14 @@ final class ReleasedNodes implements NodeStore, Closeable {
 
   /** Returns the node's verified encoding, or throws {@link DamagedStateException}. */
   NodeSlice readSlice(Digest digest) {
-    for (int index = 0; index < openFiles.size() || unopenedFiles.hasNext(); index++) {
+    return readSlice(digest, stateFiles.size());
+  }
+
+  private NodeSlice readSlice(Digest digest, int sourceCount) {
+    for (int index = 0; index <= sourceCount; index++) {
       if (index == openFiles.size()) {
         openFiles.add(
-            scanFile(FileSystemDisk.openReadOnly(unopenedFiles.next().resolveSibling(""))));
+            scanFile(FileSystemDisk.openReadOnly(stateFiles.get(index - 1).resolveSibling(""))));
       }
       NodeSlice node = openFiles.get(index).tryReadNode(digest);
       if (node != null) {
@@ -57,6 +60,21 @@ final class ReleasedNodes implements NodeStore, Closeable {
       }
     }
     throw new DamagedStateException("no state directory holds node=" + digest);
+  }
+
+  /** Returns a view in which a missing node causes no scan beyond the first state files. */
+  NodeStore limitSources(int sourceCount) {
+    return new NodeStore() {
+      @Override
+      public Node readNode(Digest digest) {
+        return new Node(readSlice(digest, sourceCount).array());
+      }
+
+      @Override
+      public Digest writeNode(byte[] bytes) {
+        return ReleasedNodes.this.writeNode(bytes);
+      }
+    };
   }
 
   @Override

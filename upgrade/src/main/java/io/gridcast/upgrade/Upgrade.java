@@ -10,7 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Converts a directory of an earlier release while its hosts are stopped. */
 public final class Upgrade {
@@ -49,10 +51,29 @@ public final class Upgrade {
    */
   public static boolean upgradeDeployment(Deployment deployment, UpgradeOptions options)
       throws IOException, InterruptedException {
+    boolean hasConverted =
+        deployment.isDevelopment()
+            ? upgradeDevelopment(deployment, options)
+            : new FleetUpgrade(deployment, options).convertBundles();
     KeptApplicationJar.convertJar(deployment.getDirectory(), options);
-    if (!deployment.isDevelopment()) {
-      return new FleetUpgrade(deployment, options).convertBundles();
+    return hasConverted;
+  }
+
+  /** Returns converted hosts to their earlier release, unless the running one has started there. */
+  public static void undoUpgrade(List<HostBundle> bundles, Consumer<String> progress)
+      throws IOException {
+    for (HostBundle bundle : bundles) {
+      DirectoryLock lock =
+          DirectoryLock.acquire(FileTrees.createPrivateDirectory(bundle.getStateDirectory()));
+      try (lock) {
+        new HostUpgrade(bundle, List.of(), new UpgradeOptions(Map.of(), null, progress))
+            .undoUpgrade();
+      }
     }
+  }
+
+  private static boolean upgradeDevelopment(Deployment deployment, UpgradeOptions options)
+      throws IOException, InterruptedException {
     List<HostBundle> bundles = deployment.getHostBundles();
     List<Path> stateDirectories = new ArrayList<>();
     for (HostBundle bundle : bundles) {

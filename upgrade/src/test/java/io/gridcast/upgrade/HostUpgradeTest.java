@@ -244,6 +244,40 @@ class HostUpgradeTest {
     assertThat(upgradeFirstHost(cell)).isEmpty();
   }
 
+  /** Group 0 runs on endpoint 1, and the repeated upgrade archives a staged directory. */
+  @Test
+  void undoRestoresTheReleasesFilesUntilTheFirstStart() throws Exception {
+    Path cell = ReleaseFixture.V0_3_0.unpackDirectory(directory, "rollout");
+    List<HostBundle> bundles = List.of(HostBundle.open(cell.resolve("hosts/host-0")));
+    Path state = bundles.get(0).getStateDirectory();
+    Map<Path, Digest> expectedFiles = hashLiveFiles(state);
+    String expectedState = upgradeFirstHost(cell);
+    deleteSegments(cell);
+    upgradeFirstHost(cell);
+
+    Upgrade.undoUpgrade(bundles, notes::add);
+    Upgrade.undoUpgrade(bundles, notes::add);
+
+    assertThat(hashLiveFiles(state)).isEqualTo(expectedFiles);
+    assertThat(upgradeFirstHost(cell)).isEqualTo(expectedState);
+    Files.write(state.resolve("replicas/watermark"), new byte[] {1});
+    assertThatThrownBy(() -> Upgrade.undoUpgrade(bundles, notes::add))
+        .hasMessageContaining("cannot be undone");
+  }
+
+  /** The free space of a state file changes. */
+  private static Map<Path, Digest> hashLiveFiles(Path stateDirectory) throws Exception {
+    Map<Path, Digest> digests = new TreeMap<>();
+    for (Path file : FileTrees.listTree(stateDirectory)) {
+      if (Files.isRegularFile(file) && !file.toString().matches(".*/(0.3.0/.*|lock)")) {
+        digests.put(
+            file,
+            file.endsWith("state.dat") ? Digest.ZERO : Digest.compute(Files.readAllBytes(file)));
+      }
+    }
+    return digests;
+  }
+
   /** Returns the printed digest of the new state, or an empty string if nothing was converted. */
   private String upgradeFirstHost(Path cell) throws Exception {
     List<HostBundle> bundles = Deployment.open(cell).getHostBundles();

@@ -34,6 +34,12 @@ public final class UpgradeCommand extends OperatorCommand {
           "Replaces a modified grid application. Build it with the new gridcast-grid.jar.")
   private @Nullable Path gridApplication;
 
+  @Option(
+      names = "--undo",
+      description =
+          "Return a host or a dev directory to its earlier release, before its first start.")
+  private boolean isUndo;
+
   @Parameters(
       paramLabel = "STATE",
       description = "For a host: copies of the state directories of its cell's other hosts.")
@@ -42,9 +48,25 @@ public final class UpgradeCommand extends OperatorCommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = deployment.getDirectory();
+    if (isUndo) {
+      Upgrade.undoUpgrade(listHostsWithData(directory), this::printLine);
+      return 0;
+    }
     printLine(
         upgradeDirectory(directory) ? "upgraded " + directory : directory + " needs no upgrade");
     return 0;
+  }
+
+  private static List<HostBundle> listHostsWithData(Path directory) throws IOException {
+    if (HostBundle.isBundle(directory)) {
+      return List.of(HostBundle.open(directory));
+    }
+    Deployment opened = Deployment.open(directory);
+    if (!opened.isDevelopment()) {
+      throw new ConfigurationException(
+          "directory=" + directory + " serves both releases; use --undo on the hosts");
+    }
+    return opened.getHostBundles();
   }
 
   @SuppressWarnings("try") // The locks are only held.
