@@ -83,3 +83,7 @@ So `upgrade` takes that build, and refuses such a group without it.
 
 Reading a release (`Released*`, `CheckedReplay`) is now apart from writing the present format (`OfflineState`, `StateMigration`). The price is a second scan of
 each `state.dat`.
+
+One host with 325 MiB of state took 23.0, 27.3 and 25.9 s under the launcher's C1, and 17.3, 19.2 and 19.9 s with C2, alternated on a machine whose load was
+50 to 90 on 32 cores. That includes the replays' JVMs. A `dev` directory of that size took 47 s for each host, since the search for uncommitted checkpoints
+scanned all 7 hosts' files. Each host now searches its own.
