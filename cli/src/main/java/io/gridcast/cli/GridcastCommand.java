@@ -39,6 +39,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of the {@code gridcast} command. Subcommands inherit {@code --help}. */
@@ -106,8 +108,23 @@ public final class GridcastCommand {
         .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(GridcastCommand::executeLastCommand)
         .setParameterExceptionHandler((error, unused) -> reportError(error.getCommandLine(), error))
         .setExecutionExceptionHandler((error, command, unused) -> reportError(command, error));
+  }
+
+  /** Only the last command runs, so an argument of an earlier one would have no effect. */
+  private static int executeLastCommand(ParseResult result) {
+    for (ParseResult parent = result; parent.hasSubcommand(); parent = parent.subcommand()) {
+      if (!parent.matchedArgs().isEmpty()
+          && !parent.isUsageHelpRequested()
+          && !parent.isVersionHelpRequested()) {
+        throw new ParameterException(
+            parent.commandSpec().commandLine(),
+            "arguments must follow subcommand=" + parent.subcommand().commandSpec().name());
+      }
+    }
+    return new CommandLine.RunLast().execute(result);
   }
 
   private static List<Class<?>> listSubcommands() {

@@ -51,6 +51,9 @@ class GridcastCommandTest {
         "init none.toml --dir D|none.toml: no such file",
         "start --dir D|is not a host bundle",
         "client add --dir D|--substation",
+        "simulate --trace events|--trace needs --replay",
+        "simulate --replay 1 --seeds 5|cannot be combined with --seeds",
+        "bench --duration 5 init none.toml --dir D --hosts a --generators b|must follow subcommand=init",
         "image pin --dir D abc|DIGEST=abc"
       })
   void reportsBadInputInOneLine(String arguments, String expectedCause) {

@@ -35,7 +35,9 @@ class StandardStreamsIT {
   @ValueSource(strings = {"JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS"})
   void machineWideJvmOptionsDoNotChangeOutput(String variable) throws Exception {
     Installation.Outcome outcome =
-        runScript(variable + "='-XX:+UseLargePages -XX:+UseG1GC -Xloggc:gc.log' gridcast plan");
+        runScript(
+            variable
+                + "='-XX:+UseLargePages -XX:+UseG1GC -Xlog:gc -verbose:gc -Xloggc:gc.log' gridcast plan");
 
     assertThat(outcome.exitCode()).as(outcome.errors()).isZero();
     assertThat(outcome.output()).isEqualTo(planOutput);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 
 /** Runs the deterministic simulator. */
@@ -73,9 +74,22 @@ public final class SimulateCommand implements Callable<Integer>, ToolCommand {
               + " from 1 to "
               + MAX_THREADS);
     }
+    checkOptionsApply();
     boolean hasPassed = replaySeed == null ? runSuite(output) : replaySeed(replaySeed, output);
     output.flush();
     return hasPassed ? 0 : 1;
+  }
+
+  private void checkOptionsApply() {
+    ParseResult parsed = Objects.requireNonNull(specification).commandLine().getParseResult();
+    if (replaySeed == null && parsed.hasMatchedOption("--trace")) {
+      throw new IllegalArgumentException("--trace needs --replay");
+    }
+    for (String option : List.of("--first-seed", "--seeds", "--threads")) {
+      if (replaySeed != null && parsed.hasMatchedOption(option)) {
+        throw new IllegalArgumentException("--replay cannot be combined with " + option);
+      }
+    }
   }
 
   private Set<Simulation.Feature> getFeatures() {

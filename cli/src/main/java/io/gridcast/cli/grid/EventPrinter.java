@@ -215,7 +215,7 @@ final class EventPrinter implements EventListener {
       output.flushLines();
       recordLine(positionAfterLine, event);
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new UncheckedIOException(e.getMessage(), e);
     } finally {
       synchronized (this) {
         isWriting = false;
