@@ -39,7 +39,8 @@ final class BenchmarkReplica implements AutoCloseable {
           LsmOptions.DEFAULT.pieceBytes(),
           LsmOptions.DEFAULT.tableBytes(),
           Integer.getInteger("fanIn", LsmOptions.DEFAULT.mergeFanIn()),
-          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()));
+          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()),
+          LsmOptions.DEFAULT.maxBacklogBytes());
   private static final StoreOptions OPTIONS =
       new StoreOptions(
           Integer.getInteger("leafBytes", 32 * 1024) - 64,
@@ -123,7 +124,6 @@ final class BenchmarkReplica implements AutoCloseable {
     long previousIndex = checkpoint.index();
     for (StateStore each : listStores()) {
       each.startCheckpoint(previousIndex + 1);
-      each.expediteCheckpoints();
     }
     for (StateStore each : listStores()) {
       checkpoint = awaitResult(each::pollSyncedCheckpoint);

@@ -18,12 +18,13 @@ import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.replica.batchlog.BatchLog;
 import io.gridcast.replica.batchlog.SegmentedBatchLog;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.UnusedNetwork;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.testing.ExpectedFailure;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.HistoryId;
@@ -74,7 +75,7 @@ class DeliveryTest {
   private int copyCount = 1;
   private boolean isExpedited;
   private View view;
-  private StateService stateService;
+  private LsmService stateService;
   private ReplicaCore core;
   private long nowNanos;
   private long queryNanos;
@@ -109,9 +110,10 @@ class DeliveryTest {
     lastIndex = checkpoint.index();
     Network network = new UnusedNetwork();
     stateService =
-        new StateService(
+        LsmService.createService(
             0,
             StoreOptions.TINY,
+            LsmOptions.TINY,
             new StatePorts(
                 new MemoryDisk(), null, network, workerTasks::add, () -> {}, () -> {}, 1));
     VerificationKey key = new VerificationKey(new Digest(1, 0, 0, 0));

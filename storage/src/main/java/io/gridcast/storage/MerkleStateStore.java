@@ -51,8 +51,26 @@ public final class MerkleStateStore extends LayeredStateStore {
   }
 
   @Override
-  public void expediteCheckpoints() {
-    writer.expediteThrough(getLastStartedIndex());
+  public void setCommittedCheckpointIndex(long index) {}
+
+  @Override
+  public byte @Nullable [] pollCompactionRecord() {
+    return null;
+  }
+
+  @Override
+  public void applyCompactionRecord(byte[] record) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean isWriteThrottled() {
+    return false;
+  }
+
+  @Override
+  public boolean isWriteReserveExhausted() {
+    return false;
   }
 
   @Override

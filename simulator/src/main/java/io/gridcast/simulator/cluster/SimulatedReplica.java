@@ -23,10 +23,11 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StatePorts;
-import io.gridcast.storage.transfer.StateService;
 import io.gridcast.storage.transfer.TransferHandler;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.ReplicaLaunch;
@@ -61,7 +62,7 @@ public final class SimulatedReplica {
   private final SimulatedProcess workerThread;
   private final ObservedStateMachine stateMachine;
   private @Nullable SimulatedProcess applicationWorker;
-  private @Nullable StateService stateService;
+  private @Nullable LsmService stateService;
   private @Nullable ReplicaCore core;
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
@@ -268,7 +269,13 @@ public final class SimulatedReplica {
     TransferHandler transfer =
         wrapper.createTransfer(
             statePorts,
-            ports -> stateService = new StateService(addressIndex, StoreOptions.TINY, ports));
+            ports ->
+                stateService =
+                    LsmService.createService(
+                        addressIndex,
+                        StoreOptions.TINY,
+                        LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes()),
+                        ports));
     ReplicaSettings settings = group.createReplicaSettings(getSlot());
     ReplicaPorts replicaPorts =
         new ReplicaPorts(

@@ -3,7 +3,6 @@ package io.gridcast.storage.engine;
 import io.gridcast.base.Decoder;
 import io.gridcast.storage.BackgroundTasks;
 import io.gridcast.storage.LayeredStateStore;
-import io.gridcast.storage.StateCompaction;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StateTransfer;
 import io.gridcast.storage.StoredState;
@@ -17,17 +16,8 @@ import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One group's {@link StateStore} on a deterministic LSM tree. Beyond that interface:
- *
- * <ul>
- *   <li>{@link #startRestore} may be called again, with a newer checkpoint, until {@link
- *       #isRestored} has returned true. What has been verified is kept.
- *   <li>{@link #pollSyncedCheckpoint} skips a checkpoint that still lacks the output of a
- *       compaction when a newer one is complete. A skipped checkpoint needs no release.
- * </ul>
- */
-public final class LsmStateStore extends LayeredStateStore implements StateCompaction {
+/** One group's {@link StateStore} on a deterministic LSM tree. */
+public final class LsmStateStore extends LayeredStateStore {
   /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
   private static final int MAX_EMPTY_RANGE_COUNT = 4096;
 
@@ -82,7 +72,9 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
   }
 
   @Override
-  public void expediteCheckpoints() {} // A checkpoint writes only its own rows, and is not paced.
+  public void setCommittedCheckpointIndex(long index) {
+    engine.postToLiveGroup(group -> group.getHistory().setCommittedIndex(index));
+  }
 
   @Override
   public @Nullable Checkpoint pollSyncedCheckpoint() {
@@ -117,6 +109,11 @@ public final class LsmStateStore extends LayeredStateStore implements StateCompa
   @Override
   public boolean isWriteThrottled() {
     return getAllMemtableBytes() >= writeBudgetBytes;
+  }
+
+  @Override
+  public boolean isWriteReserveExhausted() {
+    return getAllMemtableBytes() - catalog.getOptions().maxBacklogBytes() >= writeBudgetBytes;
   }
 
   @Override

@@ -28,6 +28,12 @@ public final class LsmService extends TransferService {
   private final Queue<Scrubber> scrubbers = new ArrayDeque<>();
   private long nextScrubNanos = Long.MIN_VALUE;
 
+  /** Returns the service of a process with one group, whose files and frames have number 0. */
+  public static LsmService createService(
+      int addressIndex, StoreOptions options, LsmOptions format, StatePorts ports) {
+    return createService(addressIndex, List.of(0), options, format, ports);
+  }
+
   /** Touches no file before a store's {@link StateStore#startRestore}. */
   public static LsmService createService(
       int addressIndex,

@@ -6,6 +6,7 @@ import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.storage.Disk;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import java.io.IOException;
@@ -82,7 +83,9 @@ public final class StateRuntime implements AutoCloseable {
     return start(
         settings,
         decorator,
-        ports -> new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports));
+        ports ->
+            LsmService.createService(
+                settings.addressIndex(), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports));
   }
 
   /** The same with another store, or other options. */

@@ -167,27 +167,6 @@ class LocalStoreTest {
   }
 
   @Test
-  void pacesALargeCheckpointUnlessAnotherFollowsOrItIsExpedited() {
-    TestCluster cluster = new TestCluster(1, StoreOptions.TINY);
-    TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
-    StateModel model = new StateModel(cluster.random, 2000);
-    model.putEntries(2000, replica.store);
-    cluster.writeCheckpoint(replica, 1);
-    int yieldCount = replica.disk.getYieldCount();
-    assertThat(replica.disk.getWrittenBytes() / yieldCount)
-        .isLessThan(2L * StoreOptions.TINY.pacedSyncIntervalBytes());
-
-    model.putEntries(2000, replica.store);
-    replica.store.startCheckpoint(2);
-    model.putEntries(2000, replica.store);
-    replica.store.startCheckpoint(3);
-    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
-    replica.store.expediteCheckpoints();
-    cluster.runUntil(() -> replica.store.pollSyncedCheckpoint() != null);
-    assertThat(replica.disk.getYieldCount()).isEqualTo(yieldCount);
-  }
-
-  @Test
   void keepsUnchangedNodesCachedAcrossACheckpoint() {
     TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
     TestCluster.Replica replica = cluster.restoreReplica(0, new MemoryDisk(), Checkpoint.INITIAL);
