@@ -67,7 +67,11 @@ public final class BlockCache implements RangeReader {
     evictRanges(key -> digests.contains(key.file), 0);
   }
 
-  public synchronized long getByteCount() {
+  public int getMaxBytes() {
+return maxBytes;
+}
+
+public synchronized long getByteCount() {
     return byteCount;
   }
 

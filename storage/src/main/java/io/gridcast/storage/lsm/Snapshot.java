@@ -1,5 +1,6 @@
 package io.gridcast.storage.lsm;
 
+import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.StoredState;
 import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.FileCatalog;
@@ -19,13 +20,17 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Thread-safe. */
+/** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Any thread may read keys, and one may scan. */
 public final class Snapshot implements StoredState {
   private static final int LOCATION_COUNT = 8192;
+
+/** The merged rows of hot scans may take this fraction of the block cache's size. */
+private static final int SCAN_CACHE_DIVISOR = 4;
 
   private final List<SortedRun> runs = new ArrayList<>();
   private final FileCatalog catalog;
   private final BlockCache cache;
+private final ScanCache scanCache;
 
   /**
    * By key hash, where keys were last found, so that a hot one is not sought in every run. Threads
@@ -38,6 +43,7 @@ public final class Snapshot implements StoredState {
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
     this.cache = cache;
+scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
     for (Run run : runsNewestFirst) {
       runs.addAll(run.openInputs(catalog));
       if (!run.tables().isEmpty()) {
@@ -81,37 +87,9 @@ public final class Snapshot implements StoredState {
     return true;
   }
 
-  @Override
-  public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
-    MergingCursor cursor = new MergingCursor(runs, () -> cache, fromKey, toKey);
-    return new Iterator<>() {
-      /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
-      private boolean isKeyTaken;
-
-      @Override
-      public boolean hasNext() {
-        if (isKeyTaken) {
-          cursor.skipKey();
-          isKeyTaken = false;
-        }
-        return cursor.getVersionCount() > 0;
-      }
-
-      @Override
-      public Map.Entry<byte[], byte[]> next() {
-        if (!hasNext()) {
-          throw new NoSuchElementException();
-        }
-        isKeyTaken = true;
-        Row row = cursor.getVersion(0);
-        return Map.entry(
-            row.copyKey(),
-            row.kind() == Row.Kind.TOMBSTONE
-                ? Memtable.getTombstone()
-                : row.readValue(catalog, cache));
-      }
-    };
-  }
+@Override public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
+return scanCache.iterateRange(fromKey, toKey);
+}
 
   private boolean isValueCached(ValueReference value) {
     return cache.findRange(catalog.getFile(value.file()), value.position(), value.length()) != null;
@@ -146,5 +124,34 @@ public final class Snapshot implements StoredState {
       }
     }
     return null;
+  }
+
+/** It is hot until it misses the block cache, so scattered scans evict no merged rows. */
+  private final class MergingIterator implements ScanCache.SourceIterator, RangeReader {
+    private final MergingCursor cursor;
+    private boolean hasMissedCache;
+
+    /** The cursor moves only on demand, so that a scan reads no block beyond its last row. */
+    private boolean isKeyTaken;
+
+    MergingIterator(byte[] fromKey, byte[] toKey) {
+      cursor = new MergingCursor(runs, () -> this, fromKey, toKey);
+    }
+
+    @Override
+    public byte[] readRange(BlockFile file, int position, int length) {
+      byte[] bytes = cache.findRange(file, position, length);
+      hasMissedCache |= bytes == null;
+      return bytes == null ? cache.readRange(file, position, length) : bytes;
+    }
+
+    @Override
+    public boolean isHot() {
+      return !hasMissedCache;
+    }
+
+    @Override public boolean hasNext() { if (isKeyTaken) { cursor.skipKey(); isKeyTaken = false; } return cursor.getVersionCount() > 0; }
+
+    @Override public Map.Entry<byte[], byte[]> next() { if (!hasNext()) { throw new NoSuchElementException(); } isKeyTaken = true; Row row = cursor.getVersion(0); return Map.entry( row.copyKey(), row.kind() == Row.Kind.TOMBSTONE ? Memtable.getTombstone() : row.readValue(catalog, this)); }
   }
 }
