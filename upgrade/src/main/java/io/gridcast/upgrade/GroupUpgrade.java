@@ -6,6 +6,7 @@ import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.FileSystemDisk;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.lsm.BulkLoader;
+import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.upgrade.tree.StateFile;
 import io.gridcast.wormhole.api.Checkpoint;
 import java.io.IOException;
@@ -61,7 +62,10 @@ record GroupUpgrade(
       migrateRows(state, convertsGrid);
       checkFreeSpace(directory, state.getTreeBytes()); // The scratch file has grown.
       try (BulkLoader loader =
-          new BulkLoader(FileSystemDisk.openWritable(directory), group.id(), LsmOptions.DEFAULT)) {
+          new BulkLoader(
+              FileSystemDisk.openWritable(directory),
+              LsmService.SINGLE_GROUP_NUMBER,
+              LsmOptions.DEFAULT)) {
         state.visitFlushedRows(loader::addRow);
         return new Checkpoint(group.tail().getLastIndex(), loader.finishLoad());
       }

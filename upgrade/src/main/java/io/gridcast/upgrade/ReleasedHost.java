@@ -139,6 +139,7 @@ record ReleasedHost(Release release, Path stateDirectory, int slot) {
   Path stageReplica(int group) throws IOException {
     FileTrees.createPrivateDirectory(getReplicasDirectory());
     Path directory = getStagingDirectory().resolve("group-" + group);
+    FileTrees.deleteTree(directory);
     Files.createDirectories(directory);
     Optional<Path> stateFile =
         listStateFiles(List.of(this), group).stream()

@@ -68,10 +68,10 @@ public final class BlockCache implements RangeReader {
   }
 
   public int getMaxBytes() {
-return maxBytes;
-}
+    return maxBytes;
+  }
 
-public synchronized long getByteCount() {
+  public synchronized long getByteCount() {
     return byteCount;
   }
 

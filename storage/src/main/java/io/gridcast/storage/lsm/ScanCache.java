@@ -26,7 +26,8 @@ final class ScanCache {
 
   private final Source source;
   private final int maxBytes;
-  private final TreeMap<byte[], Segment> segmentsByStartKey = new TreeMap<>(Arrays::compareUnsigned);
+  private final TreeMap<byte[], Segment> segmentsByStartKey =
+      new TreeMap<>(Arrays::compareUnsigned);
   private long byteCount;
 
   interface Source {
@@ -142,7 +143,9 @@ final class ScanCache {
     @Override
     public Map.Entry<byte[], byte[]> next() {
       Map.Entry<byte[], byte[]> row = rows.next();
-      if (segment != null && rows.isHot() && tryReserveBytes(row.getKey().length + row.getValue().length)) {
+      if (segment != null
+          && rows.isHot()
+          && tryReserveBytes(row.getKey().length + row.getValue().length)) {
         segment.rows.add(row);
         segment.endKey = StateStore.getNextKey(row.getKey());
       } else {

@@ -1,8 +1,8 @@
 package io.gridcast.storage.lsm;
 
-import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.StoredState;
 import io.gridcast.storage.blockfile.BlockCache;
+import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.RangeReader;
 import io.gridcast.storage.table.BloomFilter;
@@ -20,17 +20,20 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the runs of one manifest, whose files the catalog must hold meanwhile. Any thread may read keys, and one may scan. */
+/**
+ * Reads the runs of one manifest, whose files the catalog must hold meanwhile. Any thread may read
+ * keys, and one may scan.
+ */
 public final class Snapshot implements StoredState {
   private static final int LOCATION_COUNT = 8192;
 
-/** The merged rows of hot scans may take this fraction of the block cache's size. */
-private static final int SCAN_CACHE_DIVISOR = 4;
+  /** The merged rows of hot scans may take this fraction of the block cache's size. */
+  private static final int SCAN_CACHE_DIVISOR = 4;
 
   private final List<SortedRun> runs = new ArrayList<>();
   private final FileCatalog catalog;
   private final BlockCache cache;
-private final ScanCache scanCache;
+  private final ScanCache scanCache;
 
   /**
    * By key hash, where keys were last found, so that a hot one is not sought in every run. Threads
@@ -43,7 +46,7 @@ private final ScanCache scanCache;
   public Snapshot(List<Run> runsNewestFirst, FileCatalog catalog, BlockCache cache) {
     this.catalog = catalog;
     this.cache = cache;
-scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
+    scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE_DIVISOR);
     for (Run run : runsNewestFirst) {
       runs.addAll(run.openInputs(catalog));
       if (!run.tables().isEmpty()) {
@@ -87,9 +90,10 @@ scanCache = new ScanCache(MergingIterator::new, cache.getMaxBytes() / SCAN_CACHE
     return true;
   }
 
-@Override public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
-return scanCache.iterateRange(fromKey, toKey);
-}
+  @Override
+  public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
+    return scanCache.iterateRange(fromKey, toKey);
+  }
 
   private boolean isValueCached(ValueReference value) {
     return cache.findRange(catalog.getFile(value.file()), value.position(), value.length()) != null;
@@ -126,7 +130,7 @@ return scanCache.iterateRange(fromKey, toKey);
     return null;
   }
 
-/** It is hot until it misses the block cache, so scattered scans evict no merged rows. */
+  /** It is hot until it misses the block cache, so scattered scans evict no merged rows. */
   private final class MergingIterator implements ScanCache.SourceIterator, RangeReader {
     private final MergingCursor cursor;
     private boolean hasMissedCache;
@@ -150,8 +154,27 @@ return scanCache.iterateRange(fromKey, toKey);
       return !hasMissedCache;
     }
 
-    @Override public boolean hasNext() { if (isKeyTaken) { cursor.skipKey(); isKeyTaken = false; } return cursor.getVersionCount() > 0; }
+    @Override
+    public boolean hasNext() {
+      if (isKeyTaken) {
+        cursor.skipKey();
+        isKeyTaken = false;
+      }
+      return cursor.getVersionCount() > 0;
+    }
 
-    @Override public Map.Entry<byte[], byte[]> next() { if (!hasNext()) { throw new NoSuchElementException(); } isKeyTaken = true; Row row = cursor.getVersion(0); return Map.entry( row.copyKey(), row.kind() == Row.Kind.TOMBSTONE ? Memtable.getTombstone() : row.readValue(catalog, this)); }
+    @Override
+    public Map.Entry<byte[], byte[]> next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      isKeyTaken = true;
+      Row row = cursor.getVersion(0);
+      return Map.entry(
+          row.copyKey(),
+          row.kind() == Row.Kind.TOMBSTONE
+              ? Memtable.getTombstone()
+              : row.readValue(catalog, this));
+    }
   }
 }

@@ -22,16 +22,19 @@ import java.util.TreeMap;
  * workers and link to each peer, so one view and lease, given to any store, hold for all.
  */
 public final class LsmService extends TransferService {
+  /** The number in the file names and frames of a process with one group. */
+  public static final int SINGLE_GROUP_NUMBER = 0;
+
   private final Map<Integer, GroupEngine> groups;
   private final NavigableMap<Integer, LsmStateStore> stores = new TreeMap<>();
   private final FileImporter importer;
   private final Queue<Scrubber> scrubbers = new ArrayDeque<>();
   private long nextScrubNanos = Long.MIN_VALUE;
 
-  /** Returns the service of a process with one group, whose files and frames have number 0. */
+  /** Returns the service of a process with one group. */
   public static LsmService createService(
       int addressIndex, StoreOptions options, LsmOptions format, StatePorts ports) {
-    return createService(addressIndex, List.of(0), options, format, ports);
+    return createService(addressIndex, List.of(SINGLE_GROUP_NUMBER), options, format, ports);
   }
 
   /** Touches no file before a store's {@link StateStore#startRestore}. */

@@ -95,7 +95,8 @@ class ScanCacheTest {
     };
   }
 
-  private static List<Map.Entry<byte[], byte[]>> takeRows(Iterator<Map.Entry<byte[], byte[]>> range, int maxCount) {
+  private static List<Map.Entry<byte[], byte[]>> takeRows(
+      Iterator<Map.Entry<byte[], byte[]>> range, int maxCount) {
     List<Map.Entry<byte[], byte[]>> taken = new ArrayList<>();
     while (taken.size() < maxCount && range.hasNext()) {
       taken.add(range.next());
