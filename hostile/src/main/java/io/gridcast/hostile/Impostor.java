@@ -28,7 +28,6 @@ public final class Impostor implements AutoCloseable {
 
   private final EventLoop loop = EventLoop.start("impostor");
   private final int ownSlot;
-  private final int group;
   private final List<TlsNetwork> networks = new ArrayList<>();
   private final Probes peerProbes;
   private final Probes transferProbes;
@@ -39,7 +38,6 @@ public final class Impostor implements AutoCloseable {
 
   private Impostor(StolenKeys keys, GroupDescriptor descriptor) {
     ownSlot = keys.slot();
-    group = descriptor.group();
     CoreHandle handle = loop.createHandle();
     TlsContext tls = new TlsContext(Identity.parsePrivateKey(keys.privateKey()));
     List<InetSocketAddress> addresses = descriptor.listEndpointAddresses();
@@ -99,7 +97,7 @@ public final class Impostor implements AutoCloseable {
               new PeerFrame.Proposal(new Batch(0, 0, List.of()).encode()).encode(),
               new PeerFrame.Fetch(Digest.ZERO).encode());
       List<byte[]> transferFrames =
-          List.of(new PieceRequest(0, group, Digest.ZERO, BlockFile.DIGEST_LIST_INDEX).encode());
+          List.of(new PieceRequest(0, 0, Digest.ZERO, BlockFile.DIGEST_LIST_INDEX).encode());
       long totalCount = actionCount;
       for (int index = 0; index < Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT; index++) {
         totalCount += peerProbes.openProbe(index, peerFrames, nowNanos) ? 1 : 0;
