@@ -7,7 +7,9 @@ import io.gridcast.host.Host;
 import io.gridcast.host.Isolation;
 import io.gridcast.host.LocalCell;
 import io.gridcast.provisioning.files.FileTrees;
+import io.gridcast.wormhole.admin.RefusedException;
 import io.gridcast.wormhole.api.Member;
+import io.gridcast.wormhole.api.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -40,6 +42,9 @@ class FileTamperingTest {
         assertThat(slot).isLessThan(SLOT);
         HostileCells.rebuildSlot(cell, slot);
       }
+      // With 7 members, an order would end the predecessor before its successor starts.
+      cell.getHosts().get(0).stop();
+      HostileCells.waitUntil(() -> tryRemoveFirstMember(host));
       Map<String, Path> originals = linkStateFiles(previous, "originals");
       Map<String, byte[]> contents = new HashMap<>();
       for (Path file : originals.values()) {
@@ -85,6 +90,16 @@ class FileTamperingTest {
         assertThat(Files.getAttribute(file, "unix:uid")).as("owner after a restart").isEqualTo(0);
       }
     }
+  }
+
+  private static boolean tryRemoveFirstMember(Host host) throws IOException {
+    try {
+      host.getAdminClient().orderRebuild(0, 0, true);
+    } catch (RefusedException noCoordinator) {
+      return false;
+    }
+    View view = host.getAdminClient().getStatus().cell().groups().get(0).view();
+    return view.slots().get(0).state() != Member.State.MEMBER;
   }
 
   /** Returns additional links by name, which outlast the replica's deletions and the erasure. */
