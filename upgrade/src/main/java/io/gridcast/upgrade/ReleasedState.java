@@ -1,9 +1,9 @@
 package io.gridcast.upgrade;
 
 import io.gridcast.base.Digest;
-import io.gridcast.storage.LayeredScan;
 import io.gridcast.storage.RowStore;
-import io.gridcast.storage.tree.Memtable;
+import io.gridcast.storage.memtable.LayeredScan;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.upgrade.tree.NodeRef;
 import io.gridcast.upgrade.tree.NodeStore;
 import io.gridcast.upgrade.tree.TreeMerger;

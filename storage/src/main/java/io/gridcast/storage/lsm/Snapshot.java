@@ -1,17 +1,16 @@
 package io.gridcast.storage.lsm;
 
-import io.gridcast.storage.StoredState;
 import io.gridcast.storage.blockfile.BlockCache;
 import io.gridcast.storage.blockfile.BlockFile;
 import io.gridcast.storage.blockfile.FileCatalog;
 import io.gridcast.storage.blockfile.RangeReader;
+import io.gridcast.storage.memtable.Memtable;
 import io.gridcast.storage.table.BloomFilter;
 import io.gridcast.storage.table.MergingCursor;
 import io.gridcast.storage.table.Row;
 import io.gridcast.storage.table.SortedRun;
 import io.gridcast.storage.table.Table;
 import io.gridcast.storage.table.ValueReference;
-import io.gridcast.storage.tree.Memtable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the runs of one manifest, whose files the catalog must hold meanwhile. Any thread may read
  * keys, and one may scan.
  */
-public final class Snapshot implements StoredState {
+public final class Snapshot {
   private static final int LOCATION_COUNT = 8192;
 
   /** The merged rows of hot scans may take this fraction of the block cache's size. */
@@ -55,22 +54,20 @@ public final class Snapshot implements StoredState {
     }
   }
 
-  @Override
   public byte @Nullable [] get(byte[] key) {
     return readValue(key, cache);
   }
 
-  @Override
   public boolean containsKey(byte[] key) {
     return findLiveRow(key, cache) != null;
   }
 
-  @Override
+  /** Loads what {@link #get} needs into the cache. */
   public void prefetchKey(byte[] key) {
     readValue(key, cache::prefetchRange);
   }
 
-  @Override
+  /** Returns whether {@link #get} would read nothing. */
   public boolean isCached(byte[] key) {
     long keyHash = BloomFilter.hashKey(key);
     for (SortedRun run : runs) {
@@ -90,7 +87,7 @@ public final class Snapshot implements StoredState {
     return true;
   }
 
-  @Override
+  /** Iterates over the values and tombstones with {@code fromKey <= key < toKey}. */
   public Iterator<Map.Entry<byte[], byte[]>> iterateRange(byte[] fromKey, byte[] toKey) {
     return scanCache.iterateRange(fromKey, toKey);
   }

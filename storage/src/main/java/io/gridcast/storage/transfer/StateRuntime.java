@@ -17,13 +17,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link TransferService} in a real process: one transfer thread, and workers on demand. */
+/** Runs a {@link LsmService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
   /** Most of them wait for the disk. */
   private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
-  private final TransferService service;
+  private final LsmService service;
 
   /**
    * What a process supplies.
@@ -45,7 +45,7 @@ public final class StateRuntime implements AutoCloseable {
       EventLoop loop,
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, TransferService> serviceFactory)
+      Function<StatePorts, LsmService> serviceFactory)
       throws IOException {
     this.loop = loop;
     List<InetSocketAddress> addresses =
@@ -92,7 +92,7 @@ public final class StateRuntime implements AutoCloseable {
   public static StateRuntime start(
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, TransferService> serviceFactory)
+      Function<StatePorts, LsmService> serviceFactory)
       throws IOException {
     EventLoop loop = EventLoop.start("state-transfer");
     try {
@@ -108,7 +108,7 @@ public final class StateRuntime implements AutoCloseable {
     return service.getStore();
   }
 
-  public TransferService getService() {
+  public LsmService getService() {
     return service;
   }
 

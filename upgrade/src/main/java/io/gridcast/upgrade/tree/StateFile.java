@@ -4,7 +4,7 @@ import io.gridcast.base.Decoder;
 import io.gridcast.base.Digest;
 import io.gridcast.storage.DiskFile;
 import io.gridcast.storage.FileSystemDisk;
-import io.gridcast.storage.file.SequentialReader;
+import io.gridcast.storage.SequentialReader;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.gridcast.upgrade.tree;
 
 import io.gridcast.base.Decoder;
-import io.gridcast.storage.tree.Memtable;
+import io.gridcast.storage.memtable.Memtable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;

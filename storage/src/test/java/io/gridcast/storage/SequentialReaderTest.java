@@ -1,9 +1,7 @@
-package io.gridcast.storage.file;
+package io.gridcast.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.MemoryDisk;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

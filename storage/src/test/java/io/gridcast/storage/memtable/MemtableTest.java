@@ -1,4 +1,4 @@
-package io.gridcast.storage.tree;
+package io.gridcast.storage.memtable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

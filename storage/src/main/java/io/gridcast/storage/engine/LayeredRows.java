@@ -1,10 +1,14 @@
-package io.gridcast.storage;
+package io.gridcast.storage.engine;
 
-import io.gridcast.storage.tree.Memtable;
-import io.gridcast.wormhole.api.Checkpoint;
-import io.gridcast.wormhole.api.View;
+import io.gridcast.storage.BackgroundTasks;
+import io.gridcast.storage.DamagedStateException;
+import io.gridcast.storage.EmptyRanges;
+import io.gridcast.storage.RowStore;
+import io.gridcast.storage.StateStore;
+import io.gridcast.storage.lsm.Snapshot;
+import io.gridcast.storage.memtable.LayeredScan;
+import io.gridcast.storage.memtable.Memtable;
 import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,63 +17,30 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link StateStore} of three layers: the memtable that takes writes, the frozen memtables of
- * checkpoints in progress, and the {@link StoredState} that a subclass maintains.
+ * A restored group's rows in three layers: the memtable that takes writes, the frozen memtables of
+ * checkpoints in progress, and a snapshot. It belongs to the ordering thread.
  */
-public abstract class LayeredStateStore implements StateStore {
+final class LayeredRows implements RowStore {
   /** One checkpoint is written while the next waits, which keeps the writer busy. */
   private static final int MAX_FROZEN_MEMTABLES = 2;
 
   /** Restarting a scan at another key costs about as much as stepping over this many. */
   private static final int SEEK_COST_KEYS = 8;
 
-  private static final long HASH_SEED = new SecureRandom().nextLong();
+  /** Tombstones outlive checkpoints, so what scans have learned of them is kept up to this size. */
+  private static final int MAX_EMPTY_RANGE_COUNT = 4096;
 
-  private final BackgroundTasks tasks;
-  private final StateTransfer transfer;
+  private final long hashSeed;
   private final ArrayList<Memtable> frozenNewestFirst = new ArrayList<>();
   private final EmptyRanges emptyRanges = new EmptyRanges();
   private long skippedKeyCount;
-  private Memtable memtable = new Memtable(HASH_SEED);
-  private long lastStartedIndex;
+  private Memtable memtable;
+  private Snapshot snapshot;
 
-  protected LayeredStateStore(BackgroundTasks tasks, StateTransfer transfer) {
-    this.tasks = tasks;
-    this.transfer = transfer;
-  }
-
-  /** Throws unless the state is restored. */
-  protected abstract StoredState getStoredState();
-
-  @Override
-  public void updateView(View view) {
-    transfer.updateView(view);
-  }
-
-  @Override
-  public long getRequiredLeaseStartNanos() {
-    return transfer.getRequiredLeaseStartNanos();
-  }
-
-  @Override
-  public void updateLease(ViewLease lease) {
-    transfer.updateLease(lease);
-  }
-
-  @Override
-  public void startRestore(Checkpoint checkpoint) {
-    lastStartedIndex = checkpoint.index();
-    transfer.startRestore(checkpoint);
-  }
-
-  @Override
-  public boolean isRestoreBlocked() {
-    return transfer.isRestoreBlocked();
-  }
-
-  @Override
-  public int pollFaultySlot() {
-    return transfer.pollFaultySlot();
+  LayeredRows(Snapshot snapshot, long hashSeed) {
+    this.snapshot = snapshot;
+    this.hashSeed = hashSeed;
+    memtable = new Memtable(hashSeed);
   }
 
   @Override
@@ -78,7 +49,7 @@ public abstract class LayeredStateStore implements StateStore {
     if (value == null) {
       value = getFromFrozenMemtables(key);
     }
-    return value == null ? getStoredState().get(key) : filterTombstone(value);
+    return value == null ? snapshot.get(key) : filterTombstone(value);
   }
 
   @Override
@@ -108,14 +79,12 @@ public abstract class LayeredStateStore implements StateStore {
     return entries;
   }
 
-  @Override
-  public long getSkippedKeyCount() {
+  long getSkippedKeyCount() {
     return skippedKeyCount;
   }
 
-  @Override
-  public BooleanSupplier startPrefetch(List<byte[]> keys) {
-    StoredState reader = getStoredState();
+  BooleanSupplier startPrefetch(List<byte[]> keys, BackgroundTasks tasks) {
+    Snapshot reader = snapshot;
     List<byte[]> uncachedKeys =
         keys.stream().filter(key -> memtable.get(key) == null && !reader.isCached(key)).toList();
     return tasks.executeForEach(
@@ -136,30 +105,15 @@ public abstract class LayeredStateStore implements StateStore {
     emptyRanges.excludeKey(key);
   }
 
-  @Override
-  public long getMemtableBytes() {
+  long getMemtableBytes() {
     return memtable.getByteCount();
   }
 
-  @Override
-  public boolean canStartCheckpoint() {
+  boolean canFreezeMemtable() {
     return frozenNewestFirst.size() < MAX_FROZEN_MEMTABLES;
   }
 
-  @Override
-  public Statistics getStatistics() {
-    return transfer.getStatistics();
-  }
-
-  protected final Memtable getMemtable() {
-    return memtable;
-  }
-
-  protected final long getLastStartedIndex() {
-    return lastStartedIndex;
-  }
-
-  protected final long getAllMemtableBytes() {
+  long getAllMemtableBytes() {
     long byteCount = memtable.getByteCount();
     for (int index = 0; index < frozenNewestFirst.size(); index++) {
       byteCount += frozenNewestFirst.get(index).getByteCount();
@@ -167,41 +121,34 @@ public abstract class LayeredStateStore implements StateStore {
     return byteCount;
   }
 
-  protected final boolean isInOlderLayers(byte[] key) {
-    byte[] value = getFromFrozenMemtables(key);
-    return value == null ? getStoredState().containsKey(key) : !Memtable.isTombstone(value);
+  /** Compaction relies on every tombstone hiding a value. */
+  @Override
+  public void delete(byte[] key) {
+    if (isInOlderLayers(key)) {
+      memtable.putTombstone(key);
+    } else {
+      memtable.remove(key);
+    }
   }
 
-  /** Starts a new memtable, and returns the old one for the checkpoint at {@code index}. */
-  protected final Memtable freezeMemtable(long index) {
-    if (!isRestored() || index <= lastStartedIndex) {
-      throw new IllegalStateException(
-          "checkpoint index="
-              + index
-              + " needs a restored state and lastStartedIndex="
-              + lastStartedIndex
-              + " below it");
-    }
-    lastStartedIndex = index;
+  private boolean isInOlderLayers(byte[] key) {
+    byte[] value = getFromFrozenMemtables(key);
+    return value == null ? snapshot.containsKey(key) : !Memtable.isTombstone(value);
+  }
+
+  /** Starts a new memtable, and returns the old one. */
+  Memtable freezeMemtable() {
     frozenNewestFirst.add(0, memtable);
-    memtable = new Memtable(HASH_SEED);
+    memtable = new Memtable(hashSeed);
     return frozenNewestFirst.get(0);
   }
 
-  /** Forgets a memtable that the stored state now includes, and empty ranges above a limit. */
-  protected final void dropOldestMemtable(int maxEmptyRangeCount) {
-    frozenNewestFirst.remove(frozenNewestFirst.size() - 1);
-    emptyRanges.clearIfAbove(maxEmptyRangeCount);
-  }
-
-  protected final void throwIfTaskFailed() {
-    tasks.throwIfFailed();
-  }
-
-  protected static void checkReleasable(long index, long newestSyncedIndex) {
-    if (index >= newestSyncedIndex) {
-      throw new IllegalStateException(
-          "released index=" + index + " is not below newestSyncedIndex=" + newestSyncedIndex);
+  /** Switches to {@code newSnapshot}, which includes the oldest {@code memtableCount} memtables. */
+  void replaceSnapshot(Snapshot newSnapshot, int memtableCount) {
+    snapshot = newSnapshot;
+    for (int count = 0; count < memtableCount; count++) {
+      frozenNewestFirst.remove(frozenNewestFirst.size() - 1);
+      emptyRanges.clearIfAbove(MAX_EMPTY_RANGE_COUNT);
     }
   }
 
@@ -220,7 +167,7 @@ public abstract class LayeredStateStore implements StateStore {
       for (Memtable frozen : frozenNewestFirst) {
         scan.addLayer(frozen.iterateRange(fromKey, toKey));
       }
-      scan.addLayer(getStoredState().iterateRange(fromKey, toKey));
+      scan.addLayer(snapshot.iterateRange(fromKey, toKey));
     }
     return scan;
   }

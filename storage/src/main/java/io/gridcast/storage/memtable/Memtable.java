@@ -1,4 +1,4 @@
-package io.gridcast.storage.tree;
+package io.gridcast.storage.memtable;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,7 +11,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that are not yet in the tree. They are hashed, and sorted only for a scan or a checkpoint.
+ * Writes that are not yet in a table. They are hashed, and sorted only for a scan or a checkpoint.
  * Once it takes no more writes, a second thread may call {@link #iterateAll}.
  */
 public final class Memtable {

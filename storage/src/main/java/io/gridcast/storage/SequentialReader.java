@@ -1,6 +1,5 @@
-package io.gridcast.storage.file;
+package io.gridcast.storage;
 
-import io.gridcast.storage.DiskFile;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,11 +23,7 @@ public final class SequentialReader {
 
   /** Returns the number of bytes read, which is below the target's length only at end of file. */
   public int readBytes(long position, byte[] target) {
-    return readBytes(position, target, target.length);
-  }
-
-  int readBytes(long position, byte[] target, int maxLength) {
-    int length = (int) Math.max(0, Math.min(maxLength, fileBytes - position));
+    int length = (int) Math.max(0, Math.min(target.length, fileBytes - position));
     for (int copiedBytes = 0; copiedBytes < length; ) {
       int offset = (int) ((position + copiedBytes) % CHUNK_BYTES);
       loadChunk(position + copiedBytes - offset);

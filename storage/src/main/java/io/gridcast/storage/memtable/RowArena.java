@@ -1,4 +1,4 @@
-package io.gridcast.storage.tree;
+package io.gridcast.storage.memtable;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

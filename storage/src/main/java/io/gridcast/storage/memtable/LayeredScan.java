@@ -1,4 +1,4 @@
-package io.gridcast.storage;
+package io.gridcast.storage.memtable;
 
 import java.util.ArrayList;
 import java.util.Arrays;

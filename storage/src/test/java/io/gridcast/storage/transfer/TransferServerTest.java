@@ -7,16 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.MemoryDisk;
 import io.gridcast.storage.StateStore;
-import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.ViewLease;
-import io.gridcast.storage.tree.Node;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.VerificationKey;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,27 +23,33 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The authorization and limits of the serving side. */
-class NodeServerTest {
+class TransferServerTest {
   private static final int SOURCE_SLOT = 0;
   private static final int PEER_SLOT = 1;
 
-  private final TestCluster cluster = new TestCluster(1, StoreOptions.DEFAULT);
+  private final TestCluster cluster = TestCluster.createFullSizeCluster();
   private final VerificationKey peerKey = cluster.createKey();
   private TestCluster.Replica source;
-  private Digest largestNode;
+  private Digest table;
 
   @BeforeEach
   void startSource() {
     source = cluster.restoreReplica(SOURCE_SLOT, new MemoryDisk(), Checkpoint.INITIAL);
     source.store.put(new byte[StateStore.MAX_KEY_BYTES], new byte[StateStore.MAX_VALUE_BYTES]);
-    largestNode = cluster.writeCheckpoint(source, 1).root();
+    Digest root = cluster.writeCheckpoint(source, 1).root();
+    table =
+        source.disk.listFiles().stream()
+            .map(name -> Digest.parseHex(name.substring(name.lastIndexOf('-') + 1)))
+            .filter(digest -> !digest.equals(root))
+            .findFirst()
+            .orElseThrow();
     cluster.changeView(PEER_SLOT, Member.State.JOINING, peerKey);
   }
 
   @Test
   void refusesKeyOutsideView() {
     Requester stranger = new Requester(cluster.createKey());
-    stranger.requestNodes(1);
+    stranger.requestPiece();
     cluster.runFor(SECOND);
     assertThat(stranger.closed).isTrue();
     assertThat(stranger.responseCount).isZero();
@@ -54,10 +58,10 @@ class NodeServerTest {
   @Test
   void cutsOffKeyThatLeavesView() {
     Requester requester = new Requester(peerKey);
-    requester.requestNodes(1);
+    requester.requestPiece();
     cluster.runUntil(() -> requester.responseCount == 1);
     cluster.changeView(PEER_SLOT, Member.State.DOWN, VerificationKey.NONE);
-    requester.requestNodes(1);
+    requester.requestPiece();
     Requester reconnected = new Requester(peerKey);
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isOne();
@@ -69,13 +73,13 @@ class NodeServerTest {
     renewLease();
     cluster.runFor(SECOND);
     Requester requester = new Requester(peerKey);
-    requester.requestNodes(1);
+    requester.requestPiece();
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).as("under a lease that is older than the link").isZero();
 
     renewLease();
     cluster.runFor(Budgets.LEASE_NANOS);
-    requester.requestNodes(1);
+    requester.requestPiece();
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isOne();
 
@@ -90,7 +94,7 @@ class NodeServerTest {
     for (int count = 0; count < 100; count++) {
       renewLease();
       cluster.runFor(SECOND / 100);
-      new Requester(peerKey).requestNodes(1);
+      new Requester(peerKey).requestPiece();
       cluster.runFor(SECOND / 100);
       requiredTimes.add(source.store.getRequiredLeaseStartNanos());
     }
@@ -105,7 +109,7 @@ class NodeServerTest {
   void servesNothingWhileViewIsOlderThanLeasedView() {
     source.store.updateLease(new ViewLease(Long.MAX_VALUE, Long.MAX_VALUE));
     Requester requester = new Requester(peerKey);
-    requester.requestNodes(1);
+    requester.requestPiece();
     cluster.runFor(SECOND);
     assertThat(requester.responseCount).isZero();
   }
@@ -113,9 +117,9 @@ class NodeServerTest {
   @Test
   void keepsOneLinkPerSlot() {
     Requester first = new Requester(peerKey);
-    first.requestNodes(1);
+    first.requestPiece();
     Requester second = new Requester(peerKey);
-    second.requestNodes(1);
+    second.requestPiece();
     cluster.runFor(SECOND);
     assertThat(List.of(first.closed, second.closed)).containsExactly(true, false);
   }
@@ -123,11 +127,11 @@ class NodeServerTest {
   @Test
   void forwardedConnectionsReplaceNoWorkingLinkAndAreBounded() {
     Requester working = new Requester(peerKey);
-    working.requestNodes(1);
+    working.requestPiece();
     cluster.runUntil(() -> working.responseCount == 1);
 
     List<Requester> forwarded = Stream.generate(() -> new Requester(peerKey)).limit(100).toList();
-    working.requestNodes(1);
+    working.requestPiece();
     cluster.runFor(SECOND);
 
     assertThat(working.responseCount).isEqualTo(2);
@@ -140,11 +144,11 @@ class NodeServerTest {
   @Test
   void closesLinkOnMalformedRequestOrExceededWindow() {
     Requester malformed = new Requester(peerKey);
-    malformed.link.send(new byte[] {NodeRequest.VERSION, 0, 0, 0, 0, 127, -1, -1, -1});
+    malformed.link.send(new byte[] {PieceRequest.VERSION, 0, 0, 0, 0, 127, -1, -1, -1});
     cluster.runUntil(() -> malformed.closed);
     Requester flooder = new Requester(peerKey);
     for (int index = 0; index < 100; index++) {
-      flooder.requestNodes(1);
+      flooder.requestPiece();
     }
     cluster.runUntil(() -> flooder.closed);
     assertThat(flooder.responseCount).isLessThan(10);
@@ -153,11 +157,11 @@ class NodeServerTest {
   @Test
   void boundsBytesOfOneResponse() {
     Requester requester = new Requester(peerKey);
-    requester.requestNodes(NodeRequest.MAX_DIGESTS);
+    requester.requestPiece();
     cluster.runFor(SECOND);
 
     assertThat(requester.receivedBytes)
-        .isEqualTo(NodeResponse.HEADER_BYTES + Integer.BYTES + Node.MAX_BYTES);
+        .isEqualTo(PieceResponse.HEADER_BYTES + LsmOptions.DEFAULT.pieceBytes());
   }
 
   @Test
@@ -166,7 +170,7 @@ class NodeServerTest {
     long receivedBytes = 0;
     for (long endNanos = cluster.getNowNanos() + SECOND; cluster.getNowNanos() < endNanos; ) {
       Requester requester = new Requester(peerKey);
-      requester.requestNodes(1);
+      requester.requestPiece();
       cluster.runUntil(() -> requester.responseCount == 1);
       receivedBytes += requester.receivedBytes;
     }
@@ -181,12 +185,12 @@ class NodeServerTest {
 
     Requester(VerificationKey key) {
       link = cluster.connectAs(key, SOURCE_SLOT, this);
-      link.setMaxFrameBytes(NodeResponse.MAX_FRAME_BYTES);
+      link.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(LsmOptions.DEFAULT));
       cluster.runFor(MILLISECOND);
     }
 
-    void requestNodes(int digestCount) {
-      link.send(new NodeRequest(0, Collections.nCopies(digestCount, largestNode)).encode());
+    void requestPiece() {
+      link.send(new PieceRequest(0, 0, table, 0).encode());
     }
 
     @Override
