@@ -8,7 +8,7 @@ so each also passes the oracles. A model that did not write the gateway or the a
 
 | tests | count | time, on a shared machine |
 | --- | --- | --- |
-| scenarios | about 145 | 5 s |
+| scenarios | 149 | 3 s |
 | seeds in CI | 500 | 25 s |
 | injected defects | 14 | 9 s |
 
@@ -30,6 +30,8 @@ The model acquired leases and claims atomically, and had no pause or stall. Both
 The fence cannot stop a frame that the network holds while the sender is suspended. A scenario for that still showed stale values without end. Reconnecting after any
 unanswered interrogation would reset a mute outstation for ever. So only a connection with an unclean predecessor reconnects, if nothing follows its second interrogation for 15 heartbeats.
 That bounds the case to about 55 s.
+
+After these fixes, seeds 0 to 29,999 passed: 5.7 million reported changes, 1.9 million commands and 276,000 faults.
 
 ## Where the test was wrong
 

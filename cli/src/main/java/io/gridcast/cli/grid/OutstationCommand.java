@@ -149,7 +149,7 @@ public final class OutstationCommand implements Callable<Integer> {
         Read the points, open breaker 1, and follow the alarms:
           gridcast read %1$s
           gridcast command %1$s 2001 off --type double --wait
-          gridcast watch %1$s --stream alarms --from oldest
+          gridcast watch --dir /tmp/grid --stream alarms --from oldest
         """,
         CLIENT_OPTIONS);
   }

@@ -235,6 +235,12 @@ class GridCommandsIT {
               "execute: type=set_point, address=2100, value=500.0, response=negative");
       assertThat(runCommand("read --substation 6 501").getLines()).containsExactly("1");
 
+      assertThat(runCommand(findPrintedCommand(outstation, "read")).getLines()).hasSize(10);
+      assertThat(runCommand(findPrintedCommand(outstation, "watch") + " --count 1").getLines())
+          .singleElement()
+          .asString()
+          .contains("alarm");
+
       outstation.close();
       String history = "";
       while (!history.contains("outstation_lost")) {
@@ -246,10 +252,13 @@ class GridCommandsIT {
 
   /** Returns the line for {@code subcommand} that the outstation has printed, for substation 6. */
   private static String findPrintedCommand(CommandRun outstation, String subcommand) {
-    String prefix = "  gridcast " + subcommand + " --dir /tmp/grid --substation 1";
+    String prefix = "  gridcast " + subcommand + " --dir /tmp/grid";
     return outstation.getLines().stream()
         .filter(line -> line.startsWith(prefix))
-        .map(line -> subcommand + " --substation 6" + line.substring(prefix.length()))
+        .map(
+            line ->
+                subcommand
+                    + line.substring(prefix.length()).replace("--substation 1", "--substation 6"))
         .findFirst()
         .orElseThrow();
   }
