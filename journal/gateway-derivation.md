@@ -81,3 +81,17 @@ therefore as large as the history row that replaces it. It sends no outbox event
 
 An expired lease could be renewed in 0.3.0. It now ends, so that a connection has one alarm and one end. The alarm is an ordinary one on the point
 `gateway/connected`, and not a new kind of event, so existing consoles show it unchanged. A group with no updates at all raises it only at its next view.
+
+## Quality after a data loss
+
+The model has no end of initialization and no malformed frame, and its rule for quality ignored both. Heartbeats went on, so a value from before the loss
+stayed good while the outstation refused the interrogation, or while repeated losses delayed it by up to 15 min. A point that the restart had given another type
+kept its old value as good for the whole connection. `DataLossScenarioTest` failed in all three ways.
+
+| option | outcome |
+| --- | --- |
+| withhold heartbeats until the interrogation is answered | not built: a retyped or removed point would become good again |
+| every loss invalidates the earlier readings | not built: one malformed frame in each interrogation would keep the points before it `not_topical` for ever |
+| only a loss that can hide a change does | chosen. The lease holds the lowest valid loss count, so a read needs no further row |
+
+The cost falls on an outstation that keeps sending malformed reports: its points are `not_topical` from each one to the next interrogation. That backoff therefore ends at 30 s.

@@ -259,8 +259,9 @@ final class OutstationConnection {
 
   /** Returns whether the input had a whole I frame. */
   private boolean receiveFrame() throws IOException {
+    Asdu asdu = null;
     try {
-      Asdu asdu = link.receiveAsdu(input, context.getNanos());
+      asdu = link.receiveAsdu(input, context.getNanos());
       if (asdu == null) {
         return false;
       }
@@ -275,7 +276,7 @@ final class OutstationConnection {
         telemetry.handleAsdu(asdu);
       }
     } catch (MalformedAsduException e) {
-      telemetry.skipMalformedAsdu(e);
+      telemetry.skipMalformedAsdu(asdu, e);
     }
     return true;
   }

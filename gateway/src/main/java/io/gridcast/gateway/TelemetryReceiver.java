@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the monitoring ASDUs of one connection to its log, and interrogates the outstation. */
 final class TelemetryReceiver {
@@ -21,6 +22,9 @@ final class TelemetryReceiver {
 
   /** An interrogation overtakes buffered events, so the first waits this long for a heartbeat. */
   private static final long FIRST_INTERROGATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Limits the backoff after a lost report, since all points are not topical meanwhile. */
+  private static final long MAX_LOST_REPORT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final GatewayContext context;
   private final GatewaySettings settings;
@@ -50,7 +54,7 @@ final class TelemetryReceiver {
       appendValues(type, asdu);
     } else if (asdu.typeId() == Asdu.TYPE_END_OF_INITIALIZATION) {
       interrogations.scheduleInterrogation(context.getNanos());
-      records.appendRecord(new ConnectionRecord.DataLoss());
+      records.appendRecord(new ConnectionRecord.DataLoss(true));
     } else if (asdu.typeId() == Asdu.TYPE_INTERROGATION) {
       handleInterrogationResponse(asdu);
     } else {
@@ -73,10 +77,17 @@ final class TelemetryReceiver {
     }
   }
 
-  /** Its frame is acknowledged, since the outstation would otherwise replay it for ever. */
-  void skipMalformedAsdu(MalformedAsduException cause) {
+  /**
+   * Its frame is acknowledged, since the outstation would otherwise replay it for ever. {@code
+   * asdu} is null if it has no whole header.
+   */
+  void skipMalformedAsdu(@Nullable Asdu asdu, MalformedAsduException cause) {
+    boolean mayHideChange = asdu == null || asdu.isChangeReport();
     interrogations.recordDataLoss();
-    records.appendRecord(new ConnectionRecord.DataLoss());
+    if (mayHideChange) {
+      interrogations.scheduleInterrogation(context.getNanos() + MAX_LOST_REPORT_DELAY_NANOS);
+    }
+    records.appendRecord(new ConnectionRecord.DataLoss(mayHideChange));
     if (++malformedCount <= MAX_LOGGED_MALFORMED || Long.bitCount(malformedCount) == 1) {
       context
           .log()

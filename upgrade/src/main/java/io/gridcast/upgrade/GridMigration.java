@@ -102,10 +102,11 @@ final class GridMigration {
 
   /** The lease is vacant, and the next gateway publishes the old points as not topical. */
   private static byte[] createLeaseRow() {
-    Encoder row = GridFormat.putVersion(new Encoder(59));
+    Encoder row = GridFormat.putVersion(new Encoder(63));
     row.putLong(0).putLong(0).putLong(0).putBoolean(false); // Its id, renewal, expiry and standby.
     row.putLong(CONNECTION_ID).putLong(0).putLong(0); // Its connection, heartbeat and timer.
-    return row.putLong(CONNECTION_ID).putBoolean(false).toBytes(); // It was lost without an alarm.
+    // One invalidation, no data loss, and no alarm of a lost connection.
+    return row.putLong(1).putInt(0).putBoolean(false).toBytes();
   }
 
   private static GridUpdate<?> readLeaseUpdate(Decoder decoder) {

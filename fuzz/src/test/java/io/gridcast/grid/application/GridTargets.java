@@ -42,7 +42,7 @@ public final class GridTargets {
             new ConnectionRecord.Heartbeat(1),
             Samples.createSample(ConnectionRecord.class),
             new ConnectionRecord.InterrogationEnd(),
-            new ConnectionRecord.DataLoss(),
+            new ConnectionRecord.DataLoss(true),
             new ConnectionRecord.End(true, DisconnectCause.GATEWAY_STOPPED));
     steps.add(new Step(0, new ConnectionAppend(2, 1, 0, 0, records).encode()));
     Samples.encodeSamples(GridUpdate.class).forEach(update -> steps.add(new Step(0, update)));

@@ -133,7 +133,7 @@ class OracleSensitivityTest {
         oracle,
         (record, nowMicros) ->
             record instanceof Values values && values.evidence() == evidence
-                ? new ConnectionRecord.DataLoss()
+                ? new ConnectionRecord.DataLoss(true)
                 : record);
   }
 

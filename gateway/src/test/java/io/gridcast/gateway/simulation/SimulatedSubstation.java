@@ -61,6 +61,7 @@ final class SimulatedSubstation implements Equipment, OutstationListener {
   boolean isReachable = true;
   boolean isBreakerStuck;
   boolean isClockStopped;
+  boolean refusesInterrogations;
   long clockStepMillis;
   int interrogationCount;
   Asdu lastRequest;
@@ -160,6 +161,9 @@ final class SimulatedSubstation implements Equipment, OutstationListener {
     requestLink = link;
     lastRequest = asdu;
     interrogationCount += asdu.typeId() == Asdu.TYPE_INTERROGATION ? 1 : 0;
+    if (refusesInterrogations && asdu.typeId() == Asdu.TYPE_INTERROGATION) {
+      asdu.objects()[Asdu.ADDRESS_BYTES]++; // The outstation refuses the qualifier of a group.
+    }
   }
 
   @Override

@@ -40,7 +40,7 @@ final class ConnectionLog {
       }
       boolean isLate = !lease.isHeldBy(connection);
       if (!isLate) {
-        lease.applyRecord(record, transaction, alarms);
+        lease.applyRecord(connection, record, transaction, alarms);
       }
       if (record instanceof ConnectionRecord.Values values) {
         publisher.publishValues(values, connection, isLate);

@@ -26,8 +26,11 @@ final class GatewayLease {
   private long heartbeatMicros;
   private long timerMicros;
 
-  /** The last connection whose end has raised an alarm. No later one that ended had a value. */
-  private long lostConnectionId;
+  /** Counts the lost connections and data losses that have made good points not topical. */
+  private long invalidationCount;
+
+  /** A reading of the current connection with a lower count may precede a lost change. */
+  private int minDataLossCount;
 
   /** Whether no connection has had a record since that alarm, so that a retry raises no other. */
   private boolean isLost;
@@ -46,7 +49,8 @@ final class GatewayLease {
       connectionId = decoder.getCounter();
       heartbeatMicros = decoder.getCounter();
       timerMicros = decoder.getCounter();
-      lostConnectionId = decoder.getCounter();
+      invalidationCount = decoder.getCounter();
+      minDataLossCount = decoder.getInt();
       isLost = decoder.getBoolean();
     }
   }
@@ -90,8 +94,15 @@ final class GatewayLease {
     return connectionId;
   }
 
-  long getLostConnectionId() {
-    return lostConnectionId;
+  long getInvalidationCount() {
+    return invalidationCount;
+  }
+
+  /** Returns whether the open connection's log has every change since {@code reading}. */
+  boolean coversReading(Reading reading) {
+    return isHeldBy(leaseId)
+        && reading.connectionId() == connectionId
+        && reading.dataLossCount() >= minDataLossCount;
   }
 
   boolean isHeldBy(ConnectionRow connection) {
@@ -109,7 +120,8 @@ final class GatewayLease {
   }
 
   /** Applies the next record of the current connection. */
-  void applyRecord(ConnectionRecord record, Transaction transaction, Alarms alarms) {
+  void applyRecord(
+      ConnectionRow connection, ConnectionRecord record, Transaction transaction, Alarms alarms) {
     if (record instanceof ConnectionRecord.End end) {
       releaseLease(end.cause(), transaction, alarms);
       return;
@@ -121,6 +133,9 @@ final class GatewayLease {
     if (record instanceof ConnectionRecord.Heartbeat heartbeat) {
       heartbeatMicros =
           Math.max(heartbeatMicros, Math.min(heartbeat.timeMicros(), timestampMicros));
+    } else if (record instanceof ConnectionRecord.DataLoss loss && loss.mayHideChange()) {
+      minDataLossCount = connection.getDataLossCount() + 1;
+      invalidationCount++;
     }
   }
 
@@ -164,10 +179,10 @@ final class GatewayLease {
   }
 
   void save(Transaction transaction) {
-    Encoder encoder = GridFormat.putVersion(new Encoder(59)).putLong(leaseId);
+    Encoder encoder = GridFormat.putVersion(new Encoder(63)).putLong(leaseId);
     encoder.putLong(renewalMicros).putLong(expiryMicros).putBoolean(hasStandby);
     encoder.putLong(connectionId).putLong(heartbeatMicros).putLong(timerMicros);
-    encoder.putLong(lostConnectionId).putBoolean(isLost);
+    encoder.putLong(invalidationCount).putInt(minDataLossCount).putBoolean(isLost);
     transaction.put(Table.GATEWAY_LEASES.createKey(substation), encoder.toBytes());
   }
 
@@ -194,6 +209,7 @@ final class GatewayLease {
     leaseId = candidateId;
     hasStandby = false;
     heartbeatMicros = 0;
+    minDataLossCount = 0;
     extendLease();
     setTimer(expiryMicros, transaction);
   }
@@ -217,7 +233,7 @@ final class GatewayLease {
       transaction.creditUsage(ClientId.ofSubstation(substation), LeaseTimers.getTimerRowBytes());
     } else {
       isLost = true;
-      lostConnectionId = connectionId;
+      invalidationCount++; // Connections that end while isLost had no value.
       alarms.raiseConnectionAlarm(cause);
     }
   }

@@ -78,7 +78,7 @@ final class PointDeriver {
     return !observation.isLate()
         && (observation.evidence() == Evidence.INTERROGATION
             || observation.isSettled()
-            || (previous != null && previous.isVerifiedOn(observation.connectionId()) && !differs));
+            || (previous != null && previous.isVerifiedBefore(observation) && !differs));
   }
 
   /** Returns whether no unlabelled alarm can exist for the reported change. */

@@ -74,8 +74,15 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
     return new PointRow(state, source, isTypeConfirmed, newHistory);
   }
 
-  boolean isVerifiedOn(long connectionId) {
-    return source == Source.VERIFIED_READING && history.getNewestConnectionId() == connectionId;
+  /** Returns whether it is verified, with no disconnection or data loss before {@code next}. */
+  boolean isVerifiedBefore(Observation next) {
+    return source == Source.VERIFIED_READING
+        && history.getNewestConnectionId() == next.connectionId()
+        && history.getNewestReading().dataLossCount() == next.dataLossCount();
+  }
+
+  boolean isCoveredBy(GatewayLease lease) {
+    return source == Source.VERIFIED_READING && lease.coversReading(history.getNewestReading());
   }
 
   boolean isTypeConfirmedOn(long connectionId) {
@@ -84,8 +91,7 @@ record PointRow(PointState state, Source source, boolean isTypeConfirmed, Readin
 
   /** Returns what a read shows. A killed gateway cannot mark its points, so the lease decides. */
   PointState getState(GatewayLease lease) {
-    return source == Source.PUBLISHER
-            || (isVerifiedOn(lease.getConnectionId()) && lease.getTopicalMicros() > 0)
+    return source == Source.PUBLISHER || (isCoveredBy(lease) && lease.getTopicalMicros() > 0)
         ? state
         : state.withQuality(state.quality().withFlag(Quality.Flag.NOT_TOPICAL));
   }

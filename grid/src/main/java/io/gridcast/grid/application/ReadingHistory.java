@@ -40,7 +40,11 @@ record ReadingHistory(
   }
 
   long getNewestConnectionId() {
-    return readings.isEmpty() ? 0 : readings.get(readings.size() - 1).connectionId();
+    return readings.isEmpty() ? 0 : getNewestReading().connectionId();
+  }
+
+  Reading getNewestReading() {
+    return readings.get(readings.size() - 1);
   }
 
   ReadingHistory withReading(Reading added) {

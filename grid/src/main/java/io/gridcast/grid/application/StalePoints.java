@@ -13,18 +13,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Publishes the points of ended connections as not topical, for the followers of the group stream.
- * A read derives that from the lease. One pass over a substation's points takes many calls.
+ * Publishes the points from before a disconnection or a data loss as not topical, for the followers
+ * of the group stream. A read derives that from the lease. One pass over a substation's points
+ * takes many calls.
  */
 final class StalePoints {
   private final int substation;
   private final GatewayLease lease;
 
-  /** A finished pass has covered the connections through this one. */
-  private long finishedConnectionId;
+  /** A finished pass has covered this many of the lease's invalidations. */
+  private long finishedInvalidationCount;
 
   /** What the running pass will have covered. It is not restarted, so that it always ends. */
-  private long runningConnectionId;
+  private long runningInvalidationCount;
 
   private @Nullable PointId lastScannedPoint;
 
@@ -34,14 +35,14 @@ final class StalePoints {
     byte[] stored = state.get(Table.STALE_POINT_CURSORS.createKey(substation));
     if (stored != null) {
       Decoder decoder = GridFormat.checkVersion(new Decoder(stored));
-      finishedConnectionId = decoder.getCounter();
-      runningConnectionId = decoder.getCounter();
+      finishedInvalidationCount = decoder.getCounter();
+      runningInvalidationCount = decoder.getCounter();
       lastScannedPoint = decoder.getRemaining() > 0 ? PointId.readFrom(decoder) : null;
     }
   }
 
   boolean hasStalePoints() {
-    return finishedConnectionId < lease.getLostConnectionId();
+    return finishedInvalidationCount < lease.getInvalidationCount();
   }
 
   void publishPage(Transaction transaction) {
@@ -49,23 +50,22 @@ final class StalePoints {
       return;
     }
     if (lastScannedPoint == null) {
-      runningConnectionId = lease.getLostConnectionId();
+      runningInvalidationCount = lease.getInvalidationCount();
     }
     List<byte[]> rows = Telemetry.scanRows(substation, lastScannedPoint, transaction);
     for (byte[] stored : rows) {
       PointRow row = PointRow.decode(stored);
       lastScannedPoint = row.state().point();
-      if (row.source() == PointRow.Source.VERIFIED_READING
-          && row.history().getNewestConnectionId() <= lease.getLostConnectionId()) {
+      if (row.source() == PointRow.Source.VERIFIED_READING && !row.isCoveredBy(lease)) {
         publishPoint(row, transaction);
       }
     }
     if (rows.size() < GridQuery.ListPoints.PAGE_SIZE) {
-      finishedConnectionId = runningConnectionId;
+      finishedInvalidationCount = runningInvalidationCount;
       lastScannedPoint = null;
     }
     Encoder encoder = GridFormat.putVersion(new Encoder(21));
-    encoder.putLong(finishedConnectionId).putLong(runningConnectionId);
+    encoder.putLong(finishedInvalidationCount).putLong(runningInvalidationCount);
     if (lastScannedPoint != null) {
       encoder.put(lastScannedPoint);
     }

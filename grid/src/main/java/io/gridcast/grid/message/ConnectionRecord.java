@@ -73,11 +73,16 @@ public sealed interface ConnectionRecord extends Encodable {
     }
   }
 
-  /** Reports may be missing, since the outstation has restarted or sent a malformed frame. */
-  record DataLoss() implements ConnectionRecord {
+  /**
+   * Values may be missing, since the outstation has restarted or sent a malformed frame.
+   *
+   * @param mayHideChange false if only polled values are missing. Otherwise each point is not
+   *     topical until its next value.
+   */
+  record DataLoss(boolean mayHideChange) implements ConnectionRecord {
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putEnum(Type.DATA_LOSS);
+      encoder.putEnum(Type.DATA_LOSS).putBoolean(mayHideChange);
     }
   }
 
@@ -106,7 +111,7 @@ public sealed interface ConnectionRecord extends Encodable {
               FrameObjects.readObjects(decoder));
       case HEARTBEAT -> new Heartbeat(decoder.getCounter());
       case INTERROGATION_END -> new InterrogationEnd();
-      case DATA_LOSS -> new DataLoss();
+      case DATA_LOSS -> new DataLoss(decoder.getBoolean());
       case END -> new End(decoder.getBoolean(), decoder.getEnum(DisconnectCause.values()));
     };
   }

@@ -83,7 +83,7 @@ class CodecTest {
                               .withQuality(new Quality(Quality.ALL_BITS)))),
                   new ConnectionRecord.Heartbeat(9),
                   new ConnectionRecord.InterrogationEnd(),
-                  new ConnectionRecord.DataLoss(),
+                  new ConnectionRecord.DataLoss(true),
                   new ConnectionRecord.End(true, DisconnectCause.RECONNECTION))),
           new PointUpdate(NUMBER, SwitchState.OFF)
               .withDerivation(new Derivation(Evidence.SCAN, true, 4000)),

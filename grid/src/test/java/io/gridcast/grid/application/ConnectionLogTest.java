@@ -167,6 +167,25 @@ class ConnectionLogTest extends ConnectionFixture {
   }
 
   @Test
+  void lossThatMayHideChangeMakesPointNotTopicalInReadsAndStream() {
+    TestConnection connection = openSettledConnection();
+    connection.appendRecords(new ConnectionRecord.DataLoss(false));
+    assertPoint(0, Quality.GOOD);
+    for (int count = 0; count < 2; count++) {
+      connection.appendRecords(new ConnectionRecord.DataLoss(true), connection.createHeartbeat());
+      assertPoint(0, NOT_TOPICAL);
+      connection.appendRecords(createValues(INTERROGATION, 0));
+      assertPoint(0, Quality.GOOD);
+    }
+    assertThat(listStreamUpdates())
+        .map(PointUpdate::quality)
+        .containsExactly(Quality.GOOD, NOT_TOPICAL, Quality.GOOD, NOT_TOPICAL, Quality.GOOD);
+
+    openSettledConnection();
+    assertPoint(0, Quality.GOOD);
+  }
+
+  @Test
   void feedbackNeedsGoodReadingOfOwnConnectionAfterHeartbeat() {
     TestConnection connection = openSettledConnection();
     PointId point = PointId.ofNumber(ADDRESS);

@@ -165,7 +165,7 @@ class PointDeriverTest extends ConnectionFixture {
     TestConnection connection = openConnection();
     connection.appendRecords(createMeasurement(60), createMeasurement(61));
     connection.appendRecords(
-        new ConnectionRecord.DataLoss(), createMeasurement(62), createMeasurement(63));
+        new ConnectionRecord.DataLoss(false), createMeasurement(62), createMeasurement(63));
     replaceConnection().appendRecords(createMeasurement(64), createMeasurement(65));
     assertThat(formatAlarms()).isEqualTo("62? 64?");
   }
