@@ -60,3 +60,7 @@ Reads with good quality, of 20, under steady frames of one value. One run each, 
 
 The guess that a deeper pipeline lowers the latency was wrong on the slow link, where each message's fixed cost fills it. The limit is 2. The loopback column is not monotonic,
 which points to the machine's load. 0.3.0 kept points good at any rate, also when a trip waited in the queue.
+
+A review looked for a heartbeat rule that passes 40 frames a second with `k=12`, and found none. The outstation is known to have been free to send for 0.2 s only if it has sent
+fewer than `k` frames beyond the acknowledgement of 0.2 s ago. That bounds the rate by `k / (0.2 s + the commit's latency)`, which is 40 a second at 0.1 s. Acknowledging before the commit
+would lose alarms. A larger window works (`WindowScenarioTest`), and the manual says how to size it.

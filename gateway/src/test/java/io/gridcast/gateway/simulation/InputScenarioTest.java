@@ -45,6 +45,21 @@ class InputScenarioTest extends ScenarioFixture {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5})
+  void skipsAndAcknowledgesTruncatedHeaderAndInterrogates(int asduBytes) {
+    startSettledGateway(BUFFERED);
+    primary.socket.truncateNextAsdu(asduBytes);
+    queueAsdu(13, 1, 3, COMMON_ADDRESS, "6500000000204000");
+    reportValues(STATUS, 1, 0);
+    advanceTime(30_000);
+    expectAlarms(STATUS, "1 0");
+    assertThat(simulation.group.readPoint(PointId.ofNumber(101))).isEmpty();
+    assertThat(substation.startedLinks).hasSize(1);
+    assertThat(substation.interrogationCount).isEqualTo(3);
+    assertThat(primary.logLines).anyMatch(line -> line.contains("asduBytes=" + asduBytes));
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, 3, 1", "1, 131, 513", "126, 3, 513"})
   void ignoresOtherStationTestAsduAndUnknownType(int typeId, int cause, int commonAddress) {
     startSettledGateway(BUFFERED);

@@ -15,6 +15,7 @@ import java.util.Deque;
 /** A gateway's TCP connections to the outstation, one at a time. Reads end within frames. */
 final class SimulatedSocket implements OutstationPort {
   private static final int STARTDT_ACT = 0x07;
+  private static final int FRAME_HEADER_BYTES = 6;
 
   private final Simulation simulation;
   private final SimulatedGateway gateway;
@@ -26,6 +27,7 @@ final class SimulatedSocket implements OutstationPort {
   private boolean isReset;
   private boolean discardsWrites;
   private long stallEndMillis;
+  private int maxNextFrameBytes = Integer.MAX_VALUE;
 
   SimulatedSocket(Simulation simulation, SimulatedGateway gateway) {
     this.simulation = simulation;
@@ -41,6 +43,11 @@ final class SimulatedSocket implements OutstationPort {
   /** Holds back both directions of the open connection, its close included. */
   void stallConnection(long durationMillis) {
     stallEndMillis = Math.max(stallEndMillis, simulation.clock.getMillis() + durationMillis);
+  }
+
+  /** Shortens the ASDU of the outstation's next I frame to {@code asduBytes}. */
+  void truncateNextAsdu(int asduBytes) {
+    maxNextFrameBytes = FRAME_HEADER_BYTES + asduBytes;
   }
 
   void cutConnection() {
@@ -75,7 +82,12 @@ final class SimulatedSocket implements OutstationPort {
     ByteBuffer output = ByteBuffer.wrap(link == null ? new byte[0] : link.takeOutput());
     while (output.hasRemaining()) {
       int frameBytes = 2 + Byte.toUnsignedInt(output.get(output.position() + 1));
-      framesToGateway.add(output.slice(output.position(), frameBytes));
+      ByteBuffer frame = output.slice(output.position(), frameBytes);
+      if (isInformationFrame(frame) && frameBytes > maxNextFrameBytes) {
+        frame.limit(maxNextFrameBytes).put(1, (byte) (maxNextFrameBytes - 2));
+        maxNextFrameBytes = Integer.MAX_VALUE;
+      }
+      framesToGateway.add(frame);
       output.position(output.position() + frameBytes);
     }
   }

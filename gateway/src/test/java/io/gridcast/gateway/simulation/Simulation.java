@@ -14,6 +14,7 @@ import io.gridcast.grid.message.PointState;
 import io.gridcast.grid.message.Quality;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.List;
@@ -55,6 +56,7 @@ final class Simulation {
   Runnable workload = () -> {};
 
   SetPointFormat setPointFormat = SetPointFormat.FLOAT;
+  ZoneId timeZone = ZoneOffset.UTC;
 
   /** The w of gateways that start from now on. */
   int receiveWindow;
@@ -84,7 +86,7 @@ final class Simulation {
             SimulatedSubstation.COMMON_ADDRESS,
             setPointFormat,
             gatewayOptions.contains(GatewayOption.TIME_TAGGED_COMMANDS),
-            ZoneOffset.UTC),
+            timeZone),
         alarmAddresses,
         Duration.ofSeconds(900),
         new CommandSettings(

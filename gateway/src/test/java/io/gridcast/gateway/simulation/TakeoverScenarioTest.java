@@ -11,6 +11,7 @@ import io.gridcast.gateway.outstation.Equipment.Decision;
 import io.gridcast.gateway.outstation.Equipment.Response;
 import io.gridcast.gateway.outstation.OutstationVariant.Deviation;
 import io.gridcast.gateway.outstation.OutstationVariant.EventBuffer;
+import io.gridcast.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -107,6 +108,22 @@ class TakeoverScenarioTest extends ScenarioFixture {
     advanceTime(10_000);
     assertThat(standby.isConnected()).isFalse();
     waitUntil(standby::isConnected, 60_000);
+  }
+
+  @Test
+  @ExpectedFailure("held-startdt-keeps-stale-values-good")
+  void valueIsNotTopicalWithin4SecondsAfterHeldStartHasStoppedHolder() {
+    acquireLeaseAtOutstationThatStopsOldConnection();
+    primary.socket.stallConnection(6500);
+    advanceTime(200);
+    primary.pauseProcess(UNLIMITED_MILLIS);
+    standby.startProcess();
+    advanceTime(10_000);
+    setValue(SimulatedSubstation.INTERROGATION_ONLY, 1);
+    queueScan(SimulatedSubstation.INTERROGATION_ONLY);
+    advanceTime(4100);
+    assertThat(isGood(SimulatedSubstation.INTERROGATION_ONLY))
+        .isEqualTo(simulation.matchesOutstation(SimulatedSubstation.INTERROGATION_ONLY));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.gridcast.gateway.iec104.LinkParameters;
 import io.gridcast.gateway.outstation.OutstationVariant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The gateway has the default w, and does not know the outstation's k. */
@@ -36,6 +37,26 @@ class WindowScenarioTest extends ScenarioFixture {
     assertThat(simulation.advanceUntil(() -> !isGood(STATUS), 60_000)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"12, false", "48, true"})
+  void steadyTelemetryLeavesPointsGoodIfWindowCoversRoundTrip(int sendWindow, boolean expectsGood) {
+    createSimulation(createVariant(sendWindow));
+    primary.uplink.delayMillis = 150;
+    startPrimary();
+    simulation.workload =
+        () -> substation.queueTelemetry(simulation.clock.getMillis() % 50 == 0 ? 2 : 0);
+    advanceTime(30_000);
+    assertThat(simulation.advanceUntil(() -> isGood(STATUS) != expectsGood, 30_000)).isFalse();
+  }
+
+  @Test
+  void backlogPostponesFirstInterrogationFor10Seconds() {
+    createSimulation(BUFFERED);
+    simulation.workload = () -> substation.queueTelemetry(12);
+    primary.startProcess();
+    assertThat(waitUntil(() -> substation.interrogationCount == 1, 11_000)).isGreaterThan(10_000);
+  }
+
   @Test
   void reportsOldInterrogatedValueBehindWindowAndInterrogatesAgain() {
     startSettledGateway(BUFFERED.withDeviation(OutstationVariant.Deviation.EVENTS_FIRST));
@@ -52,14 +73,17 @@ class WindowScenarioTest extends ScenarioFixture {
     assertThat(isGood(STATUS)).isTrue();
   }
 
+  private static OutstationVariant createVariant(int sendWindow) {
+    return new OutstationVariant(
+        BUFFERED.eventBuffer(),
+        BUFFERED.timeTags(),
+        BUFFERED.confirmations(),
+        sendWindow,
+        BUFFERED.deviations());
+  }
+
   private void startGateway(int sendWindow) {
-    createSimulation(
-        new OutstationVariant(
-            BUFFERED.eventBuffer(),
-            BUFFERED.timeTags(),
-            BUFFERED.confirmations(),
-            sendWindow,
-            BUFFERED.deviations()));
+    createSimulation(createVariant(sendWindow));
     simulation.receiveWindow = LinkParameters.DEFAULT.receiveWindow();
     startPrimary();
   }
