@@ -67,7 +67,10 @@ final class HostMetrics {
         labels,
         log.isCurrent());
     metrics.addFlag(
-        "wormhole_is_coordinator", "1 on the cell's coordinator.", labels, status.isCoordinator());
+        "wormhole_is_coordinator",
+        "1 on the cell's coordinator.",
+        labels,
+        HostReport.isCoordinator(status));
     metrics.addGauge("wormhole_term", "The cell log's term.", labels, (double) log.term());
     metrics.addGauge(
         "wormhole_commit_index",

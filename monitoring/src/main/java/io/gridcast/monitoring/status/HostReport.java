@@ -30,7 +30,11 @@ public record HostReport(
   }
 
   public boolean isCoordinator() {
-    return status != null && status.isCoordinator();
+    return status != null && isCoordinator(status);
+  }
+
+  public static boolean isCoordinator(WormholeStatus status) {
+    return status.cell().log().coordinatorHost() == status.host();
   }
 
   /** Returns whether the wormhole stays out of the cell until an operator changes its disk. */

@@ -12,10 +12,6 @@ public record WormholeStatus(
     Channel channel,
     Lateness lateness,
     long transferBytesPerSecond) {
-  public boolean isCoordinator() {
-    return cell.log().coordinatorHost() == host;
-  }
-
   /**
    * This host's replica of one group, or its successor, which follows it in the list.
    *
