@@ -82,6 +82,26 @@ therefore as large as the history row that replaces it. It sends no outbox event
 An expired lease could be renewed in 0.3.0. It now ends, so that a connection has one alarm and one end. The alarm is an ordinary one on the point
 `gateway/connected`, and not a new kind of event, so existing consoles show it unchanged. A group with no updates at all raises it only at its next view.
 
+At first that alarm had the sender of the call that fired the timer. A review showed that it then counted toward that client's share of the stream:
+200 large alarms of another substation evicted it (`GridLimitsTest`). Firing timers only in views would avoid that, but delay the alarm until the next
+rebuild. `Transaction.broadcastEventAs` gives it the lost substation as its sender instead.
+
+## Beside other clients
+
+An append of a full frame can cost more than the 2 ms that a call gets in an exhausted log entry. That rejection had the wording of a permanent one, at which a
+gateway closes its connection, so other clients' load could raise a lost-connection alarm. It is now `not applied`, as the manual already said.
+
+One append can raise 508 alarms from 1 KB, so we suspected a way past the limits on operations. One run of 12 s for each row, on a `gridcast dev` cell at a load
+average of 50, with a second substation raising 10 alarms a second:
+
+| the first substation sends | its alarms a second | the second's alarms reach a console in: median, maximum |
+| --- | --- | --- |
+| nothing | 0 | 23, 125 ms |
+| single alarms | 5,168 | 30, 62 ms |
+| the cheapest appends | 10,414 | 26, 278 ms |
+
+The work prices hold it to twice the rate. The run of appends came first, on replicas that had not yet compiled that path.
+
 ## Quality after a data loss
 
 The model has no end of initialization and no malformed frame, and its rule for quality ignored both. Heartbeats went on, so a value from before the loss

@@ -72,4 +72,14 @@ public interface Transaction extends StateReader {
   default void broadcastEvent(Role role, byte[] payload, long expiryMicros) {
     broadcastEvent(role, DEFAULT_TOPIC, payload, expiryMicros);
   }
+
+  /**
+   * Broadcasts an event that has {@code sender} in place of this call's, and counts toward that
+   * client's share of the stream. It is for work that a call does for another client, such as
+   * ending its expired lease.
+   */
+  default void broadcastEventAs(
+      ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
+    broadcastEvent(role, topic, payload, expiryMicros);
+  }
 }

@@ -23,9 +23,11 @@ import io.gridcast.grid.message.PointType;
 import io.gridcast.grid.message.PointUpdate;
 import io.gridcast.grid.message.RecordDeletion;
 import io.gridcast.grid.message.RecordWrite;
+import io.gridcast.protocol.Event;
 import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.ReplicaFrame.Reply;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.StreamId;
 import java.nio.charset.StandardCharsets;
@@ -83,6 +85,52 @@ class GridLimitsTest {
         .hasSize(ConnectionAppend.MAX_OBJECT_COUNT + 1)
         .map(event -> ((GridEvent.Alarm) GridEvent.decode(event.payload())).disconnectCause())
         .endsWith(DisconnectCause.LEASE_EXPIRED);
+  }
+
+  @Test
+  void appendInEntryThatOthersHaveExhaustedIsRejectedAsTemporary() {
+    acquireLease();
+    fixture.updateHandler =
+        (message, transaction) -> {
+          while (!message.sender().equals(SUBSTATION)) {
+            transaction.get(new byte[] {99}); // Ends at the call's work limit.
+          }
+          application.applyUpdate(message, transaction);
+        };
+    byte[] append = createFullAppend(0, PointType.SINGLE).encode();
+    List<Reply> replies =
+        fixture.commitRequests(
+            IntStream.of(10, 11, 12, 13, 14, SUBSTATION.index())
+                .mapToObj(ClientId::ofSubstation)
+                .map(sender -> fixture.createRequest(sender, 1, Operation.Kind.UPDATE, 1, append))
+                .toList());
+
+    assertThat(replies)
+        .noneMatch(reply -> reply.outcomes().get(0).succeeded())
+        .map(reply -> new String(reply.outcomes().get(0).value(), StandardCharsets.UTF_8))
+        .map(reason -> reason.startsWith("not applied"))
+        .containsExactly(false, false, false, false, false, true);
+  }
+
+  @Test
+  void clientWhoseUpdateEndsLeaseCannotEvictItsAlarm() {
+    ClientId other = ClientId.ofSubstation(4);
+    fixture.declareLimits(new GroupLimits(64, 8, 900), 0, 1, 2, 3);
+    acquireLease();
+    fixture.nowMicros += GatewayLeaseState.DURATION_MICROS;
+    PointUpdate largeAlarm =
+        new PointUpdate(PointId.ofNumber(1), 1).withAlarm(true).withAttachment(new byte[64 * 1024]);
+    for (int count = 0; count < 200; count++) {
+      applyUpdate(other, largeAlarm);
+    }
+
+    assertThat(fixture.readStream(StreamKey.resolve(StreamId.ROLE, ClientId.ofConsole(0))))
+        .hasSizeLessThan(200)
+        .filteredOn(
+            event ->
+                ((GridEvent.Alarm) GridEvent.decode(event.payload())).disconnectCause() != null)
+        .map(Event::sender)
+        .containsExactly(SUBSTATION);
   }
 
   @Test

@@ -160,7 +160,7 @@ final class BufferedTransaction implements Transaction {
   @Override
   public void appendStreamUpdate(byte[] payload) {
     checkLength("streamPayloadLength", payload.length, StateMachine.MAX_PAYLOAD_BYTES);
-    emitEvent(StreamKey.GROUP, DEFAULT_TOPIC, payload, NO_EXPIRY);
+    emitEvent(StreamKey.GROUP, DEFAULT_TOPIC, payload, NO_EXPIRY, null);
   }
 
   @Override
@@ -189,19 +189,33 @@ final class BufferedTransaction implements Transaction {
     } catch (RuntimeException e) {
       throw recordStoreFailure(e);
     }
-    emitEvent(outbox, topic, payload, expiryMicros);
+    emitEvent(outbox, topic, payload, expiryMicros, null);
     return true;
   }
 
   @Override
   public void broadcastEvent(Role role, String topic, byte[] payload, long expiryMicros) {
+    emitBroadcast(null, role, topic, payload, expiryMicros);
+  }
+
+  @Override
+  public void broadcastEventAs(
+      ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
+    Objects.requireNonNull(sender.role()); // The application's fault, and not the store's.
+    emitBroadcast(
+        sender.equals(origin.sender()) ? null : sender, role, topic, payload, expiryMicros);
+  }
+
+  private void emitBroadcast(
+      @Nullable ClientId sender, Role role, String topic, byte[] payload, long expiryMicros) {
     checkLength("eventLength", payload.length, MAX_EVENT_BYTES);
     meter.chargeBroadcast(payload.length);
     emitEvent(
         StreamKey.resolve(StreamId.ROLE, new ClientId(Objects.requireNonNull(role), 0)),
         topic,
         payload,
-        expiryMicros);
+        expiryMicros,
+        sender);
   }
 
   @Nullable RejectedMessageException getRejection() {
@@ -323,7 +337,12 @@ final class BufferedTransaction implements Transaction {
     return merged.entrySet();
   }
 
-  private void emitEvent(StreamKey stream, String topic, byte[] payload, long expiryMicros) {
+  private void emitEvent(
+      StreamKey stream,
+      String topic,
+      byte[] payload,
+      long expiryMicros,
+      @Nullable ClientId sender) {
     checkLength("topicLength", topic.length(), MAX_TOPIC_LENGTH);
     for (int index = 0; index < topic.length(); index++) {
       if (topic.charAt(index) < ' ' || topic.charAt(index) > '~') {
@@ -331,7 +350,8 @@ final class BufferedTransaction implements Transaction {
       }
     }
     countEffect(payload.length);
-    effects.emissions.add(new Effects.Emission(stream, topic, payload.clone(), expiryMicros));
+    effects.emissions.add(
+        new Effects.Emission(stream, topic, payload.clone(), expiryMicros, sender));
   }
 
   private void countEffect(int byteCount) {
@@ -347,7 +367,9 @@ final class BufferedTransaction implements Transaction {
     }
     if (meter.getUsedNanos() > meter.getLimitNanos()) {
       throw rejectCall(
-          "the call's state access exceeds its budget of workNanos=" + meter.getLimitNanos());
+          meter.getLimitNanos() < WorkMeter.MAX_CALL_NANOS
+              ? "not applied: earlier calls have used up the log entry's work budget; send it again later"
+              : "the call's state access exceeds its budget of workNanos=" + meter.getLimitNanos());
     }
   }
 
