@@ -57,6 +57,13 @@ public final class Effects implements Encodable {
       }
     }
 
+    /** Returns this event, with an expiry of at most {@code maxMicros} if it has one. */
+    Emission limitExpiry(long maxMicros) {
+      return expiryMicros == Transaction.NO_EXPIRY || expiryMicros <= maxMicros
+          ? this
+          : new Emission(stream, topic, payload, maxMicros);
+    }
+
     void appendTo(Streams streams, Origin origin) {
       Event.Kind kind = stream.id() == StreamId.GROUP ? Event.Kind.UPDATE : Event.Kind.APPLICATION;
       Origin eventOrigin =

@@ -188,6 +188,9 @@ public final class Executor {
         rounds.applyQueue(entry, call -> runner.computeEffects(application, call), listener);
       }
     }
+    if (directApplication != null) {
+      rounds.finishDirectEntry();
+    }
     streams.finishEntry(listener);
     appliedIndex = entry.index();
     appliedMicros = entry.timestampMicros();

@@ -101,8 +101,13 @@ final class OperationRunner {
       return outcome;
     }
     effects.applyWrites(store);
+    // The events of a replayed call that precedes an outage must not be live after it.
+    long maxExpiryMicros =
+        call.origin().epochMicros() < origin.epochMicros()
+            ? origin.epochMicros() - 1
+            : Long.MAX_VALUE;
     for (int index = 0; index < effects.emissions.size(); index++) {
-      effects.emissions.get(index).appendTo(streams, origin);
+      effects.emissions.get(index).limitExpiry(maxExpiryMicros).appendTo(streams, origin);
     }
     if (call.kind() == Call.Kind.UPDATE) {
       byte[] payload = effects.streamPayload == null ? call.payload() : effects.streamPayload;

@@ -1,7 +1,6 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Expiry;
 import io.gridcast.api.Role;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
@@ -11,6 +10,7 @@ import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class QueueApplier {
   private static final Outcome EXPIRED =
-      OperationRunner.createFailure("not applied: the message has expired during an outage");
+      OperationRunner.createFailure("not applied: the message has expired in the queue");
   private static final Outcome REVOKED =
       OperationRunner.createFailure("not applied: the sender's credential has been revoked");
   private static final Set<Operation.Kind> ROSTER_CHANGES =
@@ -37,6 +37,7 @@ final class QueueApplier {
   }
 
   private final RequestQueue queue;
+  private final QueueExpiry expiry;
   private final Throttles throttles;
   private final Sessions sessions;
   private final RequestRunner runner;
@@ -44,11 +45,13 @@ final class QueueApplier {
 
   QueueApplier(
       RequestQueue queue,
+      QueueExpiry expiry,
       Throttles throttles,
       Sessions sessions,
       RequestRunner runner,
       LongSupplier epochMicros) {
     this.queue = queue;
+    this.expiry = expiry;
     this.throttles = throttles;
     this.sessions = sessions;
     this.runner = runner;
@@ -123,8 +126,12 @@ final class QueueApplier {
       Executor.Listener listener) {
     Request request = signed.request();
     List<Outcome> outcomes = queue.getHeadOutcomes();
-    ReplicaFrame.Status status =
-        outcomes.isEmpty() ? getStatus(item, request) : ReplicaFrame.Status.APPLIED;
+    ReplicaFrame.Status status = getStatus(item, request);
+    if (status != ReplicaFrame.Status.APPLIED && !outcomes.isEmpty()) {
+      outcomes.addAll(
+          Collections.nCopies(item.getOperationCount() - outcomes.size(), getRefusal(status)));
+      status = ReplicaFrame.Status.APPLIED;
+    }
     while (status == ReplicaFrame.Status.APPLIED && outcomes.size() < item.getOperationCount()) {
       Operation operation = request.operations().get(outcomes.size());
       Call call = findCall(item, outcomes.size(), List.of());
@@ -168,7 +175,8 @@ final class QueueApplier {
       sender = signed.request().getClient();
     }
     // A call that has waited through an outage runs as if it had committed at the outage's end.
-    long epoch = epochMicros.getAsLong();
+    long epoch =
+        expiry.isReplayed(item.firstNumber()) ? item.epochMicros() : epochMicros.getAsLong();
     return new Call(
         item.firstNumber() + index,
         kind,
@@ -180,24 +188,24 @@ final class QueueApplier {
   private @Nullable Outcome findRefusal(RequestQueue.Item item, Request request, int index) {
     ReplicaFrame.Status status = getStatus(item, request);
     if (status != ReplicaFrame.Status.APPLIED) {
-      return status == ReplicaFrame.Status.EXPIRED ? EXPIRED : REVOKED;
+      return getRefusal(status);
     }
-    return throttles.refusesCall(
-            request.getClient(), item.firstNumber() + index, item.timestampMicros())
+    return !expiry.isReplayed(item.firstNumber())
+            && throttles.refusesCall(
+                request.getClient(), item.firstNumber() + index, item.timestampMicros())
         ? RequestRunner.OVER_BUDGET
         : null;
   }
 
-  /** The current epoch counts, so nothing that can expire applies after an outage. */
+  private static Outcome getRefusal(ReplicaFrame.Status status) {
+    return status == ReplicaFrame.Status.EXPIRED ? EXPIRED : REVOKED;
+  }
+
   private ReplicaFrame.Status getStatus(RequestQueue.Item item, Request request) {
     if (sessions.isRevoked(request.credential())) {
       return ReplicaFrame.Status.REVOKED;
     }
-    return Expiry.hasPassed(
-            request.epochMicros(),
-            request.expiryMicros(),
-            item.timestampMicros(),
-            epochMicros.getAsLong())
+    return expiry.hasExpired(item, request, epochMicros.getAsLong())
         ? ReplicaFrame.Status.EXPIRED
         : ReplicaFrame.Status.APPLIED;
   }

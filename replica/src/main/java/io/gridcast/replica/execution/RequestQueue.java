@@ -40,6 +40,7 @@ final class RequestQueue {
       long firstNumber,
       long logIndex,
       long timestampMicros,
+      long epochMicros,
       @Nullable SignedRequest signed,
       byte[] body)
       implements Encodable {
@@ -55,16 +56,17 @@ final class RequestQueue {
       long firstNumber = decoder.getLong();
       long logIndex = decoder.getLong();
       long timestampMicros = decoder.getLong();
+      long epochMicros = decoder.getLong();
       byte[] body = decoder.getBytes(Limits.MAX_REQUEST_BYTES);
       SignedRequest signed =
           decoder.getBoolean() ? Batch.decode(body, Digest.compute(body)).requests().get(0) : null;
-      return new Item(firstNumber, logIndex, timestampMicros, signed, body);
+      return new Item(firstNumber, logIndex, timestampMicros, epochMicros, signed, body);
     }
 
     /** Omits the signature, which a member that has fetched a direct batch lacks. */
     @Override
     public void writeTo(Encoder encoder) {
-      encoder.putLong(firstNumber).putLong(logIndex).putLong(timestampMicros);
+      encoder.putLong(firstNumber).putLong(logIndex).putLong(timestampMicros).putLong(epochMicros);
       encoder.putBytes(body).putBoolean(signed != null);
     }
   }
@@ -84,8 +86,9 @@ final class RequestQueue {
     this.store = store;
   }
 
-  void addItem(LogEntry entry, @Nullable SignedRequest signed, byte[] body) {
-    Item item = new Item(nextNumber, entry.index(), entry.timestampMicros(), signed, body);
+  void addItem(LogEntry entry, long epochMicros, @Nullable SignedRequest signed, byte[] body) {
+    Item item =
+        new Item(nextNumber, entry.index(), entry.timestampMicros(), epochMicros, signed, body);
     items.add(item);
     byteCount += item.getByteCount();
     nextNumber += Math.max(1, item.getOperationCount());

@@ -12,11 +12,13 @@ import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,9 @@ public final class Rounds {
   private final RowStore store;
   private final Sessions sessions;
   private final Supplier<GroupLimits> limits;
+  private final LongSupplier epochMicros;
   private final RequestQueue queue;
+  private final QueueExpiry expiry;
   private final Throttles throttles = new Throttles();
   private final QueueApplier applier;
 
@@ -74,8 +78,10 @@ public final class Rounds {
     this.store = store;
     this.sessions = sessions;
     this.limits = limits;
+    this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
-    applier = new QueueApplier(queue, throttles, sessions, runner, epochMicros);
+    expiry = new QueueExpiry(queue);
+    applier = new QueueApplier(queue, expiry, throttles, sessions, runner, epochMicros);
   }
 
   public void addListener(DecisionListener listener) {
@@ -121,6 +127,7 @@ public final class Rounds {
   public boolean isThrottleUseful(Call call) {
     ClientId sender = call.origin().sender();
     return sender != null
+        && !expiry.isReplayed(call.number())
         && !throttles.isThrottled(sender, call.origin().timestampMicros())
         && queue.getItems().stream()
             .map(RequestQueue.Item::signed)
@@ -128,12 +135,21 @@ public final class Rounds {
   }
 
   void addRequest(SignedRequest signed, LogEntry entry) {
-    queue.addItem(entry, signed, signed.body());
+    queue.addItem(entry, epochMicros.getAsLong(), signed, signed.body());
     noteSessionStart(signed);
   }
 
   void addView(LogEntry.ViewCommitted entry) {
-    queue.addItem(entry, null, entry.view().encode());
+    if (IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(entry.view()::isMember)) {
+      expiry.handleRestart();
+      invalidateRound();
+    }
+    queue.addItem(entry, entry.epochMicros(), null, entry.view().encode());
+  }
+
+  /** Follows each entry that a direct version has applied. */
+  void finishDirectEntry() {
+    expiry.handleDirectEntry();
   }
 
   /** Closes the open round undecided, since the entry changes what its calls would compute. */
@@ -155,6 +171,7 @@ public final class Rounds {
       return; // The round stays open, until a valid record or its timeout commits.
     }
     closeRound();
+    expiry.handleDecision();
     decision.run();
   }
 
@@ -173,7 +190,11 @@ public final class Rounds {
       sessions.registerSender(request);
     }
     unregisteredRequests.clear();
+    expireRequests(entry);
     applier.applyHead(entry, source, listener);
+    if (queue.isEmpty()) {
+      expiry.resetMargin();
+    }
   }
 
   void flushChanges(long nowMicros) {
@@ -191,6 +212,7 @@ public final class Rounds {
             .putLong(roundEndNumber)
             .putInt(roundLimit)
             .put(throttles)
+            .put(expiry)
             .toBytes());
   }
 
@@ -203,6 +225,7 @@ public final class Rounds {
       roundEndNumber = decoder.getLong();
       roundLimit = decoder.getInt();
       throttles.restoreFrom(decoder);
+      expiry.restoreFrom(decoder);
       queue.getItems().forEach(item -> noteSessionStart(item.signed()));
     }
   }
@@ -219,10 +242,9 @@ public final class Rounds {
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
         }
         yield () -> {
-          roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
-          applier.applyHead(entry, call -> effects.poll(), listener);
+          int callCount = applyResult(round, effects, entry, listener);
           for (DecisionListener observer : decisionListeners) {
-            observer.onResultApplied(round, encodedEffects);
+            observer.onResultApplied(round, encodedEffects.subList(0, callCount));
           }
         };
       }
@@ -234,7 +256,33 @@ public final class Rounds {
     };
   }
 
+  /** Applies the calls before the first that has expired, and returns their count. */
+  private int applyResult(
+      Round round, ArrayDeque<Effects> effects, LogEntry entry, Executor.Listener listener) {
+    long expiredNumber = expireRequests(entry);
+    int resultCount = effects.size();
+    applier.applyHead(
+        entry, call -> call.number() < expiredNumber ? effects.poll() : null, listener);
+    if (effects.isEmpty()) {
+      roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
+      expiry.resetMargin();
+    } else {
+      expiry.increaseMargin(entry.timestampMicros());
+    }
+    return resultCount - effects.size();
+  }
+
+  /** See {@link QueueExpiry#advanceCutoff}. */
+  private long expireRequests(LogEntry entry) {
+    long expiredNumber = expiry.advanceCutoff(entry.timestampMicros());
+    if (expiredNumber < roundEndNumber) {
+      invalidationCount++; // A worker may have made that call.
+    }
+    return expiredNumber;
+  }
+
   private void applyTimeout(Round round, LogEntry entry, Executor.Listener listener) {
+    expireRequests(entry);
     roundLimit = Math.max(1, round.calls().size() / 2);
     if (round.calls().size() > 1) {
       return;

@@ -156,7 +156,7 @@ class DirectEquivalenceTest {
             default -> new Operation(Operation.Kind.UPDATE, payload);
           };
     }
-    long lifetimeMicros = random.nextInt(30) == 0 ? -1 : 1;
+    long lifetimeMicros = random.nextInt(30) == 0 ? -1 : 10_000_000;
     for (VerifiedMember member : members) {
       member.nowMicros += 1000;
       member.expiryMicros = member.nowMicros + lifetimeMicros;

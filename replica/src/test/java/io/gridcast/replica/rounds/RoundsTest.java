@@ -217,6 +217,8 @@ class RoundsTest {
 
   @Test
   void outageExpiresTheQueuedRequestsThatHaveAnExpiry() {
+    member.commitView(1, GroupLimits.DEFAULT);
+    member.decideAllRounds(); // A log without any decision is that of a replay.
     member.expiryMicros = 1_000_000;
     member.commitRequest(SENDER, createUpdates("a"));
     MemberRecord resultBeforeOutage = member.computeResult();
@@ -229,7 +231,7 @@ class RoundsTest {
     member.commitRecord(resultBeforeOutage);
 
     assertThat(member.getRound().calls().get(0).origin())
-        .isEqualTo(new Origin(2, 2000, 2000, SENDER));
+        .isEqualTo(new Origin(4, 2000, 2000, SENDER));
     member.decideAllRounds();
     assertOutcomesStartWith("EXPIRED", "b");
   }
