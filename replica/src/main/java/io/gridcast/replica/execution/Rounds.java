@@ -63,6 +63,7 @@ public final class Rounds {
   /** The queue's next number when the round opened. */
   private long roundEndNumber;
 
+  private long roundStartMicros;
   private int roundLimit = Round.MAX_CALLS;
   private long invalidationCount;
   private @Nullable Round cachedRound;
@@ -181,6 +182,7 @@ public final class Rounds {
       applyQueue(entry, call -> null, listener);
       roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
       roundEndNumber = queue.getNextNumber();
+      roundStartMicros = entry.timestampMicros();
     }
   }
 
@@ -210,6 +212,7 @@ public final class Rounds {
             .putLong(queue.getNextNumber())
             .putLong(roundIndex)
             .putLong(roundEndNumber)
+            .putLong(roundStartMicros)
             .putInt(roundLimit)
             .put(throttles)
             .put(expiry)
@@ -223,6 +226,7 @@ public final class Rounds {
       queue.restoreItems(decoder.getLong());
       roundIndex = decoder.getLong();
       roundEndNumber = decoder.getLong();
+      roundStartMicros = decoder.getLong();
       roundLimit = decoder.getInt();
       throttles.restoreFrom(decoder);
       expiry.restoreFrom(decoder);
@@ -246,6 +250,7 @@ public final class Rounds {
           for (DecisionListener observer : decisionListeners) {
             observer.onResultApplied(round, encodedEffects.subList(0, callCount));
           }
+          chargeLoneCall(round, entry.timestampMicros());
         };
       }
       case TIMEOUT -> () -> applyTimeout(round, entry, listener);
@@ -270,6 +275,17 @@ public final class Rounds {
       expiry.increaseMargin(entry.timestampMicros());
     }
     return resultCount - effects.size();
+  }
+
+  private void chargeLoneCall(Round round, long nowMicros) {
+    Call call = round.calls().get(0);
+    ClientId sender = call.origin().sender();
+    if (round.calls().size() == 1
+        && sender != null
+        && throttles.chargeExemptCall(
+            sender, call.number(), nowMicros - roundStartMicros, nowMicros)) {
+      decisionListeners.forEach(observer -> observer.onSenderThrottled(sender, call.number()));
+    }
   }
 
   /** See {@link QueueExpiry#advanceCutoff}. */

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 final class Throttles implements Encodable {
   private static final long THROTTLE_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  private static final long MAX_EXTENSION_MICROS = TimeUnit.SECONDS.toMicros(6);
+
   /** A rejection costs the group 2 s, and a sender may use a quarter of the group's time. */
   private static final long TIMEOUT_DEBT_MICROS = TimeUnit.SECONDS.toMicros(8);
 
@@ -43,6 +45,20 @@ final class Throttles implements Encodable {
     Throttle previous = throttles.getOrDefault(sender, NONE);
     long endMicros = Math.max(previous.endMicros, nowMicros + THROTTLE_MICROS);
     throttles.put(sender, new Throttle(endMicros, exemptNumber, previous.debtEndMicros));
+  }
+
+  /**
+   * Extends the throttle of an exempt call's sender by 3 times the call's duration. Otherwise each
+   * of its calls could outlast the throttle, and be exempt. Returns whether that changes the end.
+   */
+  boolean chargeExemptCall(ClientId sender, long callNumber, long callMicros, long nowMicros) {
+    Throttle previous = throttles.getOrDefault(sender, NONE);
+    long endMicros = nowMicros + Math.min(MAX_EXTENSION_MICROS, 3 * callMicros);
+    if (callNumber != previous.exemptNumber || endMicros <= previous.endMicros) {
+      return false;
+    }
+    throttles.put(sender, new Throttle(endMicros, Call.NOT_QUEUED, previous.debtEndMicros));
+    return true;
   }
 
   /** One timeout refuses nothing, so a single faulty message costs its sender no other. */

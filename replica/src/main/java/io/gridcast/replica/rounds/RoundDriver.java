@@ -37,6 +37,11 @@ public final class RoundDriver implements Rounds.DecisionListener {
   /** A round that is open for longer shows that the group does not serve its clients. */
   private static final long STALL_NANOS = 2 * WorkerSupervisor.CALL_TIMEOUT_NANOS;
 
+  /**
+   * One call delays its sender's next requests by at most 8 s, so they are not dropped as too old.
+   */
+  private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private static final long NOT_STARTED = Long.MAX_VALUE;
 
   /** A call during which {@code count} of this member's workers have ended. */
@@ -291,7 +296,7 @@ public final class RoundDriver implements Rounds.DecisionListener {
     public void onWorkMeasured(ClientId sender, long workNanos) {
       long nowNanos = context.getPorts().clock().getAsLong();
       backlogs.addWork(sender, workNanos, nowNanos);
-      ordering.chargeWork(sender, workNanos, nowNanos);
+      ordering.chargeWork(sender, Math.min(workNanos, MAX_CHARGED_NANOS), nowNanos);
     }
 
     @Override

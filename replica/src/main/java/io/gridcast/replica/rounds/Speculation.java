@@ -28,11 +28,6 @@ final class Speculation implements WorkerSupervisor.RunListener {
   /** A prediction may have ended the worker, and would end its successor too. */
   private static final long PREDICTION_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /**
-   * One call delays its sender's next requests by at most 8 s, so they are not dropped as too old.
-   */
-  private static final long MAX_CHARGED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
   /** Receives what the calls cost. */
   interface Listener {
     void onWorkMeasured(ClientId sender, long workNanos);
@@ -279,7 +274,7 @@ final class Speculation implements WorkerSupervisor.RunListener {
   private void chargeWork(@Nullable Call call, long workNanos) {
     ClientId sender = call == null ? null : call.origin().sender();
     if (sender != null && workNanos > 0) {
-      listener.onWorkMeasured(sender, Math.min(workNanos, MAX_CHARGED_NANOS));
+      listener.onWorkMeasured(sender, Math.min(workNanos, WorkerSupervisor.CALL_TIMEOUT_NANOS));
     }
   }
 

@@ -172,6 +172,8 @@ class RoundsTest {
     byte[] body = ClientIds.write(new Encoder(8), SENDER).toBytes();
 
     member.commitRecord(member.createRecord(RecordHeader.Kind.THROTTLE, body));
+    member.restoreFromCheckpoint();
+    member.commitRecord(member.computeResult());
     member.nowMicros += 999_999;
     member.commitRequest(SENDER, createUpdates("d"));
     member.nowMicros += 1;
@@ -180,6 +182,25 @@ class RoundsTest {
     member.decideAllRounds();
 
     assertOutcomesStartWith("a", THROTTLED, "c", THROTTLED, "e");
+  }
+
+  @Test
+  void slowExemptCallExtendsTheThrottleByThreeTimesItsDuration() {
+    member.commitRequest(SENDER, createUpdates("a"));
+    byte[] body = ClientIds.write(new Encoder(8), SENDER).toBytes();
+    member.commitRecord(member.createRecord(RecordHeader.Kind.THROTTLE, body));
+    member.nowMicros += 1_500_000;
+    member.commitRequest(SENDER, createUpdates("b"));
+    member.restoreFromCheckpoint();
+
+    member.decideAllRounds();
+    member.nowMicros += 4_499_999;
+    member.commitRequest(SENDER, createUpdates("c"));
+    member.nowMicros += 1;
+    member.commitRequest(SENDER, createUpdates("d"));
+    member.decideAllRounds();
+
+    assertOutcomesStartWith("a", THROTTLED, THROTTLED, "d");
   }
 
   @Test
