@@ -2,7 +2,7 @@ package io.gridcast.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** The message expired before it committed. It was not applied, and never will be. */
+/** The message expired before the group could apply it. It was not applied, and never will be. */
 public final class ExpiredException extends GridcastException {
   private final @Nullable MessagePosition position;
 
@@ -10,7 +10,7 @@ public final class ExpiredException extends GridcastException {
     super(
         position == null
             ? "the message expired before it could be sent, and was not applied"
-            : "the message committed after its expiry, at logIndex="
+            : "the message had expired at logIndex="
                 + position.logIndex()
                 + ", and was not applied");
     this.position = position;

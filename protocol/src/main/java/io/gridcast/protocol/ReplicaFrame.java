@@ -21,7 +21,7 @@ public sealed interface ReplicaFrame extends Encodable {
      * replies have displaced them.
      */
     APPLIED,
-    /** It committed after its expiry. It consumed its sequence number and did nothing else. */
+    /** It expired before it could apply. It consumed its sequence number and did nothing else. */
     EXPIRED,
     /** Its credential is revoked. */
     REVOKED,

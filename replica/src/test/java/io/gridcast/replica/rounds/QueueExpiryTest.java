@@ -17,6 +17,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.StreamKey;
+import io.gridcast.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -225,6 +226,19 @@ class QueueExpiryTest {
     StreamKey stream = StreamKey.resolve(StreamId.ROLE, OTHER);
     Event event = member.executor.getStreams().readEvents(stream, 1).get(0);
     assertThat(event.expiryMicros()).isLessThan(event.timestampMicros());
+  }
+
+  @Test
+  @ExpectedFailure("replay-drops-revoked-writes")
+  void replayKeepsTheWritesOfAKeyThatWasReplacedLater() {
+    commitUpdate(SENDER, "a", 5000);
+    member.replaceKeys();
+    commitUpdate(SENDER, "b", 5000);
+    member.commitView(0, GroupLimits.DEFAULT);
+
+    member.decideAllRounds();
+
+    assertThat(member.listOutcomes()).containsExactly("a", "ab");
   }
 
   private void decideFirstCall() {

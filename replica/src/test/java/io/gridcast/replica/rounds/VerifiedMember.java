@@ -50,6 +50,7 @@ final class VerifiedMember
   private final Map<ClientId, Long> sequences = new HashMap<>();
   private final ArrayDeque<Runnable> workerTasks = new ArrayDeque<>();
   private Speculation speculation;
+  private long generation = 1;
   private View view = View.INITIAL;
 
   VerifiedMember(StateMachine application) {
@@ -63,6 +64,12 @@ final class VerifiedMember
     startFrom(executor.getAppliedIndex());
   }
 
+  /** Gives every client a credential of the next generation. */
+  void replaceKeys() {
+    generation++;
+    sequences.clear();
+  }
+
   Round getRound() {
     return executor.getRounds().findOpenRound();
   }
@@ -71,7 +78,7 @@ final class VerifiedMember
     byte[] signature = new byte[Signer.SIGNATURE_BYTES];
     Request request =
         new Request(
-            new Credential(0, client, 1, VerificationKey.NONE, signature),
+            new Credential(0, client, generation, VerificationKey.NONE, signature),
             1,
             sequences.merge(client, 1L, Long::sum),
             expiryMicros,

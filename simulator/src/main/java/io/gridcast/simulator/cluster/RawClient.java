@@ -9,6 +9,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
+import io.gridcast.protocol.StreamId;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.Network;
 import io.gridcast.simulator.runtime.FrameSink;
@@ -30,6 +31,7 @@ public final class RawClient {
   private final Network network;
   private final Map<Integer, Link> links = new TreeMap<>();
   private final List<ReplicaFrame.Reply> replies = new ArrayList<>();
+  private final List<StreamId> deniedStreams = new ArrayList<>();
 
   RawClient(Environment environment, SimulatedGroup group, Credential credential, Signer signer) {
     this.environment = environment;
@@ -72,6 +74,11 @@ public final class RawClient {
     return Collections.unmodifiableList(replies);
   }
 
+  /** Returns the stream of every denial from any slot. */
+  public List<StreamId> getDeniedStreams() {
+    return Collections.unmodifiableList(deniedStreams);
+  }
+
   /** Signs a request that never expires. */
   public SignedRequest signRequest(long session, long sequence, Operation... operations) {
     return SignedRequest.sign(
@@ -102,9 +109,11 @@ public final class RawClient {
               @Override
               public void onFrame(Link source, byte[] frame, long nowNanos) {
                 try {
-                  if (Decoder.decode(frame, ReplicaFrame::readFrom)
-                      instanceof ReplicaFrame.Reply reply) {
+                  ReplicaFrame decoded = Decoder.decode(frame, ReplicaFrame::readFrom);
+                  if (decoded instanceof ReplicaFrame.Reply reply) {
                     replies.add(reply);
+                  } else if (decoded instanceof ReplicaFrame.SubscriptionDenied denial) {
+                    deniedStreams.add(denial.stream());
                   }
                 } catch (MalformedDataException e) {
                   environment

@@ -17,6 +17,7 @@ import io.gridcast.worker.budget.BudgetedApplication;
 import io.gridcast.worker.budget.CallBudget;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -106,6 +107,12 @@ class CallBudgetTest {
 
     assertThat(abortLocations).containsExactly("index=1 sender=substation-1 cause=" + cause);
     assertThat(application.isDamaged()).isTrue();
+  }
+
+  /** An inherited default would silently replace the application's own method. */
+  @Test
+  void forwardsEveryMethodOfTheInterface() {
+    assertThat(BudgetedApplication.class.getMethods()).noneMatch(Method::isDefault);
   }
 
   @Test
