@@ -61,7 +61,7 @@ public final class Effects implements Encodable {
     Emission limitExpiry(long maxMicros) {
       return expiryMicros == Transaction.NO_EXPIRY || expiryMicros <= maxMicros
           ? this
-          : new Emission(stream, topic, payload, maxMicros);
+          : new Emission(stream, topic, payload, maxMicros, sender);
     }
 
     void appendTo(Streams streams, Origin origin) {

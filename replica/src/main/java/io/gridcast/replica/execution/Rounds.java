@@ -246,7 +246,7 @@ public final class Rounds {
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
         }
         yield () -> {
-          int callCount = applyResult(round, effects, entry, listener);
+          int callCount = applyResult(effects, entry, listener);
           for (DecisionListener observer : decisionListeners) {
             observer.onResultApplied(round, encodedEffects.subList(0, callCount));
           }
@@ -262,8 +262,7 @@ public final class Rounds {
   }
 
   /** Applies the calls before the first that has expired, and returns their count. */
-  private int applyResult(
-      Round round, ArrayDeque<Effects> effects, LogEntry entry, Executor.Listener listener) {
+  private int applyResult(ArrayDeque<Effects> effects, LogEntry entry, Executor.Listener listener) {
     long expiredNumber = expireRequests(entry);
     int resultCount = effects.size();
     applier.applyHead(
