@@ -1,4 +1,4 @@
-# A replay hides a trip that only scans show (open)
+# A replay hides a trip that only scans show
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `29ec5dd4`.
 

@@ -1,4 +1,4 @@
-# The report that clears NT raises no alarm (open)
+# The report that clears NT raises no alarm
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `29ec5dd4`.
 

@@ -1,4 +1,4 @@
-# Bursts of telemetry make periodic commands fail (open)
+# Bursts of telemetry make periodic commands fail
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `65c57f67`.
 

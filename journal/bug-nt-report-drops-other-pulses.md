@@ -1,4 +1,4 @@
-# An NT pulse drops other points' pulses (open)
+# An NT pulse drops other points' pulses
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `29ec5dd4`.
 

@@ -1,4 +1,4 @@
-# A replayed scan with NT repeats an alarm (open)
+# A replayed scan with NT repeats an alarm
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell. It is a regression of `29ec5dd4`.
 

@@ -1,4 +1,4 @@
-# A copied confirmation decides a retry (open)
+# A copied confirmation decides a retry
 
 **Found by.** An independent tester (a model), on a `gridcast dev` cell.
 

@@ -1,4 +1,4 @@
-# After the rollback of all hosts' snapshots, a claim was granted twice (partly open)
+# After the rollback of all hosts' snapshots, a claim was granted twice
 
 **Found by.** A developer (a model), while fixing [the truncation's case](bug-truncation-grants-claim-twice.md).
 
@@ -36,3 +36,5 @@ from a coordinator that dies before its epoch is stored. A host therefore writes
 `restartWithoutRebootCountsTheOutage` now reboots 3 hosts, and `rebootOfAQuorumBeginsAnEpochAndStillCountsTheOutage` keeps its check of the clock for 4 to 6.
 
 **Outcome in 0.4.0.** The gateway syncs each command's number, expiry and checksum before its write, and refuses a repeat (`CommandScenarioTest.doesNotRepeatCommandWhoseClaimTheGroupHasLost`). That no host can notice a rollback of all memories is now an assumption of the threat model. See [the gateway as a pipe](gateway-pipe.md).
+
+A review found that probes of any age counted, so the old marker of an absent host could complete the 4. Only recent probes count now (`markerOfAnAbsentHostDoesNotCount`).
