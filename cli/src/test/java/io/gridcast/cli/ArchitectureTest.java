@@ -59,7 +59,7 @@ class ArchitectureTest {
   @Test
   void dependenciesPointInward() {
     checkDependencies("base", "");
-    checkDependencies("worker", "api base");
+    checkDependencies("worker", "replica.budget api base");
     checkDependencies("protocol", "api base wormhole.api");
     checkDependencies("storage", PROTOCOL_MODULES);
     checkDependencies("replica", PROTOCOL_MODULES + " storage worker");

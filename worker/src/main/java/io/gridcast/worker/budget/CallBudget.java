@@ -83,7 +83,7 @@ public final class CallBudget {
     return abort.rejection;
   }
 
-  void rejectInput(String method) {
+  public void rejectInput(String method) {
     if (!isInitializing) {
       throw abortCall(
           AbortCause.GUARD, "the application called " + method + ", which is not deterministic");

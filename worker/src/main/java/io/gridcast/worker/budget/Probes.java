@@ -1,6 +1,7 @@
 package io.gridcast.worker.budget;
 
 import io.gridcast.api.RejectedMessageException;
+import io.gridcast.replica.budget.UnseededRandom;
 import java.lang.invoke.SerializedLambda;
 import java.security.SecureRandom;
 import java.time.InstantSource;

@@ -2,8 +2,8 @@ package io.gridcast.worker.instrument;
 
 import static io.gridcast.worker.instrument.ExternalMethod.compilePatterns;
 
+import io.gridcast.replica.budget.UnseededRandom;
 import io.gridcast.worker.budget.OrderedCollections;
-import io.gridcast.worker.budget.UnseededRandom;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Opcodes;

@@ -1,12 +1,19 @@
-package io.gridcast.worker.budget;
+package io.gridcast.replica.budget;
 
+import io.gridcast.worker.budget.CallBudget;
 import java.util.Random;
 
-/** Replaces {@code new Random()}, and rejects each call that uses it before it is given a seed. */
+/**
+ * Replaces {@code new Random()}, and rejects each call that uses it before it is given a seed.
+ * Applications can serialize it into their rows, so its package, name and fields are a stored
+ * format.
+ */
 public class UnseededRandom extends Random {
+  private static final long serialVersionUID = 7764783560855893290L;
+
   private boolean isSeeded;
 
-  protected UnseededRandom() {
+  public UnseededRandom() {
     super(0); // An initializer may draw a hash seed.
     this.isSeeded = false; // The superclass's constructor has called setSeed.
   }
