@@ -1,7 +1,6 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
@@ -210,12 +209,6 @@ final class OperationRunner {
           entries.forEach(sessions::applyRosterEntry);
           return new Outcome(true, NO_VALUE);
         });
-  }
-
-  private static Message createMessage(byte[] payload, Origin origin) {
-    ClientId sender = Objects.requireNonNull(origin.sender());
-    return new Message(
-        sender, origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), payload.clone());
   }
 
   static Outcome createFailure(String reason) {

@@ -12,11 +12,13 @@ final class DirectVoter {
   private final ReplicaContext context;
 
   private final Voter voter;
+  private final RecordVoter recordVoter;
 
   private int closedVoteBytes;
   private int openVoteCount;
 
-  DirectVoter(ReplicaContext context, Voter voter) {
+  DirectVoter(ReplicaContext context, Voter voter, RecordVoter recordVoter) {
+    this.recordVoter = recordVoter;
     this.context = context;
 
     this.voter = voter;
@@ -40,7 +42,9 @@ final class DirectVoter {
       }
       return;
     }
-    int reservedCount = queue.commandCount > 0 ? 0 : OrderingLimits.RESERVED_COMMAND_VOTES;
+    int reservedCount =
+        recordVoter.getReservedVoteCount()
+            + (queue.commandCount > 0 ? 0 : OrderingLimits.RESERVED_COMMAND_VOTES);
     if (openVoteCount + reservedCount >= OrderingLimits.MAX_OPEN_DIRECT_VOTES
         || closedVoteBytes > OrderingLimits.MAX_CLOSED_VOTE_BYTES) {
       setVote(pending, Vote.EXCLUDED);

@@ -68,7 +68,7 @@ public final class Ordering {
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
     recordVoter = new RecordVoter(context, voter, commits);
-    directVoter = new DirectVoter(context, voter);
+    directVoter = new DirectVoter(context, voter, recordVoter);
     proposalVoter =
         new ProposalVoter(
             context,

@@ -15,12 +15,9 @@ public final class OrderingLimits {
   /** A member votes for at most one record of each kind. */
   static final int MAX_OPEN_RECORDS = RecordHeader.Kind.values().length;
 
-  /**
-   * What the proposers' shares and the records leave of the room that the wormhole's tally has for
-   * a voter.
-   */
+  /** What the proposers' shares leave of the room that the wormhole's tally has for a voter. */
   static final int MAX_OPEN_DIRECT_VOTES =
-      Budgets.MAX_OPEN_VOTES - Thresholds.SLOT_COUNT * MAX_OPEN_BATCHES - MAX_OPEN_RECORDS;
+      Budgets.MAX_OPEN_VOTES - Thresholds.SLOT_COUNT * MAX_OPEN_BATCHES;
 
   /** The part of {@code MAX_OPEN_DIRECT_VOTES} that only commands use: 8 consoles' windows. */
   static final int RESERVED_COMMAND_VOTES = 8 * MAX_OPEN_BATCHES;

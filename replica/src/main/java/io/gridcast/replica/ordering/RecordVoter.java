@@ -26,6 +26,7 @@ public final class RecordVoter {
   private final Voter voter;
   private final Ordering.Commits commits;
   private final Map<Digest, OpenRecord> records = new LinkedHashMap<>();
+  private int reservedVoteCount;
 
   RecordVoter(ReplicaContext context, Voter voter, Ordering.Commits commits) {
     this.context = context;
@@ -43,6 +44,7 @@ public final class RecordVoter {
       commits.offerBatch(chunkDigest, record.chunks().get(index));
       context.getPorts().batchLog().append(chunkDigest, record.chunks().get(index));
     }
+    reservedVoteCount = OrderingLimits.MAX_OPEN_RECORDS;
     OpenRecord open = new OpenRecord(record);
     Digest digest = Digest.compute(open.encodedHeader);
     records.put(digest, open);
@@ -67,6 +69,11 @@ public final class RecordVoter {
   public @Nullable MemberRecord findRecord(Digest digest) {
     OpenRecord open = records.isEmpty() ? null : records.get(digest);
     return open == null ? null : open.record;
+  }
+
+  /** Returns the room in the tally that requests must leave. A group without records needs none. */
+  int getReservedVoteCount() {
+    return reservedVoteCount;
   }
 
   void handleCommit(Digest digest) {

@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * with the decided nondeterministic choice, which also checks the workers' overlays.
  */
 final class DecisionObserver implements Rounds.DecisionListener {
-  private static final Function<Transaction, byte[]> REJECTED_CALL =
-      state -> {
-        throw new RejectedMessageException("rejected without a result");
-      };
-
   private final ObservedStateMachine replica;
   private final HistoryChecker checker;
   private final LongSupplier decisionIndex;
@@ -60,7 +55,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
   public void onCallTimedOut(Call call) {
     coverage.accept("CALL_TIMED_OUT", 1);
     if (call.kind() == Call.Kind.VIEW) {
-      reportView(null, REJECTED_CALL); // The group stream has the view regardless.
+      reportView(null, DecisionObserver::rejectCall); // The group stream has the view regardless.
     } else if (replica.isCorrect()) {
       coverage.accept("CORRECT_CALL_TIMED_OUT", CallFault.findIn(call.payload()) == null ? 1 : 0);
       checker.checkTimeout(call.toMessage());
@@ -77,7 +72,7 @@ final class DecisionObserver implements Rounds.DecisionListener {
     CheckingStateMachine application = replica.getApplication();
     boolean isQuery = call.kind() == Call.Kind.QUERY;
     Execution execution = new Execution(decisionIndex.getAsLong(), message, isQuery, result);
-    Function<Transaction, byte[]> referenceCall = REJECTED_CALL;
+    Function<Transaction, byte[]> referenceCall = DecisionObserver::rejectCall;
     if (isQuery) {
       referenceCall = state -> application.answerQuery(message, state);
     } else if (CallFault.findIn(message.payload()) != CallFault.ABORT) {
@@ -108,5 +103,9 @@ final class DecisionObserver implements Rounds.DecisionListener {
       }
     }
     return effects.getInt() > 0;
+  }
+
+  private static byte[] rejectCall(Transaction unusedState) {
+    throw new RejectedMessageException("rejected without a result");
   }
 }

@@ -1,0 +1,51 @@
+# Rounds and records: the replica's side of verified execution
+
+## The problem
+
+Five known issues lost confirmed writes or made replicas diverge, and each needed the JVM to be deterministic. Now an application's
+effects enter the state only through the log. [worker-process.md](worker-process.md) has the child JVM and the cost of a verified jar.
+
+## Choices
+
+The rejected options in this table were weighed on paper, and not built.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Records of up to 9 MiB | A header with the digests of 256 KiB chunks, each stored and fetched as a batch | Larger segments and a chunked fetch protocol: two changed formats. Only a deciding record needs its chunks, since the voters of a late one may have released them. |
+| Built-in operations between calls | Only the replica runs them. A round ends before a roster change, and before a call that finds an outbox full after its owner's acknowledgement. | Running them on the overlay too: the work ledger can refuse an acknowledgement, and the worker cannot know that. |
+| Round trips | The worker's cache outlives rounds that were decided as it computed. After a miss it predicts the other calls' keys. 200 writes to new keys take at most 5 messages from the worker, and 1 once cached. | One trip for each read: 5,000 calls/s would use a third of the ordering thread, by estimate. |
+| Many reads in one call | From the 16th miss, ranges of adjacent keys. 40,000 reads take under 500 trips. | A whole leaf for every miss: 2,300 scattered reads would move 70 MB. |
+| A write's effect on the quota | In the record, so applying it reads no row | Replaying the writes through a transaction: a joiner would read every old value. |
+| The charge for a timeout | A debt of 8 s, which refuses calls only after a second timeout | Refusing at once: one bad message would cost its sender all that is queued behind it. |
+| Vote room for records | Reserved once a member has built a record | Reserved always. That was built first, and took 3 of a grid group's 196 direct votes, which a scenario noticed. |
+
+A queued request that outlives a cold start expires. Otherwise its events would get a time in the new epoch, and an old command would look live.
+A roster from the hosts cannot wait in the queue, because members serve no client until it applies. It opens the round again instead.
+
+## What the simulator found
+
+Each simulated worker runs the production session as a coroutine, so its reads interleave with decisions.
+
+- The first checker demanded that a reply has its call's decision as its index, and most seeds failed. Rounds can split a request, and one
+  reply has one position. The checker now demands that nothing else applies in between, and the manual says so.
+- Seed 111 denied a console its subscription. The first guess was a worker that was killed during the check, which now gets a second worker.
+  9 of 1,500 seeds still failed: a throttled console's read of the stream's end was refused, and the client took that for a denial. It now retries.
+- A call that hangs also hangs in its prediction, so one such call delayed a bystander by 4.2 s. A prediction now gets 0.5 s.
+- `THROTTLE` discarded all results, so the expensive call ran twice, which showed on real processes. Results up to the sender's first call are now kept. The first
+  version of that fix did not pass the decision on, and kept the refused calls' writes. The reference state caught it at once, and it is now a broken variant.
+- A member that ignores a decision which differs from its own result was caught only at seed 46. It does no harm unless hostile votes
+  let a minority's result commit twice in a row. That variant takes too long for `mvn verify`.
+
+3,000 seeds then passed, with 885,791 messages. A call timed out in 1,697 of them, a random result was decided in 858, and a sender was throttled in 1,241.
+In a group without other faults, 600 faulty calls caused no timeout of a correct one.
+
+## The direct path
+
+`workloads/peak.toml` for 15 s, alternately before and after the change, on 32 cores of AMD EPYC. The grid jar was instrumented in both.
+
+| | CPU, ms a message | late messages |
+| --- | --- | --- |
+| before | 0.144, 0.157, 0.156 | 80,318; 36,931; 340,619 |
+| after | 0.156, 0.159, 0.148 | 101,657; 289,464; 54,785 |
+
+The CPU time is equal within its noise. This machine does not carry 58,000 messages/s in time with either version, so the runs say nothing about latency.
