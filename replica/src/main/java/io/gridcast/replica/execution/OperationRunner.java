@@ -1,7 +1,6 @@
 package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
-import io.gridcast.api.Message;
 import io.gridcast.api.Role;
 import io.gridcast.api.StateMachine;
 import io.gridcast.api.Transaction;
@@ -101,8 +100,13 @@ final class OperationRunner {
       return outcome;
     }
     effects.applyWrites(store);
+    // The events of a replayed call that precedes an outage must not be live after it.
+    long maxExpiryMicros =
+        call.origin().epochMicros() < origin.epochMicros()
+            ? origin.epochMicros() - 1
+            : Long.MAX_VALUE;
     for (int index = 0; index < effects.emissions.size(); index++) {
-      effects.emissions.get(index).appendTo(streams, origin);
+      effects.emissions.get(index).limitExpiry(maxExpiryMicros).appendTo(streams, origin);
     }
     if (call.kind() == Call.Kind.UPDATE) {
       byte[] payload = effects.streamPayload == null ? call.payload() : effects.streamPayload;
@@ -205,12 +209,6 @@ final class OperationRunner {
           entries.forEach(sessions::applyRosterEntry);
           return new Outcome(true, NO_VALUE);
         });
-  }
-
-  private static Message createMessage(byte[] payload, Origin origin) {
-    ClientId sender = Objects.requireNonNull(origin.sender());
-    return new Message(
-        sender, origin.logIndex(), origin.timestampMicros(), origin.epochMicros(), payload.clone());
   }
 
   static Outcome createFailure(String reason) {

@@ -12,11 +12,13 @@ import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
+import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,9 @@ public final class Rounds {
   private final RowStore store;
   private final Sessions sessions;
   private final Supplier<GroupLimits> limits;
+  private final LongSupplier epochMicros;
   private final RequestQueue queue;
+  private final QueueExpiry expiry;
   private final Throttles throttles = new Throttles();
   private final QueueApplier applier;
 
@@ -59,6 +63,7 @@ public final class Rounds {
   /** The queue's next number when the round opened. */
   private long roundEndNumber;
 
+  private long roundStartMicros;
   private int roundLimit = Round.MAX_CALLS;
   private long invalidationCount;
   private @Nullable Round cachedRound;
@@ -74,8 +79,10 @@ public final class Rounds {
     this.store = store;
     this.sessions = sessions;
     this.limits = limits;
+    this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
-    applier = new QueueApplier(queue, throttles, sessions, runner, epochMicros);
+    expiry = new QueueExpiry(queue);
+    applier = new QueueApplier(queue, expiry, throttles, sessions, runner, epochMicros);
   }
 
   public void addListener(DecisionListener listener) {
@@ -121,6 +128,7 @@ public final class Rounds {
   public boolean isThrottleUseful(Call call) {
     ClientId sender = call.origin().sender();
     return sender != null
+        && !expiry.isReplayed(call.number())
         && !throttles.isThrottled(sender, call.origin().timestampMicros())
         && queue.getItems().stream()
             .map(RequestQueue.Item::signed)
@@ -128,12 +136,21 @@ public final class Rounds {
   }
 
   void addRequest(SignedRequest signed, LogEntry entry) {
-    queue.addItem(entry, signed, signed.body());
+    queue.addItem(entry, epochMicros.getAsLong(), signed, signed.body());
     noteSessionStart(signed);
   }
 
   void addView(LogEntry.ViewCommitted entry) {
-    queue.addItem(entry, null, entry.view().encode());
+    if (IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(entry.view()::isMember)) {
+      expiry.handleRestart();
+      invalidateRound();
+    }
+    queue.addItem(entry, entry.epochMicros(), null, entry.view().encode());
+  }
+
+  /** Follows each entry that a direct version has applied. */
+  void finishDirectEntry() {
+    expiry.handleDirectEntry();
   }
 
   /** Closes the open round undecided, since the entry changes what its calls would compute. */
@@ -155,6 +172,7 @@ public final class Rounds {
       return; // The round stays open, until a valid record or its timeout commits.
     }
     closeRound();
+    expiry.handleDecision();
     decision.run();
   }
 
@@ -164,6 +182,7 @@ public final class Rounds {
       applyQueue(entry, call -> null, listener);
       roundIndex = queue.isEmpty() ? NO_ROUND : entry.index();
       roundEndNumber = queue.getNextNumber();
+      roundStartMicros = entry.timestampMicros();
     }
   }
 
@@ -173,7 +192,11 @@ public final class Rounds {
       sessions.registerSender(request);
     }
     unregisteredRequests.clear();
+    expireRequests(entry);
     applier.applyHead(entry, source, listener);
+    if (queue.isEmpty()) {
+      expiry.resetMargin();
+    }
   }
 
   void flushChanges(long nowMicros) {
@@ -189,8 +212,10 @@ public final class Rounds {
             .putLong(queue.getNextNumber())
             .putLong(roundIndex)
             .putLong(roundEndNumber)
+            .putLong(roundStartMicros)
             .putInt(roundLimit)
             .put(throttles)
+            .put(expiry)
             .toBytes());
   }
 
@@ -201,8 +226,10 @@ public final class Rounds {
       queue.restoreItems(decoder.getLong());
       roundIndex = decoder.getLong();
       roundEndNumber = decoder.getLong();
+      roundStartMicros = decoder.getLong();
       roundLimit = decoder.getInt();
       throttles.restoreFrom(decoder);
+      expiry.restoreFrom(decoder);
       queue.getItems().forEach(item -> noteSessionStart(item.signed()));
     }
   }
@@ -219,11 +246,11 @@ public final class Rounds {
           effects.add(Decoder.decode(encoded, decoder -> Effects.readFrom(decoder, kind)));
         }
         yield () -> {
-          roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
-          applier.applyHead(entry, call -> effects.poll(), listener);
+          int callCount = applyResult(effects, entry, listener);
           for (DecisionListener observer : decisionListeners) {
-            observer.onResultApplied(round, encodedEffects);
+            observer.onResultApplied(round, encodedEffects.subList(0, callCount));
           }
+          chargeLoneCall(round, entry.timestampMicros());
         };
       }
       case TIMEOUT -> () -> applyTimeout(round, entry, listener);
@@ -235,7 +262,43 @@ public final class Rounds {
     };
   }
 
+  /** Applies the calls before the first that has expired, and returns their count. */
+  private int applyResult(ArrayDeque<Effects> effects, LogEntry entry, Executor.Listener listener) {
+    long expiredNumber = expireRequests(entry);
+    int resultCount = effects.size();
+    applier.applyHead(
+        entry, call -> call.number() < expiredNumber ? effects.poll() : null, listener);
+    if (effects.isEmpty()) {
+      roundLimit = Math.min(Round.MAX_CALLS, 2 * roundLimit);
+      expiry.resetMargin();
+    } else {
+      expiry.increaseMargin(entry.timestampMicros());
+    }
+    return resultCount - effects.size();
+  }
+
+  private void chargeLoneCall(Round round, long nowMicros) {
+    Call call = round.calls().get(0);
+    ClientId sender = call.origin().sender();
+    if (round.calls().size() == 1
+        && sender != null
+        && throttles.chargeExemptCall(
+            sender, call.number(), nowMicros - roundStartMicros, nowMicros)) {
+      decisionListeners.forEach(observer -> observer.onSenderThrottled(sender, call.number()));
+    }
+  }
+
+  /** See {@link QueueExpiry#advanceCutoff}. */
+  private long expireRequests(LogEntry entry) {
+    long expiredNumber = expiry.advanceCutoff(entry.timestampMicros());
+    if (expiredNumber < roundEndNumber) {
+      invalidationCount++; // A worker may have made that call.
+    }
+    return expiredNumber;
+  }
+
   private void applyTimeout(Round round, LogEntry entry, Executor.Listener listener) {
+    expireRequests(entry);
     roundLimit = Math.max(1, round.calls().size() / 2);
     if (round.calls().size() > 1) {
       return;

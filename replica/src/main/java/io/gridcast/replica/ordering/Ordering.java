@@ -71,7 +71,7 @@ public final class Ordering {
     voter = new Voter(context);
     recordVoter = new RecordVoter(context, voter, commits);
     compactionVoter = new CompactionVoter(context, recordVoter);
-    directVoter = new DirectVoter(context, voter);
+    directVoter = new DirectVoter(context, voter, recordVoter);
     proposalVoter =
         new ProposalVoter(
             context,

@@ -172,6 +172,8 @@ class RoundsTest {
     byte[] body = ClientIds.write(new Encoder(8), SENDER).toBytes();
 
     member.commitRecord(member.createRecord(RecordHeader.Kind.THROTTLE, body));
+    member.restoreFromCheckpoint();
+    member.commitRecord(member.computeResult());
     member.nowMicros += 999_999;
     member.commitRequest(SENDER, createUpdates("d"));
     member.nowMicros += 1;
@@ -180,6 +182,25 @@ class RoundsTest {
     member.decideAllRounds();
 
     assertOutcomesStartWith("a", THROTTLED, "c", THROTTLED, "e");
+  }
+
+  @Test
+  void slowExemptCallExtendsTheThrottleByThreeTimesItsDuration() {
+    member.commitRequest(SENDER, createUpdates("a"));
+    byte[] body = ClientIds.write(new Encoder(8), SENDER).toBytes();
+    member.commitRecord(member.createRecord(RecordHeader.Kind.THROTTLE, body));
+    member.nowMicros += 1_500_000;
+    member.commitRequest(SENDER, createUpdates("b"));
+    member.restoreFromCheckpoint();
+
+    member.decideAllRounds();
+    member.nowMicros += 4_499_999;
+    member.commitRequest(SENDER, createUpdates("c"));
+    member.nowMicros += 1;
+    member.commitRequest(SENDER, createUpdates("d"));
+    member.decideAllRounds();
+
+    assertOutcomesStartWith("a", THROTTLED, THROTTLED, "d");
   }
 
   @Test
@@ -217,6 +238,8 @@ class RoundsTest {
 
   @Test
   void outageExpiresTheQueuedRequestsThatHaveAnExpiry() {
+    member.commitView(1, GroupLimits.DEFAULT);
+    member.decideAllRounds(); // A log without any decision is that of a replay.
     member.expiryMicros = 1_000_000;
     member.commitRequest(SENDER, createUpdates("a"));
     MemberRecord resultBeforeOutage = member.computeResult();
@@ -229,7 +252,7 @@ class RoundsTest {
     member.commitRecord(resultBeforeOutage);
 
     assertThat(member.getRound().calls().get(0).origin())
-        .isEqualTo(new Origin(2, 2000, 2000, SENDER));
+        .isEqualTo(new Origin(4, 2000, 2000, SENDER));
     member.decideAllRounds();
     assertOutcomesStartWith("EXPIRED", "b");
   }
