@@ -41,6 +41,7 @@ class FileTamperingTest {
       for (int slot = 0; listStateFiles(previous).size() < MIN_FILE_COUNT; slot++) {
         assertThat(slot).isLessThan(SLOT);
         HostileCells.rebuildSlot(cell, slot);
+        cell.waitUntilReady(HostileCells.TIMEOUT);
       }
       // With 7 members, an order would end the predecessor before its successor starts.
       cell.getHosts().get(0).stop();
@@ -83,6 +84,7 @@ class FileTamperingTest {
           inherited.values().stream()
               .filter(file -> isSameFile(file, originals.get(getName(file))))
               .toList();
+      cell.getHosts().get(0).start();
       host.stop();
       host.start();
       cell.waitUntilReady(HostileCells.TIMEOUT);

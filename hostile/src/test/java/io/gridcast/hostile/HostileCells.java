@@ -57,7 +57,6 @@ final class HostileCells {
           Member member = getMember(host);
           return member.incarnation() > incarnation && member.state() == Member.State.MEMBER;
         });
-    cell.waitUntilReady(TIMEOUT);
   }
 
   static Member getMember(Host host) throws IOException {

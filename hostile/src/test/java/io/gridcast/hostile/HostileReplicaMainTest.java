@@ -37,6 +37,7 @@ class HostileReplicaMainTest {
         waitUntil(() -> impostor.getAcceptedCount() > 0);
       }
       HostileCells.rebuildSlot(cell, SLOT);
+      cell.waitUntilReady(HostileCells.TIMEOUT);
 
       try (Impostor impostor = Impostor.start(keys, deployment.getGroupDescriptor(0))) {
         waitUntil(() -> impostor.getActionCount() >= 4 * 2 * Thresholds.SLOT_COUNT);
