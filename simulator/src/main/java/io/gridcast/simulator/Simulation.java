@@ -1,5 +1,6 @@
 package io.gridcast.simulator;
 
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.simulator.attack.AttackSchedule;
@@ -89,7 +90,10 @@ public final class Simulation {
     if (features.contains(Feature.VERIFIED)) {
       environment.useVerifiedVersions();
     }
-    Simulation simulation = new Simulation(environment);
+    if (!isTimely && seed % 2 == 0) {
+environment.setLsmOptions(LsmOptions.TINY); // Its backlog is so small that writes are throttled.
+}
+Simulation simulation = new Simulation(environment);
     Throwable failure = null;
     try (environment) {
       if (isTimely) {
@@ -135,11 +139,8 @@ public final class Simulation {
     }
     ApplicationFaultSchedule applicationFaults = null;
     if (cell.getEnvironment().hasVerifiedVersions()) {
-      applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split());
-      if (random.nextBoolean(0.5)) {
-        cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
-      }
-    }
+      applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split()); }
+if (random.nextBoolean(0.5)) { cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group)); }
     if (restoresBackups) {
       new RestoreSchedule(cell, random.split()).runThroughRestore();
     }

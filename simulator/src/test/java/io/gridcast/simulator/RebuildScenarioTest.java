@@ -224,7 +224,7 @@ class RebuildScenarioTest {
   }
 
   @Test
-  void joinerRestartsWhenNoMemberKeepsItsCheckpoint() {
+  void joinerFinishesWhenNoMemberKeepsItsCheckpoint() {
     Scenario scenario = new Scenario();
     scenario.sendMessages(400);
     Fault stall = scenario.faults.stallJoiners(0, 3);
@@ -255,10 +255,7 @@ class RebuildScenarioTest {
     stall.end();
 
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(joiner.getProcess().isAlive()).isTrue();
-    assertThat(scenario.group.isMember(joiner)).isFalse();
-    scenario.cell.runFor(15 * Nanos.SECOND);
-    assertThat(scenario.group.getLog().getView().isMember(3))
+    assertThat(scenario.group.isMember(joiner))
         .as("admission before the join timeout")
         .isTrue();
   }

@@ -45,7 +45,8 @@ public final class Checkpoints {
     committedIndex = restored.index();
     olderCommittedIndex = restored.index();
     verifiedIndex = restored.index();
-    syncedRoots.clear();
+    expectedRoots.clear();
+syncedRoots.clear();
     syncedRoots.put(restored.index(), restored.root());
   }
 
@@ -55,7 +56,7 @@ public final class Checkpoints {
     }
     olderCommittedIndex = committedIndex;
     committedIndex = checkpoint.index();
-    store.setCommittedCheckpointIndex(committedIndex);
+    
     advancedViewNumber = -1;
     expectedRoots.put(checkpoint.index(), checkpoint.root());
   }
@@ -89,6 +90,7 @@ public final class Checkpoints {
   }
 
   private void processChanges() {
+store.setCommittedCheckpointIndex(committedIndex);
     while (!expectedRoots.isEmpty() && expectedRoots.firstKey() <= getSyncedIndex()) {
       Map.Entry<Long, Digest> expected = expectedRoots.pollFirstEntry();
       Digest root = syncedRoots.get(expected.getKey());

@@ -157,11 +157,8 @@ public final class DeliveryQueue {
         fetcher.startSearch(commit, nowNanos);
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted commit) {
-      if (isRestored) {
-        checkpoints.onCommitted(commit.checkpoint());
-      } else if (commit.checkpoint().index() > restoreIndex) {
-        moveRestore(commit.checkpoint());
-      }
+      checkpoints.onCommitted(commit.checkpoint());
+if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) { moveRestore(commit.checkpoint()); }
     } else if (entry instanceof LogEntry.ViewCommitted && entry.index() >= welcome.viewIndex()) {
       if (isSuccessor && !context.isSuccessor()) {
         unreportedViewIndex = entry.index(); // The predecessor's votes counted up to here.
@@ -171,6 +168,14 @@ public final class DeliveryQueue {
     EncodedBatch cached = cachedBytes < MAX_CACHED_BYTES ? batch : null;
     cachedBytes += cached == null ? 0 : cached.bytes().length;
     queue.add(new Queued(entry, cached, nowNanos));
+  }
+
+  /**
+   * Takes a commit that follows the welcome: an operator may have passed over earlier ones. The first move shortens the replay. Later ones wait until the members release the restored checkpoint, which doubles the time for fetching what has changed.
+   */
+  private boolean isRestoreOutdated(Checkpoint committed) {
+    boolean hasMoved = restoreIndex != welcome.checkpoint().index();
+    return restoreIndex < (hasMoved ? checkpoints.getOlderCommittedIndex() : committed.index());
   }
 
   /**

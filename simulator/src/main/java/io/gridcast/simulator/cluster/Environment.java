@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.FakeKeyRegistry;
@@ -36,6 +37,9 @@ public final class Environment implements AutoCloseable {
   private final Map<String, Long> coverage = new TreeMap<>();
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
+
+/** Messages and memtables have their real sizes, so the backlog has too. */
+private LsmOptions lsmOptions = LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes());
 
   public Environment(
       CellSettings settings,
@@ -113,7 +117,12 @@ public final class Environment implements AutoCloseable {
     return hasVerifiedVersions;
   }
 
-  /** Ends the threads of the workers. */
+  public LsmOptions getLsmOptions() { return lsmOptions; }
+
+/** Sets the sizes of the state store. They apply to replicas that start afterwards. */
+public void setLsmOptions(LsmOptions options) { lsmOptions = options; }
+
+/** Ends the threads of the workers. */
   @Override
   public void close() {
     coroutines.forEach(Coroutine::cancel);

@@ -1,5 +1,6 @@
 package io.gridcast.simulator.cluster;
 
+import java.util.Arrays;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
@@ -63,10 +64,12 @@ public final class SimulatedReplica {
   private final ObservedStateMachine stateMachine;
   private @Nullable SimulatedProcess applicationWorker;
   private @Nullable LsmService stateService;
-  private @Nullable ReplicaCore core;
+  private @Nullable SegmentedBatchLog batchLog;
+private @Nullable ReplicaCore core;
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
+private long welcomeIndex;
   private boolean isHostile;
   private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
 
@@ -146,7 +149,7 @@ public final class SimulatedReplica {
   public long estimateHeapBytes() {
     return core == null || stateService == null
         ? 0
-        : RetainedSize.estimateBytes(List.of(core, stateService));
+        : RetainedSize.estimateBytes(Arrays.asList(core, stateService, batchLog));
   }
 
   /** Returns the thread that builds checkpoints and does the disk work of transfers. */
@@ -165,7 +168,9 @@ public final class SimulatedReplica {
     return core == null ? 0 : core.getCounter(counter);
   }
 
-  public boolean isQueueFull() {
+  public boolean isWriteThrottled() { return stateService != null && stateService.getStore().isWriteThrottled(); }
+
+public boolean isQueueFull() {
     return core != null && core.getRounds().isQueueFull();
   }
 
@@ -224,7 +229,12 @@ public final class SimulatedReplica {
     }
     if (notice instanceof WormholeNotice.Welcome welcome) {
       group.setHistoryId(welcome.historyId());
-    }
+welcomeIndex = welcome.viewIndex();
+group.getCompactions().recordWelcome(welcome);
+} else if (notice instanceof LogEntry.CheckpointCommitted commit && commit.index() > welcomeIndex && Objects.requireNonNull(core).getAppliedIndex() == 0 && getStoreStatistics().remainingBytes() > 0) {
+environment.addCoverage("RESTORE_MOVED", 1);
+}
+environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
     Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
         .onNotice(notice, orderingThread.getMonotonicNanos());
   }
@@ -274,15 +284,16 @@ public final class SimulatedReplica {
                     LsmService.createService(
                         addressIndex,
                         StoreOptions.TINY,
-                        LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes()),
+                        environment.getLsmOptions(),
                         ports));
     ReplicaSettings settings = group.createReplicaSettings(getSlot());
-    ReplicaPorts replicaPorts =
+    batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
+ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
             environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),
             call -> Optional.ofNullable(callFilter.apply(call)).ifPresent(wormhole::send),
-            new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES),
+            group.getCompactions().observeBatchLog(batchLog),
             Objects.requireNonNull(stateService).getStore(),
             this::verifySignature,
             Runnable::run,
