@@ -1,6 +1,6 @@
 # A deterministic LSM store
 
-The store is built and tested in the module `storage`. Replicas do not use it yet: the last section lists what is left.
+The store is built and tested in the module `storage`. [lsm-switch.md](lsm-switch.md) records how replicas came to use it.
 The `package-info.java` files of `blockfile`, `table`, `lsm` and `engine` describe its formats and threads.
 
 ## Problem
@@ -163,7 +163,7 @@ And while a predecessor's directory blocks its worker, a joiner does not report 
 `LsmModelTest` passed 500 seeds of lagging, crashing, full, damaged and rebuilt replicas (`-Dgridcast.storageSeedCount=500`; CI runs 24).
 `LsmCrashTest` fails the disk and its power before each operation of a history, and of a restore. Jazzer ran each of the 6 new targets for a minute without a finding.
 
-With `trial-switch.patch`, in which each checkpoint waits for one step in place of a vote, 600 simulator seeds passed. The trial found that a restored store
+With `trial-switch.patch` (at e9e71bce), in which each checkpoint waits for one step in place of a vote, 600 simulator seeds passed. The trial found that a restored store
 did not yet know its write budget. It has not run in a real cell. These scenario tests failed with it:
 
 | test | cause |
@@ -172,19 +172,3 @@ did not yet know its write budget. It has not run in a real cell. These scenario
 | `membersNeitherAnswerNorServeStateToOldKeys` | it sends the tree's request frame |
 | `heapAndDiskStopGrowingUnderSteadyLoad` | its state grows, one step for each checkpoint does not keep up with tiny tables, and their indexes are on the heap |
 | `largeEventsCostTheirSizePlusFivePercentAt128Kbit` (0.2% over), `receivesOneCopyOfLargeEventsAt64Kbit` | not found |
-
-## What the switch still needs
-
-1. **Assembly.** Use `LsmService.createService` in `StateRuntime`, `SimulatedReplica`, `DiskAuditor`, `ReplicaScript` and `DeliveryTest`, and add hash4j to `ImageStore`'s jars.
-2. **Records.** Sync `pollCompactionRecord` as a batch and vote for it, again after each void, with reserved vote room. Pass each committed one to `applyCompactionRecord`, in log order.
-   A record has 4 bytes for each value file, and up to 66 tables.
-3. **Throttle.** Delay votes for a group's requests, commands last, while `isWriteThrottled` holds.
-4. **`Checkpoints`.** The store may skip a checkpoint. Count only started checkpoints above the committed one, and compare only the roots that it reports. Delete `expediteCheckpoints`.
-5. **Joiners.** Until the store is restored, call `startRestore` with each newer committed checkpoint, and delete the pins.
-6. **Host.** Install `seal.pl` beside `restrict.pl`, run the replica under it, and leave sealed files out of `sandbox.sh`'s `chown`. Check that the eraser changes no linked file. Raise the limits for each
-   4 GB by 100 MiB of heap, and by 350 files (800 with large values) with 2 descriptors each. Add a predecessor that attacks its files to the hostile replicas.
-7. **Upgrade.** Move the tree's reader to `upgrade`, and feed its rows to `BulkLoader`. Backups and restores copy with `OfflineCheckpoint`. The runbooks name `state.dat`.
-8. **Frames.** `Impostor`, `Impostors`, `Probes` and `ReplicaScript` must use `PieceRequest`. The attacks on responses need only the new class's name.
-9. **Delete** `MerkleStateStore`, `CheckpointWriter`, `StateService`, `Restore`, `RestoreQueue`, `PredecessorSource`, `MissingNode`, the `Node*` classes, and `tree` and `file` except `Memtable`,
-   `RowArena` and `SequentialReader`. Then fold `LayeredStateStore`, `TransferService`, `Exporter` and `FetchQueue` into their one implementation, and port `NodeServerTest`.
-10. Let `plan` count 10 bytes for each written byte of state, rewrite `docs/storage.md`, and run `live-4gb.toml`, `peak.toml` and the reproductions of the checkpoints' known issues.

@@ -1,6 +1,5 @@
 package io.gridcast.replica;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.api.ClientId;
@@ -43,12 +42,11 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a replica's core applies a backlog of committed entries from a state that is on disk. */
 class DeliveryTest {
@@ -56,7 +54,6 @@ class DeliveryTest {
   private static final byte[] SIGNATURE = new byte[Signer.SIGNATURE_BYTES];
   private static final int KEY_COUNT = 200;
   private static final long CHECKPOINT_INTERVAL_MICROS = 1_000_000;
-  
 
   private final Deque<Runnable> workerTasks = new ArrayDeque<>();
   private final MemoryDisk predecessorDisk = new MemoryDisk();
@@ -69,10 +66,10 @@ class DeliveryTest {
   private long extraRetainedBytes;
 
   private final MemoryDisk stateDisk = new MemoryDisk();
-private final List<LogEntry> entries = new ArrayList<>();
+  private final List<LogEntry> entries = new ArrayList<>();
 
-/** An update writes every key that is a multiple of this. */
-private int keyStride = 1;
+  /** An update writes every key that is a multiple of this. */
+  private int keyStride = 1;
 
   private View view;
   private LsmService stateService;
@@ -114,8 +111,7 @@ private int keyStride = 1;
             0,
             StoreOptions.TINY,
             LsmOptions.TINY,
-            new StatePorts(
-                stateDisk, null, network, workerTasks::add, () -> {}, () -> {}, 1));
+            new StatePorts(stateDisk, null, network, workerTasks::add, () -> {}, () -> {}, 1));
     VerificationKey key = new VerificationKey(new Digest(1, 0, 0, 0));
     core =
         new ReplicaCore(
@@ -234,59 +230,59 @@ private int keyStride = 1;
   }
 
   @Test
-void keepsOnlyTheLastTwoCommittedCheckpointsWhileAPeerJoins() {
-  startJoiner(Checkpoint.INITIAL, 0);
-  commitView(0, Member.State.MEMBER);
-  Checkpoint first = commitCheckpoint(1);
-  commitView(1, Member.State.JOINING);
-  Checkpoint second = commitCheckpoint(2);
+  void keepsOnlyTheLastTwoCommittedCheckpointsWhileAPeerJoins() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    Checkpoint first = commitCheckpoint(1);
+    commitView(1, Member.State.JOINING);
+    Checkpoint second = commitCheckpoint(2);
 
-  IntStream.rangeClosed(3, 4).forEach(this::commitCheckpoint);
+    IntStream.rangeClosed(3, 4).forEach(this::commitCheckpoint);
 
-  assertThat(releasedIndexes).containsExactly(0L, first.index(), second.index());
-}
-
-/** The only source of files is a directory that has released the checkpoint of the welcome. */
-@Test
-void joinerFinishesWithoutARestartAfterItsCheckpointIsReleased() {
-  startJoiner(Checkpoint.INITIAL, 0);
-  commitView(0, Member.State.MEMBER);
-  Checkpoint released = commitCheckpoint(1);
-  long viewIndex = lastIndex;
-  IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
-  assertThat(releasedIndexes).contains(released.index());
-  Digest expectedHistory = core.getHistoryDigest();
-  calls.clear();
-
-  startJoiner(released, viewIndex);
-  assertThat(stateService.getStore().isRestored()).isFalse();
-  for (LogEntry entry : entries.subList((int) released.index(), entries.size())) {
-    core.onNotice(entry, nowNanos);
-    runUntilIdle();
+    assertThat(releasedIndexes).containsExactly(0L, first.index(), second.index());
   }
 
-  assertThat(core.getHistoryDigest()).isEqualTo(expectedHistory);
-  assertThat(calls).anyMatch(WormholeCall.Synced.class::isInstance);
-}
+  /** The only source of files is a directory that has released the checkpoint of the welcome. */
+  @Test
+  void joinerFinishesWithoutARestartAfterItsCheckpointIsReleased() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    Checkpoint released = commitCheckpoint(1);
+    long viewIndex = lastIndex;
+    IntStream.rangeClosed(2, 4).forEach(this::commitCheckpoint);
+    assertThat(releasedIndexes).contains(released.index());
+    Digest expectedHistory = core.getHistoryDigest();
+    calls.clear();
 
-/** A host admits 3 times the state's limit, and more. */
-@Test
-void staysBelowTheHostsDiskLimitWhileNoCheckpointCommits() {
-  startJoiner(Checkpoint.INITIAL, 0);
-  commitView(0, Member.State.MEMBER);
-  commitCheckpoint(1);
-  long stateBytes = stateService.getStore().getStatistics().stateBytes();
-  keyStride = 10; // Each update changes every table.
+    startJoiner(released, viewIndex);
+    assertThat(stateService.getStore().isRestored()).isFalse();
+    for (LogEntry entry : entries.subList((int) released.index(), entries.size())) {
+      core.onNotice(entry, nowNanos);
+      runUntilIdle();
+    }
 
-  int stepCount = 0;
-  for (int period = 2; period <= 8; period++) {
-    commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
-    stepCount += commitVotedRecords(period * CHECKPOINT_INTERVAL_MICROS);
-    assertThat(stateService.getStore().getRetainedBytes()).isLessThan(3 * stateBytes);
+    assertThat(core.getHistoryDigest()).isEqualTo(expectedHistory);
+    assertThat(calls).anyMatch(WormholeCall.Synced.class::isInstance);
   }
 
-  assertThat(stepCount).as("a merge of all runs").isGreaterThanOrEqualTo(10);
-}
+  /** A host admits 3 times the state's limit, and more. */
+  @Test
+  void staysBelowTheHostsDiskLimitWhileNoCheckpointCommits() {
+    startJoiner(Checkpoint.INITIAL, 0);
+    commitView(0, Member.State.MEMBER);
+    commitCheckpoint(1);
+    long stateBytes = stateService.getStore().getStatistics().stateBytes();
+    keyStride = 10; // Each update changes every table.
+
+    int stepCount = 0;
+    for (int period = 2; period <= 8; period++) {
+      commitOperation(Operation.Kind.UPDATE, period, period * CHECKPOINT_INTERVAL_MICROS);
+      stepCount += commitVotedRecords(period * CHECKPOINT_INTERVAL_MICROS);
+      assertThat(stateService.getStore().getRetainedBytes()).isLessThan(3 * stateBytes);
+    }
+
+    assertThat(stepCount).as("a merge of all runs").isGreaterThanOrEqualTo(10);
+  }
 
   @Test
   void appliesEntriesWhileACheckpointIsInProgress() {
@@ -321,32 +317,35 @@ void staysBelowTheHostsDiskLimitWhileNoCheckpointCommits() {
             .orElseThrow();
     commitEntry(new LogEntry.CheckpointCommitted(++lastIndex, timestampMicros, checkpoint));
     runUntilIdle();
-    return checkpoint; }
-
-/** Commits compaction records until the member votes for no more, and returns their number. */
-private int commitVotedRecords(long timestampMicros) {
-  for (int recordCount = 0; ; recordCount++) {
-    calls.clear();
-    runUntilIdle();
-    Optional<WormholeCall> vote = calls.stream().filter(WormholeCall.Vote.class::isInstance).findFirst();
-    if (vote.isEmpty()) {
-      return recordCount;
-    }
-    Digest digest = ((WormholeCall.Vote) vote.get()).digest();
-    commitEntry(new LogEntry.BatchCommitted(++lastIndex, timestampMicros, digest));
+    return checkpoint;
   }
-}
 
-private void commitEntry(LogEntry entry) {
-  entries.add(entry);
-  core.onNotice(entry, nowNanos);
-}
+  /** Commits compaction records until the member votes for no more, and returns their number. */
+  private int commitVotedRecords(long timestampMicros) {
+    for (int recordCount = 0; ; recordCount++) {
+      calls.clear();
+      runUntilIdle();
+      Optional<WormholeCall> vote =
+          calls.stream().filter(WormholeCall.Vote.class::isInstance).findFirst();
+      if (vote.isEmpty()) {
+        return recordCount;
+      }
+      Digest digest = ((WormholeCall.Vote) vote.get()).digest();
+      commitEntry(new LogEntry.BatchCommitted(++lastIndex, timestampMicros, digest));
+    }
+  }
+
+  private void commitEntry(LogEntry entry) {
+    entries.add(entry);
+    core.onNotice(entry, nowNanos);
+  }
 
   private void commitView(int slot, Member.State state) {
     view =
         view.replaceSlot(
             slot, new Member(state, 1, new VerificationKey(new Digest(slot + 1, 0, 0, 0))));
-    commitEntry(new LogEntry.ViewCommitted(++lastIndex, slot * CHECKPOINT_INTERVAL_MICROS, 0, view, 0));
+    commitEntry(
+        new LogEntry.ViewCommitted(++lastIndex, slot * CHECKPOINT_INTERVAL_MICROS, 0, view, 0));
     runUntilIdle();
   }
 
@@ -376,7 +375,7 @@ private void commitEntry(LogEntry entry) {
         (proxy, method, arguments) -> {
           if (method.getName().equals("releaseCheckpoint")) {
             releasedIndexes.add((Long) arguments[0]);
-            }
+          }
           return method.getName().equals("getRetainedBytes")
               ? store.getRetainedBytes() + extraRetainedBytes
               : method.invoke(store, arguments);

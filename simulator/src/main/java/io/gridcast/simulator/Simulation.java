@@ -1,6 +1,5 @@
 package io.gridcast.simulator;
 
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.base.Digest;
 import io.gridcast.base.Encoder;
 import io.gridcast.simulator.attack.AttackSchedule;
@@ -22,6 +21,7 @@ import io.gridcast.simulator.fault.RestoreSchedule;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.storage.LsmOptions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -91,9 +91,10 @@ public final class Simulation {
       environment.useVerifiedVersions();
     }
     if (!isTimely && seed % 2 == 0) {
-environment.setLsmOptions(LsmOptions.TINY); // Its backlog is so small that writes are throttled.
-}
-Simulation simulation = new Simulation(environment);
+      environment.setLsmOptions(
+          LsmOptions.TINY); // Its backlog is so small that writes are throttled.
+    }
+    Simulation simulation = new Simulation(environment);
     Throwable failure = null;
     try (environment) {
       if (isTimely) {
@@ -139,8 +140,11 @@ Simulation simulation = new Simulation(environment);
     }
     ApplicationFaultSchedule applicationFaults = null;
     if (cell.getEnvironment().hasVerifiedVersions()) {
-      applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split()); }
-if (random.nextBoolean(0.5)) { cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group)); }
+      applicationFaults = new ApplicationFaultSchedule(cell, workload, random.split());
+    }
+    if (random.nextBoolean(0.5)) {
+      cell.getGroups().forEach(group -> VoteEcho.install(cell.getEnvironment(), group));
+    }
     if (restoresBackups) {
       new RestoreSchedule(cell, random.split()).runThroughRestore();
     }

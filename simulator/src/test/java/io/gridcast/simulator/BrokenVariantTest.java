@@ -42,7 +42,7 @@ class BrokenVariantTest {
         "io.gridcast.replica.delivery.DeliveryQueue",
         "entry, record, listener)",
         "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1"
-+ " || record.header().kind() == RecordHeader.Kind.COMPACTION ? record"
+            + " || record.header().kind() == RecordHeader.Kind.COMPACTION ? record"
             + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
             + " new byte[0]), listener)");
   }
@@ -236,27 +236,56 @@ class BrokenVariantTest {
   }
 
   @Test
-void scenarioCatchesAMovedRestoreThatKeepsItsApplication() throws IOException {
-  BrokenVariant variant = new BrokenVariant(outputDirectory, "io.gridcast.replica.delivery.DeliveryQueue", "skipped.entry instanceof LogEntry.ApplicationActivated", "false && skipped.entry instanceof LogEntry.ApplicationActivated");
+  void scenarioCatchesAMovedRestoreThatKeepsItsApplication() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.delivery.DeliveryQueue",
+            "skipped.entry instanceof LogEntry.ApplicationActivated",
+            "false && skipped.entry instanceof LogEntry.ApplicationActivated");
 
-  assertThatThrownBy(() -> variant.runTest(RolloutScenarioTest.class, "joinerThatSkipsAnActivationUsesItsVersion")).hasMessageStartingWith("AGREEMENT");
-}
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    RolloutScenarioTest.class, "joinerThatSkipsAnActivationUsesItsVersion"))
+        .hasMessageStartingWith("AGREEMENT");
+  }
 
-@Test
-void scenarioCatchesCommittedOutputsThatAreOnlyFetched() throws IOException {
-  BrokenVariant variant = new BrokenVariant(outputDirectory, "io.gridcast.storage.engine.LiveGroup", "nowNanos >= fetchDeadlineNanos", "false");
+  @Test
+  void scenarioCatchesCommittedOutputsThatAreOnlyFetched() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.storage.engine.LiveGroup",
+            "nowNanos >= fetchDeadlineNanos",
+            "false");
 
-  assertThatThrownBy(() -> variant.runTest(CompactionScenarioTest.class, "outputsThatNoDiskHoldsAreComputedAfterAPowerFailure")).hasMessageStartingWith("CONVERGENCE");
-}
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    CompactionScenarioTest.class,
+                    "outputsThatNoDiskHoldsAreComputedAfterAPowerFailure"))
+        .hasMessageStartingWith("CONVERGENCE");
+  }
 
-@Test
-void scenarioCatchesAThrottleThatIgnoresProposals() throws IOException {
-  BrokenVariant variant = new BrokenVariant(outputDirectory, "io.gridcast.replica.ordering.ProposalVoter", "!isAdmitted(batch, backpressure)", "false");
+  @Test
+  void scenarioCatchesAThrottleThatIgnoresProposals() throws IOException {
+    BrokenVariant variant =
+        new BrokenVariant(
+            outputDirectory,
+            "io.gridcast.replica.ordering.ProposalVoter",
+            "!isAdmitted(batch, backpressure)",
+            "false");
 
-  assertThatThrownBy(() -> variant.runTest(CompactionScenarioTest.class, "hostileProposerCannotBypassTheThrottle")).hasMessageContaining("commits while throttled");
-}
+    assertThatThrownBy(
+            () ->
+                variant.runTest(
+                    CompactionScenarioTest.class, "hostileProposerCannotBypassTheThrottle"))
+        .hasMessageContaining("commits while throttled");
+  }
 
-@Test void scenarioCatchesReplayWithTheNewestApplication() throws IOException {
+  @Test
+  void scenarioCatchesReplayWithTheNewestApplication() throws IOException {
     BrokenVariant variant =
         new BrokenVariant(
             outputDirectory,

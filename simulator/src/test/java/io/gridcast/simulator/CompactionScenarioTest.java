@@ -1,23 +1,24 @@
 package io.gridcast.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.gridcast.storage.LsmOptions;
-import io.gridcast.simulator.runtime.Nanos;
-import io.gridcast.simulator.fault.Faults;
-import io.gridcast.simulator.fault.Fault;
-import io.gridcast.simulator.cluster.SimulatedReplica;
-import io.gridcast.simulator.cluster.SimulatedClient;
-import io.gridcast.simulator.cluster.RawClient;
-import io.gridcast.simulator.cluster.CellSettings;
-import io.gridcast.simulator.check.TestMessage;
-import io.gridcast.simulator.attack.VoteEcho;
-import io.gridcast.protocol.Operation;
-import io.gridcast.client.SendOptions;
-import io.gridcast.base.Digest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.gridcast.base.Digest;
+import io.gridcast.client.SendOptions;
+import io.gridcast.protocol.Operation;
+import io.gridcast.simulator.attack.VoteEcho;
+import io.gridcast.simulator.check.TestMessage;
+import io.gridcast.simulator.cluster.CellSettings;
+import io.gridcast.simulator.cluster.RawClient;
+import io.gridcast.simulator.cluster.SimulatedClient;
+import io.gridcast.simulator.cluster.SimulatedReplica;
+import io.gridcast.simulator.fault.Fault;
+import io.gridcast.simulator.fault.Faults;
+import io.gridcast.simulator.runtime.Nanos;
+import io.gridcast.storage.LsmOptions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Votes on compaction, the write throttle, and joiners beside a compacting group. */
 class CompactionScenarioTest {
@@ -52,20 +53,27 @@ class CompactionScenarioTest {
     List.of(0, 1, 4, 5, 6).forEach(slot -> scenario.getReplica(slot).getWorkerThread().pause());
     VoteEcho.install(scenario.environment, scenario.group);
     stall.end();
-    scenario.waitUntil("5 steps", () -> scenario.getCoverage("COMPACTION_NEEDED_HOSTILE_VOTE") >= 5);
+    scenario.waitUntil(
+        "5 steps", () -> scenario.getCoverage("COMPACTION_NEEDED_HOSTILE_VOTE") >= 5);
     long recordIndex = scenario.group.getCompactions().getLastCommitIndex();
 
-    Fault.combineFaults(Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList()).end();
+    Fault.combineFaults(
+            Faults.ALL_HOSTS.stream().map(host -> scenario.faults.cutPower(host, 0)).toList())
+        .end();
 
     scenario.workload.setRate(20);
-    scenario.waitUntil("a checkpoint with the outputs", () -> scenario.group.getLog().getCheckpoint().index() > recordIndex);
+    scenario.waitUntil(
+        "a checkpoint with the outputs",
+        () -> scenario.group.getLog().getCheckpoint().index() > recordIndex);
     scenario.waitForConvergence();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void throttleDelaysUpdatesButNoCommandUntilStepsCommit(boolean usesDirectVotes) {
-    Scenario scenario = createScenario(usesDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
+    Scenario scenario =
+        createScenario(
+            usesDirectVotes ? CellSettings.DEFAULT : CellSettings.DEFAULT.withoutDirectVotes());
     Fault stall = fillBacklog(scenario);
     SimulatedClient substation = scenario.workload.getClients().get(0);
     SimulatedClient console = scenario.workload.getClients().get(2);
@@ -105,7 +113,8 @@ class CompactionScenarioTest {
   void hostileProposerCannotBypassTheThrottle() {
     Scenario scenario = createScenario(CellSettings.DEFAULT);
     RawClient client = scenario.createRawClient();
-    Digest earlier = scenario.injectProposal(0, Faults.ALL_HOSTS, scenario.signUpdate(client, 1, 0));
+    Digest earlier =
+        scenario.injectProposal(0, Faults.ALL_HOSTS, scenario.signUpdate(client, 1, 0));
     fillBacklog(scenario);
 
     Digest later = scenario.injectProposal(0, Faults.ALL_HOSTS, scenario.signUpdate(client, 2, 0));
@@ -115,19 +124,18 @@ class CompactionScenarioTest {
     assertThat(scenario.countCommits(later)).as("commits while throttled").isZero();
   }
 
-  /** Fetching a manifest and then a table takes longer than the interval between checkpoints. */
   @Test
   void distantJoinerCatchesUpWhileTheGroupCompacts() {
     Scenario scenario = new Scenario();
     scenario.workload.setRate(50);
     scenario.cell.runFor(4 * Nanos.SECOND);
-    Faults.delayTraffic(scenario.environment.getLinks().getConditions(), 4, Long.getLong("delay", 150) * Nanos.MILLISECOND);
+    Faults.delayTraffic(
+        scenario.environment.getLinks().getConditions(), 4, 200 * Nanos.MILLISECOND);
     scenario.faults.loseReplicaDisk(0, 4, false);
     scenario.cell.runFor(Nanos.SECOND);
     SimulatedReplica joiner = scenario.getReplica(4);
 
     scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
-    System.out.println("ADMITTED " + scenario.environment.getNowNanos() / 1e9);
 
     assertThat(scenario.getCoverage("RESTORE_MOVED")).isPositive();
   }
@@ -154,12 +162,15 @@ class CompactionScenarioTest {
   private static Fault dropCompactionVotes(Scenario scenario) {
     List<SimulatedReplica> replicas = scenario.group.getReplicas();
     for (SimulatedReplica replica : replicas) {
-      replica.setCallFilter(call -> scenario.group.getCompactions().isCompactionVote(call) ? null : call);
+      replica.setCallFilter(
+          call -> scenario.group.getCompactions().isCompactionVote(call) ? null : call);
     }
     return () -> replicas.forEach(replica -> replica.setCallFilter(call -> call));
   }
 
-  private static void submitUpdate(SimulatedClient client, int key, int paddingBytes, SendOptions options) {
-    client.submitMessage(Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[paddingBytes], options);
+  private static void submitUpdate(
+      SimulatedClient client, int key, int paddingBytes, SendOptions options) {
+    client.submitMessage(
+        Operation.Kind.UPDATE, TestMessage.Action.PUT, key, new byte[paddingBytes], options);
   }
 }

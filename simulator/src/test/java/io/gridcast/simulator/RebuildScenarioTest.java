@@ -22,6 +22,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedLink;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
 import io.gridcast.wormhole.api.Thresholds;
@@ -155,7 +156,15 @@ class RebuildScenarioTest {
   }
 
   private static void commitBatchAfterTruncation(boolean isDirect) {
-    Scenario scenario = new Scenario();
+    // Large tables start no merge, whose record would keep the segment that must be released.
+    Scenario scenario =
+        new Scenario(
+            CellSettings.DEFAULT,
+            1,
+            false,
+            tiny ->
+                new LsmOptions(
+                    tiny.blockBytes(), tiny.pieceBytes(), 1 << 20, 8, 4, tiny.maxBacklogBytes()));
     List<Integer> voters = List.of(1, 2, 3);
     List<Integer> others = List.of(0, 4, 5, 6);
     SimulatedReplica hostile = scenario.compromiseReplica(4);
@@ -255,9 +264,7 @@ class RebuildScenarioTest {
     stall.end();
 
     scenario.cell.runFor(5 * Nanos.SECOND);
-    assertThat(scenario.group.isMember(joiner))
-        .as("admission before the join timeout")
-        .isTrue();
+    assertThat(scenario.group.isMember(joiner)).as("admission before the join timeout").isTrue();
   }
 
   @Test

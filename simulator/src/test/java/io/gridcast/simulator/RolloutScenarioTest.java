@@ -1,15 +1,15 @@
 package io.gridcast.simulator;
 
-import java.util.List;
-import io.gridcast.simulator.cluster.SimulatedReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.gridcast.simulator.cluster.SimulatedImages;
+import io.gridcast.simulator.cluster.SimulatedReplica;
 import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.wormhole.Image;
 import io.gridcast.wormhole.api.LogEntry;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -63,28 +63,28 @@ class RolloutScenarioTest {
   }
 
   @Test
-void joinerThatSkipsAnActivationUsesItsVersion() {
-  pinVersion(1);
-  Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
-  waitForActivation(1);
-  scenario.sendMessages(400);
-  Fault partition = scenario.faults.partitionLinks(List.of(3));
-  scenario.faults.loseReplicaDisk(0, 3, false);
-  scenario.cell.runFor(2 * Nanos.SECOND);
-  SimulatedReplica joiner = scenario.getReplica(3);
+  void joinerThatSkipsAnActivationUsesItsVersion() {
+    pinVersion(1);
+    Faults.ALL_HOSTS.forEach(scenario::rebuildSlot);
+    waitForActivation(1);
+    scenario.sendMessages(400);
+    Fault partition = scenario.faults.partitionLinks(List.of(3));
+    scenario.faults.loseReplicaDisk(0, 3, false);
+    scenario.cell.runFor(2 * Nanos.SECOND);
+    SimulatedReplica joiner = scenario.getReplica(3);
 
-  pinVersion(0);
-  long activationIndex = waitForActivation(0);
-  scenario.runTraffic(50, 4 * Nanos.SECOND);
-  assertThat(scenario.group.getLog().getCheckpoint().index()).isGreaterThan(activationIndex);
-  partition.end();
+    pinVersion(0);
+    long activationIndex = waitForActivation(0);
+    scenario.runTraffic(50, 4 * Nanos.SECOND);
+    assertThat(scenario.group.getLog().getCheckpoint().index()).isGreaterThan(activationIndex);
+    partition.end();
 
-  scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
-  scenario.sendMessages(20);
-  scenario.waitForConvergence();
-}
+    scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
+    scenario.sendMessages(20);
+    scenario.waitForConvergence();
+  }
 
-private void pinVersion(int number) {
+  private void pinVersion(int number) {
     Image image = scenario.cell.getImages().buildImage(number, false);
     scenario.faults.pinImage(0, image);
     scenario.waitUntil(

@@ -46,7 +46,7 @@ public final class Checkpoints {
     olderCommittedIndex = restored.index();
     verifiedIndex = restored.index();
     expectedRoots.clear();
-syncedRoots.clear();
+    syncedRoots.clear();
     syncedRoots.put(restored.index(), restored.root());
   }
 
@@ -56,7 +56,7 @@ syncedRoots.clear();
     }
     olderCommittedIndex = committedIndex;
     committedIndex = checkpoint.index();
-    
+
     advancedViewNumber = -1;
     expectedRoots.put(checkpoint.index(), checkpoint.root());
   }
@@ -90,7 +90,7 @@ syncedRoots.clear();
   }
 
   private void processChanges() {
-store.setCommittedCheckpointIndex(committedIndex);
+    store.setCommittedCheckpointIndex(committedIndex);
     while (!expectedRoots.isEmpty() && expectedRoots.firstKey() <= getSyncedIndex()) {
       Map.Entry<Long, Digest> expected = expectedRoots.pollFirstEntry();
       Digest root = syncedRoots.get(expected.getKey());

@@ -158,7 +158,9 @@ public final class DeliveryQueue {
       }
     } else if (entry instanceof LogEntry.CheckpointCommitted commit) {
       checkpoints.onCommitted(commit.checkpoint());
-if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) { moveRestore(commit.checkpoint()); }
+      if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) {
+        moveRestore(commit.checkpoint());
+      }
     } else if (entry instanceof LogEntry.ViewCommitted && entry.index() >= welcome.viewIndex()) {
       if (isSuccessor && !context.isSuccessor()) {
         unreportedViewIndex = entry.index(); // The predecessor's votes counted up to here.
@@ -171,7 +173,9 @@ if (!isRestored && isLive(entry) && isRestoreOutdated(commit.checkpoint())) { mo
   }
 
   /**
-   * Takes a commit that follows the welcome: an operator may have passed over earlier ones. The first move shortens the replay. Later ones wait until the members release the restored checkpoint, which doubles the time for fetching what has changed.
+   * Takes a commit that follows the welcome: an operator may have passed over earlier ones. The
+   * first move shortens the replay. Later ones wait until the members release the restored
+   * checkpoint, which doubles the time for fetching what has changed.
    */
   private boolean isRestoreOutdated(Checkpoint committed) {
     boolean hasMoved = restoreIndex != welcome.checkpoint().index();

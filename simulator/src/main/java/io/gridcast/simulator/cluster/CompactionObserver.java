@@ -11,10 +11,7 @@ import io.gridcast.wormhole.api.WormholeNotice;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Finds one group's compaction records among its batches, and counts the paths that they take. */
 public final class CompactionObserver {
@@ -25,41 +22,53 @@ public final class CompactionObserver {
 
   private long lastCommitIndex;
 
-  CompactionObserver(Environment environment) { this.environment = environment; }
+  CompactionObserver(Environment environment) {
+    this.environment = environment;
+  }
 
   public boolean isCompactionVote(WormholeCall call) {
     return call instanceof WormholeCall.Vote vote && voterSlots.containsKey(vote.digest());
   }
 
   /** Returns the log index of the last committed record, or 0. */
-  public long getLastCommitIndex() { return lastCommitIndex; }
+  public long getLastCommitIndex() {
+    return lastCommitIndex;
+  }
 
   /** A member stores each record before it votes for it. */
-  BatchLog observeBatchLog(BatchLog batchLog) { return new ObservedBatchLog(batchLog, this::recordBatch); }
+  BatchLog observeBatchLog(BatchLog batchLog) {
+    return new ObservedBatchLog(batchLog, this::recordBatch);
+  }
 
   void recordCall(SimulatedReplica replica, WormholeCall call) {
     BitSet slots = call instanceof WormholeCall.Vote vote ? voterSlots.get(vote.digest()) : null;
-    if (slots != null && !replica.isHostile()) { slots.set(replica.getSlot()); }
+    if (slots != null && !replica.isHostile()) {
+      slots.set(replica.getSlot());
+    }
   }
 
   void recordCommit(LogEntry entry) {
-    BitSet slots = entry instanceof LogEntry.BatchCommitted commit ? voterSlots.get(commit.digest()) : null;
+    BitSet slots =
+        entry instanceof LogEntry.BatchCommitted commit ? voterSlots.get(commit.digest()) : null;
     if (slots != null) {
       lastCommitIndex = entry.index();
       environment.addCoverage("COMPACTION_COMMITTED", 1);
-      environment.addCoverage("COMPACTION_NEEDED_HOSTILE_VOTE", slots.cardinality() < Thresholds.QUORUM ? 1 : 0);
+      environment.addCoverage(
+          "COMPACTION_NEEDED_HOSTILE_VOTE", slots.cardinality() < Thresholds.QUORUM ? 1 : 0);
     }
   }
 
   /** Without members, no peer has the outputs that are newer than the checkpoint. */
   void recordWelcome(WormholeNotice.Welcome welcome) {
-    if (lastCommitIndex > welcome.checkpoint().index() && IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(welcome.view()::isMember)) {
+    if (lastCommitIndex > welcome.checkpoint().index()
+        && IntStream.range(0, Thresholds.SLOT_COUNT).noneMatch(welcome.view()::isMember)) {
       environment.addCoverage("COMPACTION_REPLAYED_WITHOUT_MEMBERS", 1);
     }
   }
 
   private void recordBatch(Digest digest, byte[] batch) {
-    if (RecordHeader.isRecord(batch) && Decoder.decode(batch, RecordHeader::readFrom).kind() == RecordHeader.Kind.COMPACTION) {
+    if (RecordHeader.isRecord(batch)
+        && Decoder.decode(batch, RecordHeader::readFrom).kind() == RecordHeader.Kind.COMPACTION) {
       voterSlots.putIfAbsent(digest, new BitSet());
     }
   }

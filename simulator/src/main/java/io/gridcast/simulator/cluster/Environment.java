@@ -1,6 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.simulator.runtime.Coroutine;
 import io.gridcast.simulator.runtime.DatagramNetwork;
 import io.gridcast.simulator.runtime.FakeKeyRegistry;
@@ -10,6 +9,7 @@ import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.Trace;
+import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,8 +38,9 @@ public final class Environment implements AutoCloseable {
   private final List<Coroutine> coroutines = new ArrayList<>();
   private boolean hasVerifiedVersions;
 
-/** Messages and memtables have their real sizes, so the backlog has too. */
-private LsmOptions lsmOptions = LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes());
+  /** Messages and memtables have their real sizes, so the backlog has too. */
+  private LsmOptions lsmOptions =
+      LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.DEFAULT.maxBacklogBytes());
 
   public Environment(
       CellSettings settings,
@@ -117,12 +118,16 @@ private LsmOptions lsmOptions = LsmOptions.TINY.withMaxBacklogBytes(LsmOptions.D
     return hasVerifiedVersions;
   }
 
-  public LsmOptions getLsmOptions() { return lsmOptions; }
+  public LsmOptions getLsmOptions() {
+    return lsmOptions;
+  }
 
-/** Sets the sizes of the state store. They apply to replicas that start afterwards. */
-public void setLsmOptions(LsmOptions options) { lsmOptions = options; }
+  /** Sets the sizes of the state store. They apply to replicas that start afterwards. */
+  public void setLsmOptions(LsmOptions options) {
+    lsmOptions = options;
+  }
 
-/** Ends the threads of the workers. */
+  /** Ends the threads of the workers. */
   @Override
   public void close() {
     coroutines.forEach(Coroutine::cancel);

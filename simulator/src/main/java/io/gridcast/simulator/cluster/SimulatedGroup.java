@@ -52,7 +52,7 @@ public final class SimulatedGroup {
   private final LogChecker log = new LogChecker(this::handleCommit);
   private final HistoryChecker history;
   private final MembershipChecker membership;
-private final CompactionObserver compactions;
+  private final CompactionObserver compactions;
   private final @Nullable SimulatedReplica[] replicas =
       new SimulatedReplica[Member.ENDPOINT_COUNT * Thresholds.SLOT_COUNT];
   private final List<Consumer<LogEntry>> commitListeners = new ArrayList<>();
@@ -77,8 +77,8 @@ private final CompactionObserver compactions;
       List<VerificationKey> wormholeKeys,
       Consumer<SimulatedReplica> startListener) {
     this.environment = environment;
-compactions = new CompactionObserver(environment);
-commitListeners.add(compactions::recordCommit);
+    compactions = new CompactionObserver(environment);
+    commitListeners.add(compactions::recordCommit);
     this.timeChecker = timeChecker;
     this.id = id;
     this.startListener = startListener;
@@ -117,9 +117,11 @@ commitListeners.add(compactions::recordCommit);
     return history;
   }
 
-  public CompactionObserver getCompactions() { return compactions; }
+  public CompactionObserver getCompactions() {
+    return compactions;
+  }
 
-public MembershipChecker getMembership() {
+  public MembershipChecker getMembership() {
     return membership;
   }
 
@@ -257,7 +259,7 @@ public MembershipChecker getMembership() {
    */
   void checkCall(SimulatedReplica replica, WormholeCall call, long writeCount) {
     compactions.recordCall(replica, call);
-callListener.accept(replica, call);
+    callListener.accept(replica, call);
     replica
         .getDevice()
         .getCache()

@@ -1,6 +1,5 @@
 package io.gridcast.simulator.cluster;
 
-import java.util.Arrays;
 import io.gridcast.api.StateMachine;
 import io.gridcast.base.Digest;
 import io.gridcast.protocol.ReplicaCounter;
@@ -24,7 +23,6 @@ import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.DamagedStateException;
 import io.gridcast.storage.Disk;
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import io.gridcast.storage.transfer.LsmService;
@@ -38,6 +36,7 @@ import io.gridcast.wormhole.api.Signer;
 import io.gridcast.wormhole.api.VerificationKey;
 import io.gridcast.wormhole.api.WormholeCall;
 import io.gridcast.wormhole.api.WormholeNotice;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -65,11 +64,11 @@ public final class SimulatedReplica {
   private @Nullable SimulatedProcess applicationWorker;
   private @Nullable LsmService stateService;
   private @Nullable SegmentedBatchLog batchLog;
-private @Nullable ReplicaCore core;
+  private @Nullable ReplicaCore core;
   private @Nullable ReplicaHandler handler;
   private @Nullable WormholePort wormholePort;
   private long notifiedViewNumber;
-private long welcomeIndex;
+  private long welcomeIndex;
   private boolean isHostile;
   private Function<WormholeCall, @Nullable WormholeCall> callFilter = call -> call;
 
@@ -168,9 +167,11 @@ private long welcomeIndex;
     return core == null ? 0 : core.getCounter(counter);
   }
 
-  public boolean isWriteThrottled() { return stateService != null && stateService.getStore().isWriteThrottled(); }
+  public boolean isWriteThrottled() {
+    return stateService != null && stateService.getStore().isWriteThrottled();
+  }
 
-public boolean isQueueFull() {
+  public boolean isQueueFull() {
     return core != null && core.getRounds().isQueueFull();
   }
 
@@ -229,12 +230,15 @@ public boolean isQueueFull() {
     }
     if (notice instanceof WormholeNotice.Welcome welcome) {
       group.setHistoryId(welcome.historyId());
-welcomeIndex = welcome.viewIndex();
-group.getCompactions().recordWelcome(welcome);
-} else if (notice instanceof LogEntry.CheckpointCommitted commit && commit.index() > welcomeIndex && Objects.requireNonNull(core).getAppliedIndex() == 0 && getStoreStatistics().remainingBytes() > 0) {
-environment.addCoverage("RESTORE_MOVED", 1);
-}
-environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
+      welcomeIndex = welcome.viewIndex();
+      group.getCompactions().recordWelcome(welcome);
+    } else if (notice instanceof LogEntry.CheckpointCommitted commit
+        && commit.index() > welcomeIndex
+        && Objects.requireNonNull(core).getAppliedIndex() == 0
+        && getStoreStatistics().remainingBytes() > 0) {
+      environment.addCoverage("RESTORE_MOVED", 1);
+    }
+    environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
     Objects.requireNonNull(handler, "a notice preceded the replica's Hello")
         .onNotice(notice, orderingThread.getMonotonicNanos());
   }
@@ -282,13 +286,10 @@ environment.addCoverage("WRITE_THROTTLED", isWriteThrottled() ? 1 : 0);
             ports ->
                 stateService =
                     LsmService.createService(
-                        addressIndex,
-                        StoreOptions.TINY,
-                        environment.getLsmOptions(),
-                        ports));
+                        addressIndex, StoreOptions.TINY, environment.getLsmOptions(), ports));
     ReplicaSettings settings = group.createReplicaSettings(getSlot());
     batchLog = new SegmentedBatchLog(disk, keptDisk, SEGMENT_BYTES);
-ReplicaPorts replicaPorts =
+    ReplicaPorts replicaPorts =
         new ReplicaPorts(
             getKey(),
             environment.getLinks().createNetwork(orderingThread, getKey(), group::getAddress),

@@ -1,0 +1,26 @@
+# Running replicas on the LSM store
+
+[The store](lsm-store.md) needs three things from a replica: votes on compaction, a throttle, and joiners that follow the newest checkpoint.
+[The protocol](../docs/protocol.md#compaction) has the rules. No figure for speed was measured for these choices.
+
+## Choices
+
+- **A compaction record is a fourth kind of member record.** It reuses their chunks, their repeated votes and their room in the tally. Only the
+  store's own thread knows the open step, so delivery passes on every such record.
+- **The throttle has two levels.** One level would stop commands with everything else, and exempting them would leave the backlog unbounded.
+  Voters check proposals too, or a hostile proposer would bypass it. One command admits its whole proposal, so such a proposer can still fill the second level.
+- **Only checkpoints before the committed one may be skipped.** The store first skipped any incomplete one. On paper, members that replay
+  after a power failure skip different ones, and then have none in common within their windows of 4 votes.
+- **Pins, the disk budget of checkpoints, expediting and a joiner's extra batches are deleted.** Retained checkpoints share all files but
+  those that were merged between them.
+- **A joiner moves at the first commit, and then at every second.** Moving at each leaves it one interval for 4 round trips and the changed files.
+  Members keep a checkpoint for two. A joiner that needs longer than that never finishes while the load lasts. With 200 ms of extra delay and a
+  checkpoint each second, a simulated joiner was admitted in under 4 s.
+- **The simulator keeps the real backlog of 32 MiB** in scenarios and in seeds that check latency, since messages have their real sizes.
+
+## Failures and wrong guesses
+
+- **The first joiner moved to any committed checkpoint in its log.** After an operator had selected an older one, it moved straight back to the lost one,
+  and 7 scenarios of `MissingBatchScenarioTest` failed. It now follows only commits after its welcome.
+- **Scripted scenarios depend on the random stream and on the entries of an idle group.** The store draws other delays, and appends records,
+  so some scripts no longer built the situation that they test.
