@@ -20,6 +20,7 @@ The rejected options in this table were weighed on paper, and not built.
 | Vote room for records | Reserved once a member has built a record | Reserved always. That was built first, and took 3 of a grid group's 196 direct votes, which a scenario noticed. |
 
 A queued request that outlives a cold start expires. Otherwise its events would get a time in the new epoch, and an old command would look live.
+The first version judged expiry otherwise only at the commit, which was wrong: see [expiry-in-the-queue.md](expiry-in-the-queue.md).
 A roster from the hosts cannot wait in the queue, because members serve no client until it applies. It opens the round again instead.
 
 ## What the simulator found
@@ -49,3 +50,6 @@ In a group without other faults, 600 faulty calls caused no timeout of a correct
 | after | 0.156, 0.159, 0.148 | 101,657; 289,464; 54,785 |
 
 The CPU time is equal within its noise. This machine does not carry 58,000 messages/s in time with either version, so the runs say nothing about latency.
+
+One regression did reach the direct path. The predictor now records the key of a write, and so listed a key twice if the call had just read it.
+That used up prefetch credit, and shifted a simulated median from within its limit of 5.7 ms to 5.8 ms. It now lists each key once.

@@ -10,6 +10,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -116,7 +117,13 @@ public final class ReadPredictor {
       if (readKeys.size() == MAX_KEYS_PER_OPERATION || key.length > MAX_KEY_BYTES) {
         throw new AbortedCallException();
       }
-      readKeys.add(StateKeys.getApplicationKey(key));
+      byte[] storeKey = StateKeys.getApplicationKey(key);
+      for (byte[] recordedKey : readKeys) {
+        if (Arrays.equals(recordedKey, storeKey)) {
+          return; // A call usually writes a key that it has read, which would be loaded twice.
+        }
+      }
+      readKeys.add(storeKey);
     }
   }
 }
