@@ -41,7 +41,8 @@ class BrokenVariantTest {
         "FINALITY",
         "io.gridcast.replica.delivery.DeliveryQueue",
         "entry, record, listener)",
-        "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1 ? record"
+        "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1"
+            + " || executor.getRounds().findOpenRound().calls().size() > 1 ? record"
             + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
             + " new byte[0]), listener)");
   }
