@@ -1,6 +1,6 @@
 # Expiry, replays and slow calls in the queue
 
-A review of verified execution found three defects. Each came from a rule that was judged at a request's commit, while the
+A review of verified execution found the first three defects below. The first two came from a rule that was judged at a request's commit, while the
 request now applies at a later entry.
 
 ## A request applied after its expiry
@@ -43,3 +43,9 @@ One console sent a call of 1.5 s every 2 s for 30 s, beside 20 plain calls a sec
 | --- | --- | --- |
 | before | 50% | 268 of 596 |
 | after | 30%, with its unthrottled first call | 159 of 596 |
+
+## A split request was told the wrong position
+
+A recorded history showed a fourth defect: 113 of 356,445 results had a later index than their own events. A reply had only the last
+decision's position, so a program that read a value and then followed the stream from that index missed an update. The simulator's
+checker had allowed it. A reply now lists its earlier parts, and the checker requires the exact index again. Other replies keep their bytes.

@@ -3,6 +3,7 @@ package io.gridcast.client;
 import io.gridcast.base.Encoder;
 import io.gridcast.protocol.ClientFrame;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.Request;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.Thresholds;
@@ -85,10 +86,11 @@ final class InFlightRequest {
   void completeMessages(ReplicaFrame.Reply reply, int historyNumber, Completions completions) {
     for (int index = 0; index < messages.size(); index++) {
       PendingMessage message = messages.get(index);
+      ReplyPart part = reply.findEarlierPart(index);
       MessagePosition position =
           new MessagePosition(
-              reply.logIndex(),
-              reply.timestampMicros(),
+              part == null ? reply.logIndex() : part.logIndex(),
+              part == null ? reply.timestampMicros() : part.timestampMicros(),
               request.session(),
               request.sequence(),
               index,

@@ -8,6 +8,7 @@ import io.gridcast.base.MalformedDataException;
 import io.gridcast.wormhole.api.ViewCertificate;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A frame from a replica to a client. The link's TLS key names the incarnation that sent it, and
@@ -40,10 +41,67 @@ public sealed interface ReplicaFrame extends Encodable {
    * (REVOKED or SESSION_EVICTED) is not ordered, so its index and timestamp are 0.
    *
    * @param requestId see {@link SignedRequest#getId}
+   * @param earlierParts the operations that applied before {@code logIndex}, if rounds have split
+   *     the request
    */
   record Reply(
-      long requestId, long logIndex, long timestampMicros, Status status, List<Outcome> outcomes)
+      long requestId,
+      long logIndex,
+      long timestampMicros,
+      Status status,
+      List<Outcome> outcomes,
+      List<ReplyPart> earlierParts)
       implements ReplicaFrame {
+    /** Set in the status byte if {@code earlierParts} follows the outcomes. */
+    private static final int SPLIT_FLAG = 0x40;
+
+    public Reply(
+        long requestId,
+        long logIndex,
+        long timestampMicros,
+        Status status,
+        List<Outcome> outcomes) {
+      this(requestId, logIndex, timestampMicros, status, outcomes, List.of());
+    }
+
+    /** Returns the part of the operation, or null if that applied at {@code logIndex}. */
+    public @Nullable ReplyPart findEarlierPart(int operationIndex) {
+      for (int index = 0; index < earlierParts.size(); index++) {
+        if (operationIndex < earlierParts.get(index).endIndex()) {
+          return earlierParts.get(index);
+        }
+      }
+      return null;
+    }
+
+    private static Reply readBody(Decoder decoder) {
+      long requestId = decoder.getLong();
+      long logIndex = Varint.readCounter(decoder);
+      long timestampMicros = decoder.getCounter();
+      int statusByte = decoder.getByte();
+      int ordinal = statusByte & ~SPLIT_FLAG;
+      if (ordinal < 0 || ordinal >= Status.VALUES.length) {
+        throw new MalformedDataException("unknown reply status=" + statusByte);
+      }
+      int maxCount = Limits.MAX_OPERATIONS_PER_REQUEST;
+      return new Reply(
+          requestId,
+          logIndex,
+          timestampMicros,
+          Status.VALUES[ordinal],
+          Varint.readList(decoder, maxCount, Outcome::readFrom),
+          ordinal == statusByte ? List.of() : readParts(decoder));
+    }
+
+    private static List<ReplyPart> readParts(Decoder decoder) {
+      List<ReplyPart> parts =
+          Varint.readList(decoder, Limits.MAX_OPERATIONS_PER_REQUEST, ReplyPart::readFrom);
+      if (parts.isEmpty()) {
+        throw new MalformedDataException("a split reply has partCount=0");
+      }
+      return parts;
+    }
+
     /**
      * Returns whether {@code frame} is a reply whose request fails {@code isAwaited}, without
      * decoding it.
@@ -63,8 +121,11 @@ public sealed interface ReplicaFrame extends Encodable {
     public void writeTo(Encoder encoder) {
       Varint.write(encoder.putByte(0).putLong(requestId), logIndex)
           .putLong(timestampMicros)
-          .putEnum(status);
+          .putByte(status.ordinal() | (earlierParts.isEmpty() ? 0 : SPLIT_FLAG));
       Varint.writeList(encoder, outcomes);
+      if (!earlierParts.isEmpty()) {
+        Varint.writeList(encoder, earlierParts);
+      }
     }
   }
 
@@ -144,13 +205,7 @@ public sealed interface ReplicaFrame extends Encodable {
   static ReplicaFrame readFrom(Decoder decoder) {
     int type = decoder.getByte();
     return switch (type) {
-      case 0 ->
-          new Reply(
-              decoder.getLong(),
-              Varint.readCounter(decoder),
-              decoder.getCounter(),
-              decoder.getEnum(Status.VALUES),
-              Varint.readList(decoder, Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
+      case 0 -> Reply.readBody(decoder);
       case 1 ->
           new LeaseGrant(
               ViewCertificate.readFrom(decoder),

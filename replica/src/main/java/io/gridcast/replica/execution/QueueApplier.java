@@ -138,6 +138,7 @@ final class QueueApplier {
       if (call != null) {
         Effects effects = source.takeEffects(call);
         if (effects == null) {
+          queue.finishHeadPart(origin);
           return false;
         }
         outcomes.add(runner.applyEffects(call, effects, origin));
@@ -151,7 +152,12 @@ final class QueueApplier {
         status == ReplicaFrame.Status.REVOKED
             ? Sessions.encodeRevocation(signed.getId())
             : new ReplicaFrame.Reply(
-                    signed.getId(), origin.logIndex(), origin.timestampMicros(), status, outcomes)
+                    signed.getId(),
+                    origin.logIndex(),
+                    origin.timestampMicros(),
+                    status,
+                    outcomes,
+                    queue.getHeadParts())
                 .encode();
     sessions.storeReply(request, reply);
     listener.onReply(signed, reply);

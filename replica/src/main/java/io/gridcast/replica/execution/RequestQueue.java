@@ -7,6 +7,7 @@ import io.gridcast.base.Encoder;
 import io.gridcast.protocol.Batch;
 import io.gridcast.protocol.Limits;
 import io.gridcast.protocol.Outcome;
+import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
@@ -75,6 +76,7 @@ final class RequestQueue {
   private final ArrayDeque<Item> items = new ArrayDeque<>();
   private final List<byte[]> obsoleteKeys = new ArrayList<>();
   private final List<Outcome> headOutcomes = new ArrayList<>();
+  private final List<ReplyPart> headParts = new ArrayList<>();
   private boolean hasStoredOutcomes;
   private long byteCount;
   private long nextNumber;
@@ -103,10 +105,25 @@ final class RequestQueue {
     return headOutcomes;
   }
 
+  /** Returns where the head's operations applied, up to the last {@link #finishHeadPart}. */
+  List<ReplyPart> getHeadParts() {
+    return headParts;
+  }
+
+  /** Records {@code origin} as the position of the head's outcomes that have none yet. */
+  void finishHeadPart(Origin origin) {
+    int startIndex = headParts.isEmpty() ? 0 : headParts.get(headParts.size() - 1).endIndex();
+    if (headOutcomes.size() > startIndex) {
+      headParts.add(
+          new ReplyPart(headOutcomes.size(), origin.logIndex(), origin.timestampMicros()));
+    }
+  }
+
   void removeHead() {
     Item item = items.remove();
     byteCount -= item.getByteCount();
     headOutcomes.clear();
+    headParts.clear();
     if (item.firstNumber < storedEndNumber) {
       obsoleteKeys.add(StateKeys.getQueueKey(item.firstNumber));
     }
@@ -138,7 +155,9 @@ final class RequestQueue {
     }
     storedEndNumber = nextNumber;
     if (!headOutcomes.isEmpty()) {
-      store.put(StateKeys.HEAD_OUTCOMES, new Encoder(256).putList(headOutcomes).toBytes());
+      store.put(
+          StateKeys.HEAD_OUTCOMES,
+          new Encoder(256).putList(headOutcomes).putList(headParts).toBytes());
     } else if (hasStoredOutcomes) {
       store.delete(StateKeys.HEAD_OUTCOMES);
     }
@@ -157,8 +176,9 @@ final class RequestQueue {
     byte[] outcomes = store.get(StateKeys.HEAD_OUTCOMES);
     if (outcomes != null) {
       hasStoredOutcomes = true;
-      headOutcomes.addAll(
-          new Decoder(outcomes).getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
+      Decoder decoder = new Decoder(outcomes);
+      headOutcomes.addAll(decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, Outcome::readFrom));
+      headParts.addAll(decoder.getList(Limits.MAX_OPERATIONS_PER_REQUEST, ReplyPart::readFrom));
     }
   }
 }

@@ -17,6 +17,7 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
+import io.gridcast.protocol.ReplyPart;
 import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Origin;
@@ -116,6 +117,9 @@ class RoundsTest {
 
     assertThat(roundSizes).containsExactly(5, 2, 3, 1, 1, 1);
     assertOutcomesStartWith("a", "b", TIMED_OUT, "d", "e");
+    assertThat(member.replies.get(0).earlierParts())
+        .containsExactly(
+            new ReplyPart(2, 3, 1000), new ReplyPart(3, 5, 1000), new ReplyPart(4, 6, 1000));
     member.restoreFromCheckpoint();
     assertThat(member.store.scan(new byte[] {10}, new byte[] {13}, 9))
         .as("the round's row")

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -106,7 +105,7 @@ public final class HistoryChecker {
   public void checkResult(Submission submission, long logIndex, byte @Nullable [] result) {
     Execution execution = submission.execution;
     if (execution == null
-        || !isReplyIndex(execution, logIndex)
+        || execution.logIndex() != logIndex
         || !Arrays.equals(execution.result(), result)) {
       boolean isSpeculative = result != null && wasComputed(result);
       throw (isSpeculative ? Invariant.FINALITY : Invariant.RIGHT_ANSWERS)
@@ -124,24 +123,6 @@ public final class HistoryChecker {
     }
     acknowledgedLogIndex = Math.max(acknowledgedLogIndex, logIndex);
     acknowledgedCount++;
-  }
-
-  /**
-   * Rounds may split a request. Its reply then has the last decision's index, and nothing else
-   * comes between.
-   */
-  private boolean isReplyIndex(Execution execution, long replyIndex) {
-    Message message = Objects.requireNonNull(execution.message());
-    if (replyIndex <= execution.logIndex() || execution.logIndex() == message.logIndex()) {
-      return replyIndex == execution.logIndex();
-    }
-    return history.subList(history.lastIndexOf(execution), findPosition(replyIndex)).stream()
-        .map(Execution::message)
-        .allMatch(
-            other ->
-                other != null
-                    && other.logIndex() == message.logIndex()
-                    && other.sender().equals(message.sender()));
   }
 
   public void recordComputedResult(byte[] result) {
