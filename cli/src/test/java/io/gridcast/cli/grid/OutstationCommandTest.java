@@ -37,7 +37,7 @@ class OutstationCommandTest implements ConnectionEventListener {
   void answersInterrogationAndOpensBreaker() throws Exception {
     try (CommandRun run = startOutstation("--trip-interval", "0");
         Connection connection =
-            new ClientConnectionBuilder(InetAddress.getByName("127.0.0.1"))
+            new ClientConnectionBuilder(InetAddress.getLoopbackAddress())
                 .setPort(getPort(run))
                 .build()) {
       connection.startDataTransfer(this);
