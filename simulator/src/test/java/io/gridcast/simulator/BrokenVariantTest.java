@@ -42,7 +42,8 @@ class BrokenVariantTest {
         "io.gridcast.replica.delivery.DeliveryQueue",
         "entry, record, listener)",
         "entry, context.getView().slots().get(context.getSlot()).incarnation() == 1"
-            + " || record.header().kind() == RecordHeader.Kind.COMPACTION ? record"
+            + " || record.header().kind() == RecordHeader.Kind.COMPACTION"
+            + " || executor.getRounds().findOpenRound().calls().size() > 1 ? record"
             + " : MemberRecord.create(0, RecordHeader.Kind.TIMEOUT, record.header().subject(),"
             + " new byte[0]), listener)");
   }
