@@ -24,3 +24,6 @@
   and 7 scenarios of `MissingBatchScenarioTest` failed. It now follows only commits after its welcome.
 - **Scripted scenarios depend on the random stream and on the entries of an idle group.** The store draws other delays, and appends records,
   so some scripts no longer built the situation that they test.
+- **Waiting 2 s for an output stalled a group after a replay.** No peer had the outputs that were newer than the checkpoint, so no later checkpoint
+  was complete, and members filled their window of 4. Five scenarios of `DivergenceScenarioTest` found it. A replica now computes once its peers report that they lack the file.
+- **A forced start from 3 disks can lack a compaction record**, like any batch for which those hosts did not vote. The operator must then truncate the log at it.

@@ -244,6 +244,8 @@ class MissingBatchScenarioTest {
         .filter(replica -> INTACT_HOSTS.contains(replica.getSlot()))
         .forEach(replica -> replica.getWorkerThread().pause());
     commitCheckpoints(1);
+    scenario.sendMessages(1); // Its vote syncs the compaction records that those hosts fetched.
+    scenario.cell.runFor(100 * Nanos.MILLISECOND);
 
     forceStartFromThreeDisks();
     recoverGroup();

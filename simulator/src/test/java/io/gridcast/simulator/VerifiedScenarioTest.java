@@ -163,13 +163,11 @@ class VerifiedScenarioTest implements AutoCloseable {
     long fetchCount = scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES);
 
     sender.submitFault(CallFault.LARGE);
-    scenario.waitUntil(
-        "the result",
-        () -> {
-          // A new worker can start within 5 ms, and its member would compute the record.
-          List.of(0, 1, 2).forEach(slot -> scenario.getReplica(slot).killWorker());
-          return !sender.hasPendingMessages() && scenario.group.isConverged();
-        });
+    // A new worker can start within 5 ms, and its member would compute the record.
+    for (int count = 0; count < 30; count++) {
+      scenario.cell.runFor(Nanos.MILLISECOND);
+      List.of(0, 1, 2).forEach(slot -> scenario.getReplica(slot).killWorker());
+    }
     scenario.waitForConvergence();
 
     assertThat(scenario.sumCounter(ReplicaCounter.FETCHED_BATCHES) - fetchCount)

@@ -28,8 +28,9 @@ import java.util.function.Consumer;
  */
 final class LiveGroup {
   /**
-   * If no fetch completes for this long, missing outputs are computed. After a power failure of
-   * every host, no peer has the outputs that are newer than the committed checkpoint.
+   * If no fetch completes for this long, or the peers lack a file, missing outputs are computed.
+   * After a power failure of every host, no peer has the outputs that are newer than the committed
+   * checkpoint.
    */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -98,6 +99,10 @@ final class LiveGroup {
 
   void restartFetchTimeout() {
     fetchDeadlineNanos = Long.MAX_VALUE;
+  }
+
+  void expireFetchTimeout() {
+    fetchDeadlineNanos = Long.MIN_VALUE;
   }
 
   long getFetchDeadlineNanos() {

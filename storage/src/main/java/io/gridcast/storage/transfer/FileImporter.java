@@ -81,6 +81,9 @@ final class FileImporter {
       if (peers.poll(nowNanos)) {
         context.counters().isRestoreBlocked =
             !isCopying && streamPendingFiles().anyMatch(PendingFile::blocksRestore);
+        streamPendingFiles()
+            .filter(PendingFile::isUnsupplied)
+            .forEach(pending -> pending.group.onFileUnsupplied());
       }
       return nowNanos + PeerFetcher.TICK_NANOS;
     }
@@ -157,8 +160,11 @@ final class FileImporter {
     }
 
     boolean blocksRestore() {
-      return group.isRestoring()
-          && missingPieces.values().stream().anyMatch(MissingPiece::isUnsupplied);
+      return group.isRestoring() && isUnsupplied();
+    }
+
+    boolean isUnsupplied() {
+      return missingPieces.values().stream().anyMatch(MissingPiece::isUnsupplied);
     }
 
     void discardIfUnneeded() {
