@@ -2,9 +2,11 @@ package io.gridcast.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.gridcast.api.ClientId;
 import io.gridcast.base.Digest;
 import io.gridcast.client.SendOptions;
 import io.gridcast.protocol.Operation;
+import io.gridcast.protocol.SignedRequest;
 import io.gridcast.simulator.attack.VoteEcho;
 import io.gridcast.simulator.check.TestMessage;
 import io.gridcast.simulator.cluster.CellSettings;
@@ -15,7 +17,9 @@ import io.gridcast.simulator.fault.Fault;
 import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.storage.LsmOptions;
+import io.gridcast.testing.ExpectedFailure;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -125,6 +129,22 @@ class CompactionScenarioTest {
   }
 
   @Test
+  @ExpectedFailure("proposer-fills-command-reserve")
+  void commandAdmitsNoUpdateOfAnotherClientWhileThrottled() {
+    Scenario scenario = createScenario(CellSettings.DEFAULT);
+    RawClient substation = scenario.createRawClient();
+    RawClient console = scenario.createHostileClient(ClientId.ofConsole(77));
+    fillBacklog(scenario);
+    SignedRequest update = scenario.signUpdate(substation, 1, 0);
+    SignedRequest command = console.signUrgentRequest(1, 1, update.request().operations().get(0));
+
+    Digest proposal = scenario.injectProposal(0, Faults.ALL_HOSTS, update, command);
+    scenario.cell.runFor(Nanos.SECOND);
+
+    assertThat(scenario.countCommits(proposal)).as("commits while throttled").isZero();
+  }
+
+  @Test
   void distantJoinerCatchesUpWhileTheGroupCompacts() {
     Scenario scenario = new Scenario();
     scenario.workload.setRate(50);
@@ -138,6 +158,28 @@ class CompactionScenarioTest {
     scenario.waitUntil("the same joiner's admission", () -> scenario.group.isMember(joiner));
 
     assertThat(scenario.getCoverage("RESTORE_MOVED")).isPositive();
+  }
+
+  /** A checkpoint commits each second. */
+  @Test
+  @ExpectedFailure("slow-joiner-never-restores")
+  void joinerThatNeedsMoreThanTwoCheckpointIntervalsIsAdmittedUnderLoad() {
+    assertThat(LongStream.rangeClosed(1, 8).filter(CompactionScenarioTest::isDistantJoinerAdmitted))
+        .as("seeds with an admission within 5 s")
+        .hasSizeGreaterThanOrEqualTo(7);
+  }
+
+  private static boolean isDistantJoinerAdmitted(long seed) {
+    Scenario scenario = new Scenario(CellSettings.DEFAULT, seed);
+    scenario.workload.setRate(50);
+    scenario.cell.runFor(4 * Nanos.SECOND);
+    Faults.delayTraffic(
+        scenario.environment.getLinks().getConditions(), 4, 300 * Nanos.MILLISECOND);
+    scenario.faults.loseReplicaDisk(0, 4, false);
+    scenario.cell.runFor(Nanos.SECOND);
+
+    return scenario.cell.runUntil(
+        () -> scenario.group.getLog().getView().isMember(4), 5 * Nanos.SECOND);
   }
 
   private static Scenario createScenario(CellSettings settings) {

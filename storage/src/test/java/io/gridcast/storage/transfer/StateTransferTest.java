@@ -118,7 +118,7 @@ class StateTransferTest {
 
     assertThat(source.servedBytes - source.disk.getWrittenBytes())
         .as("repeated bytes")
-        .isLessThan(stateBytes / 5);
+        .isLessThan(stateBytes / 8);
   }
 
   /** Each reconnects, and is asked again, within the hedge delay of the slow correct sources. */
