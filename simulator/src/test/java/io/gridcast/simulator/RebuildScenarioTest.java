@@ -22,6 +22,7 @@ import io.gridcast.simulator.fault.Faults;
 import io.gridcast.simulator.runtime.Nanos;
 import io.gridcast.simulator.runtime.NetworkConditions;
 import io.gridcast.simulator.runtime.SimulatedLink;
+import io.gridcast.simulator.runtime.SimulatedProcess;
 import io.gridcast.storage.LsmOptions;
 import io.gridcast.wormhole.api.Budgets;
 import io.gridcast.wormhole.api.Member;
@@ -220,10 +221,15 @@ class RebuildScenarioTest {
     scenario.waitForSuccessor(predecessor);
     assertThat(group.countActions(AttackKind.CORRUPT_STATE)).isPositive();
 
+    // The transfer thread discards its report when it handles the view, so a tick must come first.
+    SimulatedProcess transferThread = scenario.getReplica(3).getTransferThread();
+    transferThread.pause();
     SimulatedReplica liar = scenario.getReplica(0);
     scenario.faults.killReplica(0, 0);
     scenario.waitForSuccessor(liar);
     long accusationCount = scenario.getReplica(3).getCounter(ReplicaCounter.ACCUSATIONS);
+    scenario.cell.runFor(Nanos.SECOND);
+    transferThread.resume();
     scenario.cell.runFor(3 * Nanos.SECOND);
 
     assertThat(scenario.getReplica(3).getCounter(ReplicaCounter.REJECTED_STATE)).isPositive();

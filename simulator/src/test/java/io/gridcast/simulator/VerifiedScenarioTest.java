@@ -111,6 +111,11 @@ class VerifiedScenarioTest implements AutoCloseable {
       sender.submitFault(CallFault.RANDOM_BIT);
       scenario.sendMessages(2);
     }
+    // The cold start must replay a round of one call, wherever the last checkpoint falls.
+    long precedingIndex = scenario.group.getLog().getEntries().size();
+    sender.submitFault(CallFault.RANDOM_BIT);
+    scenario.waitUntil("the result", () -> !sender.hasPendingMessages());
+    assertThat(scenario.group.getLog().getCheckpoint().index()).isLessThanOrEqualTo(precedingIndex);
     assertThat(sender.getRefusalCount()).as("3 of 5 correct members always agree").isZero();
 
     long executionCount = scenario.getCoverage("CALL_RANDOM_BIT");

@@ -119,6 +119,10 @@ public final class SimulatedReplica {
     return orderingThread;
   }
 
+  public SimulatedProcess getTransferThread() {
+    return transferThread;
+  }
+
   public ReplicaDirectory getDirectory() {
     return host.getReplicaDirectories(group.getId()).get(launch.endpoint());
   }
