@@ -24,4 +24,4 @@ that was not tried. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTh
 
 ## Outcome
 
-[The LSM store](lsm-switch.md) replaced the tree. The disk budget and expediting are deleted, with the test of expediting. The other test passes.
+[The LSM store](lsm-switch.md) replaced the tree. The disk budget and expediting are deleted, with the test of expediting. `DeliveryTest.appliesEntriesWhileItsCheckpointsAreFarBelowTheHostsDiskLimit` passes.

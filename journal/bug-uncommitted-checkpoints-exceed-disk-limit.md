@@ -18,4 +18,4 @@ In one run the other members' files ended at 6,098 MiB. In the other they were a
 
 ## Outcome
 
-[The LSM store](lsm-switch.md) replaced the tree. A checkpoint now adds only its changed rows. The test passes, with the sizes of a real small store in place of modelled ones.
+[The LSM store](lsm-switch.md) replaced the tree. A checkpoint now adds only its changed rows. `DeliveryTest.staysBelowTheHostsDiskLimitWhileNoCheckpointCommits` passes, with the sizes of a real small store in place of modelled ones.
