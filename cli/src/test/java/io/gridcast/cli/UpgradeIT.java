@@ -111,7 +111,7 @@ class UpgradeIT {
           gridcast.runCommand((Object[]) (watch + name + ".cursor --dir grid").split(" ", -1));
       assertThat(outcome.exitCode()).as(outcome.toString()).isNotZero();
       assertThat(outcome.output()).doesNotContain("\"alarm\"");
-      assertThat(outcome.errors()).containsAnyOf("has withdrawn", "history ");
+      assertThat(outcome.errors()).containsAnyOf("has withdrawn", "the cursor has history=");
     }
   }
 
