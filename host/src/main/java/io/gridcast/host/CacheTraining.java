@@ -61,9 +61,23 @@ final class CacheTraining {
       FileTrees.makeReadable(partialArchive);
       Files.move(
           partialArchive, cache.resolve(StartupCache.ARCHIVE_NAME), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + preserveLog(cache), e);
     } finally {
       Files.deleteIfExists(partialArchive);
     }
+  }
+
+  /** Returns a reference to a copy of the log, since a running host rebuilds the cache at once. */
+  static String preserveLog(Path cache) throws IOException {
+    Path logFile = cache.resolve(LOG_NAME);
+    return Files.exists(logFile)
+        ? "; see "
+            + Files.copy(
+                logFile,
+                Path.of(cache + "-failed-" + LOG_NAME),
+                StandardCopyOption.REPLACE_EXISTING)
+        : "";
   }
 
   /** Stores the bounded output of the run, and kills it at the timeout or on any failure. */
@@ -87,7 +101,7 @@ final class CacheTraining {
             finished.isDone()
                 ? "was killed after timeoutSeconds=" + timeout.toSeconds()
                 : "exited with code=" + exitCode;
-        throw new IOException("the training run " + outcome + "; see " + logFile);
+        throw new IOException("the training run " + outcome);
       }
     } finally {
       finished.complete(null);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,16 @@ class CacheTrainingTest {
     assertThat(archive).hasSize(256 << 20);
     assertThat(logFile).hasSize(1 << 20);
     assertThat(process.isAlive()).isFalse();
+  }
+
+  @Test
+  void keepsTheLogOfAFailedRunOutsideTheCache(@TempDir Path directory) throws IOException {
+    Path cache = Files.createDirectory(directory.resolve("image.cache"));
+    Files.writeString(cache.resolve(CacheTraining.LOG_NAME), "cause");
+    Path copy = directory.resolve("image.cache-failed-training.log");
+
+    assertThat(CacheTraining.preserveLog(cache)).isEqualTo("; see " + copy);
+    assertThat(copy).hasContent("cause");
   }
 
   @Test
