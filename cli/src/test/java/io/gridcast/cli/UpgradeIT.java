@@ -123,7 +123,11 @@ class UpgradeIT {
             .toList(),
         "read --json --substation 5");
     assertPrints(readExpected("history-5"), "read --history --substation 5");
-    List<String> events = readExpected("gateway-group");
+    // That release printed a constant here. Now only a heartbeat makes points topical.
+    List<String> events =
+        readExpected("gateway-group").stream()
+            .map(line -> line.replace("\"acquire\",\"topical_for_ms\":4000", "\"acquire\""))
+            .toList();
     assertPrints(events, "watch --console 0 --group 1 --from oldest --count " + events.size());
   }
 
