@@ -330,8 +330,7 @@ public final class Executor {
     List<Outcome> outcomes = List.of();
     if (isSessionless) {
       // Members serve no client until it applies, so it does not wait for the application.
-      RosterUpdate.decodeEntries(request).forEach(sessions::applyRosterEntry);
-      rounds.invalidateRound();
+      rounds.applyRosterUpdate(signed, entry);
     } else if (directApplication == null || !rounds.isQueueEmpty()) {
       sessions.consumeSequence(request, entry.index(), null);
       rounds.addRequest(signed, entry);
@@ -339,7 +338,7 @@ public final class Executor {
       return;
     } else {
       if (request.sequence() == 1) {
-        sessions.registerSender(request);
+        sessions.applyRosterEntry(Sessions.createSenderEntry(request));
       }
       if (Expiry.hasPassed(
           request.epochMicros(), request.expiryMicros(), entry.timestampMicros(), epochMicros)) {

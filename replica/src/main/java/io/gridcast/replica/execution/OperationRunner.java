@@ -201,14 +201,17 @@ final class OperationRunner {
     }
     return runWithArgument(
         operation.payload(),
-        decoder ->
-            operation.kind() == Operation.Kind.UPDATE_ROSTER
-                ? RosterUpdate.readFrom(decoder).getEntries()
-                : List.of(RosterEntry.readFrom(decoder, operation.kind())),
+        decoder -> readRosterEntries(decoder, operation.kind()),
         entries -> {
           entries.forEach(sessions::applyRosterEntry);
           return new Outcome(true, NO_VALUE);
         });
+  }
+
+  static List<RosterEntry> readRosterEntries(Decoder decoder, Operation.Kind kind) {
+    return kind == Operation.Kind.UPDATE_ROSTER
+        ? RosterUpdate.readFrom(decoder).getEntries()
+        : List.of(RosterEntry.readFrom(decoder, kind));
   }
 
   static Outcome createFailure(String reason) {

@@ -2,10 +2,12 @@ package io.gridcast.replica.execution;
 
 import io.gridcast.api.ClientId;
 import io.gridcast.api.Role;
+import io.gridcast.base.Decoder;
 import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ final class QueueApplier {
 
   private final RequestQueue queue;
   private final QueueExpiry expiry;
+  private final QueueRevocations revocations;
   private final Throttles throttles;
   private final Sessions sessions;
   private final RequestRunner runner;
@@ -46,12 +49,14 @@ final class QueueApplier {
   QueueApplier(
       RequestQueue queue,
       QueueExpiry expiry,
+      QueueRevocations revocations,
       Throttles throttles,
       Sessions sessions,
       RequestRunner runner,
       LongSupplier epochMicros) {
     this.queue = queue;
     this.expiry = expiry;
+    this.revocations = revocations;
     this.throttles = throttles;
     this.sessions = sessions;
     this.runner = runner;
@@ -71,6 +76,9 @@ final class QueueApplier {
         break;
       }
       SignedRequest signed = item.signed();
+      if (signed != null && hasUnpublishedSender(signed.request())) {
+        break;
+      }
       for (int index = firstIndex; index < item.getOperationCount(); index++) {
         Call call = findCall(item, index, acknowledgers);
         if (call != null) {
@@ -111,6 +119,8 @@ final class QueueApplier {
           return;
         }
         runner.applyEffects(call, effects, origin);
+      } else if (RosterUpdate.isSessionless(signed.request())) {
+        RosterUpdate.decodeEntries(signed.request()).forEach(sessions::applyRosterEntry);
       } else if (!applyRequest(item, signed, origin, source, listener)) {
         return;
       }
@@ -125,6 +135,9 @@ final class QueueApplier {
       EffectsSource source,
       Executor.Listener listener) {
     Request request = signed.request();
+    if (hasUnpublishedSender(request)) {
+      sessions.applyRosterEntry(Sessions.createSenderEntry(request));
+    }
     List<Outcome> outcomes = queue.getHeadOutcomes();
     ReplicaFrame.Status status = getStatus(item, request);
     if (status != ReplicaFrame.Status.APPLIED && !outcomes.isEmpty()) {
@@ -143,7 +156,14 @@ final class QueueApplier {
         }
         outcomes.add(runner.applyEffects(call, effects, origin));
       } else if (Call.Kind.findFor(operation) == null) {
-        outcomes.add(runner.runBuiltIn(operation, origin, listener));
+        Outcome outcome = runner.runBuiltIn(operation, origin, listener);
+        outcomes.add(outcome);
+        if (outcome.succeeded() && ROSTER_CHANGES.contains(operation.kind())) {
+          revocations.revokeSuccessors(
+              Decoder.decode(
+                  operation.payload(),
+                  decoder -> OperationRunner.readRosterEntries(decoder, operation.kind())));
+        }
       } else {
         outcomes.add(Objects.requireNonNull(findRefusal(item, request, outcomes.size())));
       }
@@ -162,6 +182,11 @@ final class QueueApplier {
     sessions.storeReply(request, reply);
     listener.onReply(signed, reply);
     return true;
+  }
+
+  private boolean hasUnpublishedSender(Request request) {
+    return request.sequence() == 1
+        && sessions.getRoster().isUnpublished(Sessions.createSenderEntry(request));
   }
 
   /** Returns null if the operation is built in, or refused. */
@@ -208,7 +233,7 @@ final class QueueApplier {
   }
 
   private ReplicaFrame.Status getStatus(RequestQueue.Item item, Request request) {
-    if (sessions.isRevoked(request.credential())) {
+    if (revocations.isRevoked(item, request)) {
       return ReplicaFrame.Status.REVOKED;
     }
     return expiry.hasExpired(item, request, epochMicros.getAsLong())

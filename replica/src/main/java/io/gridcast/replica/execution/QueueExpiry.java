@@ -63,6 +63,10 @@ final class QueueExpiry implements Encodable {
         isReplayed ? item.epochMicros() : epochMicros);
   }
 
+  boolean hasDecision() {
+    return hasDecision;
+  }
+
   void handleDecision() {
     hasDecision = true;
   }

@@ -8,14 +8,20 @@ import io.gridcast.protocol.RosterEntry;
 import io.gridcast.storage.RowStore;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated record of the clients that have or had a credential for the group. */
 final class Roster {
+  private static final int ENTRY_BYTES = Long.BYTES + 1;
+
+  /** The entries differ only while {@code latest} is queued behind the requests of a replay. */
+  private record Row(RosterEntry latest, @Nullable RosterEntry published) {}
+
   private final RowStore store;
 
   /** Holds only stored entries, whose number the authority controls. */
-  private final Map<ClientId, RosterEntry> cache = new HashMap<>();
+  private final Map<ClientId, Row> cache = new HashMap<>();
 
   private long changeCount;
 
@@ -40,7 +46,8 @@ final class Roster {
   }
 
   boolean lacksEntry(RosterEntry entry) {
-    return entry.supersedes(findEntry(entry.client()));
+    Row row = findRow(entry.client());
+    return row == null || entry.supersedes(row.latest);
   }
 
   /** Returns how often this replica has changed the roster. */
@@ -48,22 +55,64 @@ final class Roster {
     return changeCount;
   }
 
-  void putEntry(RosterEntry entry) {
-    changeCount++;
-    cache.put(entry.client(), entry);
-    store.put(
-        StateKeys.getRosterKey(entry.client()),
-        new Encoder(9).putLong(entry.generation()).putBoolean(entry.isProvisioned()).toBytes());
+  /** Returns whether {@link #publishEntry} would change what calls read. */
+  boolean isUnpublished(RosterEntry entry) {
+    return entry.supersedes(findEntry(entry.client()));
   }
 
+  /** Stores the client's latest entry. Calls read it only if {@code isPublished}. */
+  void putEntry(RosterEntry entry, boolean isPublished) {
+    putRow(new Row(entry, isPublished ? entry : findEntry(entry.client())));
+  }
+
+  /**
+   * Lets calls read {@code entry}, which the roster must not lack, unless they read a later one.
+   */
+  void publishEntry(RosterEntry entry) {
+    if (isUnpublished(entry)) {
+      putRow(new Row(Objects.requireNonNull(findRow(entry.client())).latest, entry));
+    }
+  }
+
+  /** Returns the published entry. */
   @Nullable RosterEntry findEntry(ClientId client) {
-    RosterEntry entry = cache.get(client);
-    byte[] stored = entry == null ? store.get(StateKeys.getRosterKey(client)) : null;
+    Row row = findRow(client);
+    return row == null ? null : row.published;
+  }
+
+  private void putRow(Row row) {
+    changeCount++;
+    cache.put(row.latest.client(), row);
+    Encoder encoder = writeEntry(new Encoder(ENTRY_BYTES), row.latest);
+    if (row.published == null) {
+      encoder.putBoolean(false);
+    } else if (!row.published.equals(row.latest)) {
+      writeEntry(encoder.putBoolean(true), row.published);
+    }
+    store.put(StateKeys.getRosterKey(row.latest.client()), encoder.toBytes());
+  }
+
+  private @Nullable Row findRow(ClientId client) {
+    Row row = cache.get(client);
+    byte[] stored = row == null ? store.get(StateKeys.getRosterKey(client)) : null;
     if (stored != null) {
       Decoder decoder = new Decoder(stored);
-      entry = new RosterEntry(client, decoder.getLong(), decoder.getBoolean());
-      cache.put(client, entry);
+      RosterEntry latest = readEntry(decoder, client);
+      RosterEntry published = latest;
+      if (stored.length > ENTRY_BYTES) {
+        published = decoder.getBoolean() ? readEntry(decoder, client) : null;
+      }
+      row = new Row(latest, published);
+      cache.put(client, row);
     }
-    return entry;
+    return row;
+  }
+
+  private static Encoder writeEntry(Encoder encoder, RosterEntry entry) {
+    return encoder.putLong(entry.generation()).putBoolean(entry.isProvisioned());
+  }
+
+  private static RosterEntry readEntry(Decoder decoder, ClientId client) {
+    return new RosterEntry(client, decoder.getLong(), decoder.getBoolean());
   }
 }

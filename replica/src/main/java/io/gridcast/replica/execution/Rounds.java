@@ -9,6 +9,7 @@ import io.gridcast.protocol.GroupLimits;
 import io.gridcast.protocol.MemberRecord;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterUpdate;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.storage.RowStore;
 import io.gridcast.wormhole.api.LogEntry;
@@ -52,6 +53,7 @@ public final class Rounds {
   private final LongSupplier epochMicros;
   private final RequestQueue queue;
   private final QueueExpiry expiry;
+  private final QueueRevocations revocations;
   private final Throttles throttles = new Throttles();
   private final QueueApplier applier;
 
@@ -82,7 +84,9 @@ public final class Rounds {
     this.epochMicros = epochMicros;
     queue = new RequestQueue(store);
     expiry = new QueueExpiry(queue);
-    applier = new QueueApplier(queue, expiry, throttles, sessions, runner, epochMicros);
+    revocations = new QueueRevocations(queue, sessions);
+    applier =
+        new QueueApplier(queue, expiry, revocations, throttles, sessions, runner, epochMicros);
   }
 
   public void addListener(DecisionListener listener) {
@@ -138,6 +142,20 @@ public final class Rounds {
   void addRequest(SignedRequest signed, LogEntry entry) {
     queue.addItem(entry, epochMicros.getAsLong(), signed, signed.body());
     noteSessionStart(signed);
+    if (!expiry.hasDecision()) {
+      revocations.markQueueReplayable(); // A replay is recognized only after its roster changes.
+    }
+  }
+
+  /** Applies a sessionless update. Behind a replay it is also queued, to be published in order. */
+  void applyRosterUpdate(SignedRequest signed, LogEntry entry) {
+    boolean isQueued = revocations.hasReplayableRequests();
+    RosterUpdate.decodeEntries(signed.request())
+        .forEach(rosterEntry -> sessions.recordRosterEntry(rosterEntry, !isQueued));
+    if (isQueued) {
+      queue.addItem(entry, epochMicros.getAsLong(), signed, signed.body());
+    }
+    invalidateRound();
   }
 
   void addView(LogEntry.ViewCommitted entry) {
@@ -188,8 +206,12 @@ public final class Rounds {
 
   /** Applies the queue as far as {@code source} has effects. No round may be open. */
   void applyQueue(LogEntry entry, QueueApplier.EffectsSource source, Executor.Listener listener) {
+    if (!unregisteredRequests.isEmpty()) {
+      revocations.revokeSuccessors(List.of());
+    }
     for (Request request : unregisteredRequests) {
-      sessions.registerSender(request);
+      sessions.recordRosterEntry(
+          Sessions.createSenderEntry(request), !revocations.hasReplayableRequests());
     }
     unregisteredRequests.clear();
     expireRequests(entry);
@@ -205,6 +227,7 @@ public final class Rounds {
     }
     RequestQueue.Item head = queue.findHead();
     throttles.removeEndedBy(head == null ? nowMicros : head.timestampMicros());
+    revocations.removeAnsweredNumbers();
     queue.flushChanges();
     store.put(
         StateKeys.ROUND,
@@ -216,6 +239,7 @@ public final class Rounds {
             .putInt(roundLimit)
             .put(throttles)
             .put(expiry)
+            .put(revocations)
             .toBytes());
   }
 
@@ -230,6 +254,7 @@ public final class Rounds {
       roundLimit = decoder.getInt();
       throttles.restoreFrom(decoder);
       expiry.restoreFrom(decoder);
+      revocations.restoreFrom(decoder);
       queue.getItems().forEach(item -> noteSessionStart(item.signed()));
     }
   }

@@ -122,8 +122,8 @@ public final class Sessions {
   }
 
   /** The credential proves as much as a roster update, which may not have arrived. */
-  void registerSender(Request request) {
-    applyRosterEntry(new RosterEntry(request.getClient(), request.credential().generation(), true));
+  static RosterEntry createSenderEntry(Request request) {
+    return new RosterEntry(request.getClient(), request.credential().generation(), true);
   }
 
   /**
@@ -206,10 +206,20 @@ public final class Sessions {
     return roster;
   }
 
-  /** Records {@code entry} unless the roster covers it, and revokes the generations below it. */
+  /** Applies {@code entry} after every operation that precedes it in the log. */
   void applyRosterEntry(RosterEntry entry) {
+    recordRosterEntry(entry, true);
+    roster.publishEntry(entry);
+  }
+
+  /**
+   * Records {@code entry} unless the roster covers it, and revokes the generations below it.
+   *
+   * @param isPublished false if calls must not read it before {@link #applyRosterEntry}
+   */
+  void recordRosterEntry(RosterEntry entry, boolean isPublished) {
     if (roster.lacksEntry(entry)) {
-      roster.putEntry(entry);
+      roster.putEntry(entry, isPublished);
       if (entry.generation() > 0) {
         revokeBelow(entry.client(), entry.generation());
       }

@@ -34,7 +34,7 @@ public final class StateImporter {
     for (ClientRecord.Session session : record.sessions) {
       RosterEntry entry = new RosterEntry(client, session.generation, true);
       if (session.generation >= record.minGeneration && roster.lacksEntry(entry)) {
-        roster.putEntry(entry);
+        roster.putEntry(entry, true);
       }
       for (int replyIndex = 0; replyIndex < Limits.SESSION_WINDOW; replyIndex++) {
         store.delete(StateKeys.getReplyKey(client, session, replyIndex));

@@ -17,7 +17,6 @@ import io.gridcast.protocol.Operation;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.StreamId;
 import io.gridcast.replica.execution.StreamKey;
-import io.gridcast.testing.ExpectedFailure;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -200,7 +199,7 @@ class QueueExpiryTest {
   @Test
   void replayLosesNoConfirmedWriteToAThrottleOrAnExpiry() {
     commitUpdate(SENDER, "a", 5000);
-    commitUpdate(SENDER, "b", 5000);
+    commitUpdate(SENDER, "b", 1000);
     commitUpdate(SENDER, "c", 999);
     commitUpdate(OTHER, "d", 5000);
     member.nowMicros = 600_000_000;
@@ -229,7 +228,6 @@ class QueueExpiryTest {
   }
 
   @Test
-  @ExpectedFailure("replay-drops-revoked-writes")
   void replayKeepsTheWritesOfAKeyThatWasReplacedLater() {
     commitUpdate(SENDER, "a", 5000);
     member.replaceKeys();

@@ -13,6 +13,7 @@ import io.gridcast.protocol.Outcome;
 import io.gridcast.protocol.RecordHeader;
 import io.gridcast.protocol.ReplicaFrame;
 import io.gridcast.protocol.Request;
+import io.gridcast.protocol.RosterEntry;
 import io.gridcast.protocol.SignedRequest;
 import io.gridcast.replica.execution.Applications;
 import io.gridcast.replica.execution.Call;
@@ -74,13 +75,23 @@ final class VerifiedMember
     return executor.getRounds().findOpenRound();
   }
 
+  /** Commits {@code entry} without a session, so that it applies ahead of the queue. */
+  void commitRosterUpdate(ClientId administrator, RosterEntry entry) {
+    commitRequest(administrator, generation, 0, entry.toOperation());
+  }
+
   SignedRequest commitRequest(ClientId client, Operation... operations) {
+    return commitRequest(client, generation, sequences.merge(client, 1L, Long::sum), operations);
+  }
+
+  SignedRequest commitRequest(
+      ClientId client, long keyGeneration, long sequence, Operation... operations) {
     byte[] signature = new byte[Signer.SIGNATURE_BYTES];
     Request request =
         new Request(
-            new Credential(0, client, generation, VerificationKey.NONE, signature),
+            new Credential(0, client, keyGeneration, VerificationKey.NONE, signature),
             1,
-            sequences.merge(client, 1L, Long::sum),
+            sequence,
             expiryMicros,
             epochMicros,
             false,
