@@ -13,6 +13,7 @@ import io.gridcast.storage.ViewLease;
 import io.gridcast.storage.lsm.Manifest;
 import io.gridcast.storage.transfer.LsmService;
 import io.gridcast.storage.transfer.StateRuntime;
+import io.gridcast.storage.transfer.StateService;
 import io.gridcast.storage.transfer.TransferDecorator;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.Thresholds;
@@ -28,8 +29,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The store on its real runtime, with blocking calls in the role of the ordering thread. */
+/** Either store on its real runtime, with blocking calls in the role of the ordering thread. */
 final class BenchmarkReplica implements AutoCloseable {
+  static final boolean IS_LSM = !Boolean.getBoolean("tree");
   static final int GROUP_COUNT = Integer.getInteger("groups", 1);
   static final LsmOptions FORMAT =
       new LsmOptions(
@@ -37,8 +39,18 @@ final class BenchmarkReplica implements AutoCloseable {
           LsmOptions.DEFAULT.pieceBytes(),
           LsmOptions.DEFAULT.tableBytes(),
           Integer.getInteger("fanIn", LsmOptions.DEFAULT.mergeFanIn()),
-          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()),
-          LsmOptions.DEFAULT.maxBacklogBytes());
+          Integer.getInteger("divisor", LsmOptions.DEFAULT.fullMergeDivisor()));
+  private static final StoreOptions OPTIONS =
+      new StoreOptions(
+          Integer.getInteger("leafBytes", 32 * 1024) - 64,
+          Integer.getInteger("branchBytes", 8 * 1024) - 64,
+          StoreOptions.DEFAULT.blockBytes(),
+          StoreOptions.DEFAULT.cacheBytes(),
+          StoreOptions.DEFAULT.syncIntervalBytes(),
+          StoreOptions.DEFAULT.pacedSyncIntervalBytes(),
+          StoreOptions.DEFAULT.requestBytes(),
+          StoreOptions.DEFAULT.serveBytesPerSecond());
+
   final VerificationKey key;
   final StateStore store;
   private final Path directory;
@@ -66,11 +78,14 @@ final class BenchmarkReplica implements AutoCloseable {
                 slot,
                 addresses,
                 new TlsContext(identity),
-                Boolean.getBoolean("paced") ? disk : new UnpacedDisk(disk),
+                IS_LSM && !Boolean.getBoolean("paced") ? new UnpacedDisk(disk) : disk,
                 predecessorDisk,
                 wakeups::release),
             decorator,
-            ports -> LsmService.createService(slot, groups, StoreOptions.DEFAULT, FORMAT, ports));
+            ports ->
+                IS_LSM
+                    ? LsmService.createService(slot, groups, OPTIONS, FORMAT, ports)
+                    : new StateService(slot, OPTIONS, ports));
     store = runtime.getStore();
     store.updateLease(new ViewLease(0, Long.MAX_VALUE));
   }
@@ -94,7 +109,7 @@ final class BenchmarkReplica implements AutoCloseable {
 
   List<StateStore> listStores() {
     return IntStream.range(0, GROUP_COUNT)
-        .<StateStore>mapToObj(runtime.getService()::getStore)
+        .mapToObj(group -> IS_LSM ? ((LsmService) runtime.getService()).getStore(group) : store)
         .toList();
   }
 
@@ -108,6 +123,7 @@ final class BenchmarkReplica implements AutoCloseable {
     long previousIndex = checkpoint.index();
     for (StateStore each : listStores()) {
       each.startCheckpoint(previousIndex + 1);
+      each.expediteCheckpoints();
     }
     for (StateStore each : listStores()) {
       checkpoint = awaitResult(each::pollSyncedCheckpoint);

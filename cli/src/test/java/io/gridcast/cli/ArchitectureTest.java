@@ -39,9 +39,7 @@ class ArchitectureTest {
     "io.gridcast.replica.ordering",
     "io.gridcast.replica.peers",
     "io.gridcast.replica.rounds",
-    "io.gridcast.storage.lsm",
-    "io.gridcast.storage.memtable",
-    "io.gridcast.storage.table",
+    "io.gridcast.storage.tree",
     "io.gridcast.grid.application"
   };
 

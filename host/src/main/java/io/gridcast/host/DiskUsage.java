@@ -17,6 +17,8 @@ import java.util.Set;
  * name, which the replica can exchange for a link or a FIFO.
  */
 final class DiskUsage {
+  static final int MAX_FILE_COUNT = 4096;
+
   /** A correct replica creates no subdirectory. */
   private static final int MAX_DEPTH = 8;
 
@@ -29,20 +31,13 @@ final class DiskUsage {
   private static final String RECORD_FORMAT = "%y %d %D:%i %s %b %H\\0";
 
   private final Set<String> fileKeys = new HashSet<>();
-  private final long maxFileCount;
   private long byteCount;
   private long fileCount;
 
-  /** The measurement stops above {@code maxFileCount}. */
-  DiskUsage(long maxFileCount) {
-    this.maxFileCount = maxFileCount;
-  }
-
   /** Follows no link in a tree. A tree that is too deep counts as having too many files. */
-  static Map<Path, DiskUsage> measureTrees(List<Path> directories, long maxFileCount)
-      throws IOException {
+  static Map<Path, DiskUsage> measureTrees(List<Path> directories) throws IOException {
     Map<Path, DiskUsage> usages = new HashMap<>();
-    directories.forEach(directory -> usages.put(directory, new DiskUsage(maxFileCount)));
+    directories.forEach(directory -> usages.put(directory, new DiskUsage()));
     List<Path> remaining = directories;
     while (!remaining.isEmpty()) {
       remaining = addFiles(remaining, MAX_DEPTH, usages);
@@ -62,7 +57,7 @@ final class DiskUsage {
   void addLinkedFiles(List<Path> links) throws IOException {
     Map<Path, DiskUsage> usages = new HashMap<>();
     links.forEach(link -> usages.put(link, this));
-    if (links.size() > maxFileCount) {
+    if (links.size() > MAX_FILE_COUNT) {
       fileCount += links.size();
     } else if (!links.isEmpty()) {
       addFiles(links, 0, usages);
@@ -85,7 +80,7 @@ final class DiskUsage {
         Path path = Path.of(fields[5]);
         DiskUsage usage = Objects.requireNonNull(usages.get(path));
         usage.addFile(fields);
-        if (usage.fileCount > usage.maxFileCount) {
+        if (usage.fileCount > MAX_FILE_COUNT) {
           return paths.subList(paths.indexOf(path) + 1, paths.size());
         }
       }
@@ -101,7 +96,7 @@ final class DiskUsage {
 
   private void addFile(String[] fields) {
     boolean isTooDeep = fields[0].equals("d") && Integer.parseInt(fields[1]) == MAX_DEPTH;
-    fileCount += isTooDeep ? maxFileCount + 1 : 1;
+    fileCount += isTooDeep ? MAX_FILE_COUNT + 1 : 1;
     if (fileKeys.add(fields[2])) {
       long bytes = Math.max(Long.parseLong(fields[3]), Long.parseLong(fields[4]) * BLOCK_BYTES);
       byteCount += Math.min(bytes, MAX_FILE_BYTES);

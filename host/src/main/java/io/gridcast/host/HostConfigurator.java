@@ -150,9 +150,11 @@ final class HostConfigurator {
             JvmProfile.getSizingFlags(
                 inventory.substationCount() / inventory.groupCount(),
                 (int) (Runtime.getRuntime().availableProcessors() / replicaCount)));
-    ResourceLimits limits = ResourceLimits.compute(inventory);
-    flags.add("-Xmx" + limits.getReplicaHeapMib() + "m");
-    flags.add("-D" + WorkerPool.HEAP_MIB_PROPERTY + "=" + limits.getWorkerHeapMib());
+    flags.add(
+        "-D"
+            + WorkerPool.HEAP_MIB_PROPERTY
+            + "="
+            + ResourceLimits.compute(inventory).getWorkerHeapMib());
     return flags;
   }
 }

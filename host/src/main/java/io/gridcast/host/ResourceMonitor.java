@@ -59,7 +59,6 @@ final class ResourceMonitor {
     this.chargedMemoryBytes = chargedMemoryBytes;
     this.onKill = onKill;
     ResourceLimits limits = ResourceLimits.compute(bundle.inventory());
-    bundle.getGroups().forEach(group -> limitsByGroup.put(group, limits));
     measureDirectories()
         .forEach(
             (endpoint, usage) ->
@@ -98,7 +97,7 @@ final class ResourceMonitor {
 
   /**
    * Clients' replies, outboxes and reserves are on top of {@code state_mib}. The hostile replicas
-   * alone cannot raise the reported size, and deleted rows take space until a merge.
+   * alone cannot raise the reported size, and a file does not shrink when the state does.
    */
   private void raiseDiskLimits() {
     try {
@@ -116,11 +115,8 @@ final class ResourceMonitor {
 
   private Map<ReplicaEndpoint, DiskUsage> measureDirectories() throws IOException {
     List<ReplicaEndpoint> endpoints = bundle.listEndpoints();
-    long maxFileCount =
-        limitsByGroup.values().stream().mapToLong(ResourceLimits::getMaxFileCount).max().orElse(0);
     Map<Path, DiskUsage> usages =
-        DiskUsage.measureTrees(
-            endpoints.stream().map(bundle::getReplicaDirectory).toList(), maxFileCount);
+        DiskUsage.measureTrees(endpoints.stream().map(bundle::getReplicaDirectory).toList());
     return endpoints.stream()
         .collect(
             Collectors.toMap(

@@ -19,13 +19,10 @@ public enum AttackKind {
   SLOW_STATE,
   EVADE_REBUILD,
   STOLEN_KEYS,
-  EXHAUST_HOST,
-  TAMPER_FILES;
+  EXHAUST_HOST;
 
   /** The kinds that attack the protocol, and so need no operating system. */
   public static List<AttackKind> listProtocolKinds() {
-    return Stream.of(values())
-        .filter(kind -> kind != EXHAUST_HOST && kind != TAMPER_FILES)
-        .toList();
+    return Stream.of(values()).filter(kind -> kind != EXHAUST_HOST).toList();
   }
 }

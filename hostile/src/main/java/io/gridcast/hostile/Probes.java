@@ -3,8 +3,7 @@ package io.gridcast.hostile;
 import io.gridcast.protocol.link.Link;
 import io.gridcast.protocol.link.LinkListener;
 import io.gridcast.protocol.link.Network;
-import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.transfer.PieceResponse;
+import io.gridcast.storage.transfer.NodeResponse;
 import io.gridcast.wormhole.api.Thresholds;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -64,7 +63,7 @@ final class Probes implements LinkListener {
 
   @Override
   public void onOpen(Link link, long nowNanos) {
-    link.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(LsmOptions.DEFAULT));
+    link.setMaxFrameBytes(NodeResponse.MAX_FRAME_BYTES);
   }
 
   @Override

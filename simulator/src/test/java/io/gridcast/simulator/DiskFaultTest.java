@@ -12,13 +12,9 @@ import io.gridcast.simulator.runtime.Scheduler;
 import io.gridcast.simulator.runtime.SeededRandom;
 import io.gridcast.simulator.runtime.SimulatedDirectory;
 import io.gridcast.simulator.runtime.SimulatedProcess;
-import io.gridcast.storage.Disk;
 import io.gridcast.storage.DiskFile;
-import io.gridcast.storage.LsmOptions;
-import io.gridcast.storage.blockfile.BlockFileWriter;
-import io.gridcast.storage.blockfile.FileCatalog;
-import io.gridcast.storage.lsm.BulkLoader;
-import io.gridcast.storage.lsm.OfflineCheckpoint;
+import io.gridcast.storage.StoreOptions;
+import io.gridcast.storage.file.NodeFile;
 import io.gridcast.wormhole.api.WormholeCall;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -33,7 +29,6 @@ import org.junit.jupiter.api.Test;
 class DiskFaultTest {
   private static final long SEED = Long.getLong("seed", 1);
   private static final int SEGMENT_BYTES = 64 * 1024;
-  private static final byte[] KEY = {1};
 
   private final SeededRandom random = new SeededRandom(SEED);
   private final Machine machine = new Machine(0, "host", random);
@@ -130,13 +125,14 @@ class DiskFaultTest {
   }
 
   @Test
-  void tornBlockDestroysNoSyncedState() {
-    List<Digest> syncedRoots = new ArrayList<>();
+  void tornBlockDestroysNoSyncedNode() {
+    List<Digest> syncedDigests = new ArrayList<>();
     for (int round = 0; round < 100; round++) {
-      assertThat(syncedRoots).allMatch(root -> restoreValue(root) != null);
-      syncedRoots.add(writeState(disk, drawBytes()));
-      new BlockFileWriter(new FileCatalog(disk, 0, LsmOptions.DEFAULT), () -> false)
-          .finishFile(drawBytes());
+      NodeFile file = openNodeFile();
+      assertThat(syncedDigests).allMatch(digest -> file.tryReadNode(digest) != null);
+      syncedDigests.add(file.writeNode(drawBytes()));
+      file.syncWrites();
+      file.writeNode(drawBytes());
       disk.losePower(1, random);
     }
   }
@@ -158,27 +154,32 @@ class DiskFaultTest {
   }
 
   @Test
-  void stateIsWrittenAgainAfterFailedSync() {
-    byte[] value = drawBytes();
-    failSync(() -> writeState(disk, value));
+  void nodeIsWrittenAgainAfterFailedSync() {
+    byte[] node = drawBytes();
+    NodeFile file = openNodeFile();
+    Digest digest = file.writeNode(node);
+    failSync(file::syncWrites);
 
-    Digest root = writeState(disk, value);
+    NodeFile restarted = openNodeFile();
+    restarted.writeNode(node);
+    restarted.syncWrites();
     disk.losePower(0, random);
 
-    assertThat(restoreValue(root)).isEqualTo(value);
+    assertThat(openNodeFile().tryReadNode(digest)).isNotNull();
   }
 
   @Test
-  void resumedImportDoesNotTrustThePagesOfAFailedSync() {
-    byte[] value = drawBytes();
-    Disk source = new SimulatedDirectory(device);
-    Digest root = writeState(source, value);
-    failSync(() -> restoreValue(root, source));
+  void recoveredNodeIsReadableBehindThePagesOfAFailedSync() {
+    NodeFile file = openNodeFile();
+    Digest digest = file.writeNode(drawBytes());
+    file.adoptTree(Digest.ZERO); // Syncs the node, and frees its space.
+    file.writeNode(drawBytes());
+    failSync(file::syncWrites);
 
-    assertThat(restoreValue(root, source)).isEqualTo(value);
-    disk.losePower(0, random);
+    NodeFile restarted = openNodeFile();
+    restarted.scrubRecords();
 
-    assertThat(restoreValue(root)).isEqualTo(value);
+    assertThat(restarted.tryReadNode(digest)).isNotNull();
   }
 
   @Test
@@ -223,18 +224,10 @@ class DiskFaultTest {
     return new SegmentedBatchLog(disk, null, SEGMENT_BYTES);
   }
 
-  private static Digest writeState(Disk target, byte[] value) {
-    try (BulkLoader loader = new BulkLoader(target, 0, LsmOptions.DEFAULT)) {
-      loader.addRow(KEY, value);
-      return loader.finishLoad();
-    }
-  }
-
-  private byte[] restoreValue(Digest root, Disk... sources) {
-    try (OfflineCheckpoint checkpoint =
-        OfflineCheckpoint.importCheckpoint(disk, 0, root, List.of(sources), LsmOptions.DEFAULT)) {
-      return checkpoint.openState().get(KEY);
-    }
+  private NodeFile openNodeFile() {
+    NodeFile file = new NodeFile(disk, StoreOptions.TINY, SEED);
+    file.startScan(Runnable::run, disk::syncDirectory);
+    return file;
   }
 
   private Digest appendBatch(BatchLog log) {

@@ -40,7 +40,7 @@ public final class EmptyRanges {
     }
   }
 
-  public void clearIfAbove(int maxRangeCount) {
+  void clearIfAbove(int maxRangeCount) {
     if (endsByStart.size() > maxRangeCount) {
       endsByStart.clear();
     }

@@ -12,7 +12,6 @@ import io.gridcast.replica.execution.Sessions;
 import io.gridcast.replica.ordering.PendingRequest.State;
 import io.gridcast.replica.ordering.PendingRequest.Vote;
 import io.gridcast.replica.peers.Peers;
-import io.gridcast.storage.StateCompaction;
 import io.gridcast.wormhole.api.Checkpoint;
 import io.gridcast.wormhole.api.LogEntry;
 import java.util.ArrayDeque;
@@ -42,7 +41,6 @@ public final class Ordering {
   private final DirectVoter directVoter;
   private final ProposalVoter proposalVoter;
   private final RecordVoter recordVoter;
-  private final CompactionVoter compactionVoter;
   private final BatchSelector selector;
   private final Proposer proposer;
 
@@ -70,7 +68,6 @@ public final class Ordering {
     schedule = new ProposalSchedule(context, peers);
     voter = new Voter(context);
     recordVoter = new RecordVoter(context, voter, commits);
-    compactionVoter = new CompactionVoter(context, recordVoter);
     directVoter = new DirectVoter(context, voter, recordVoter);
     proposalVoter =
         new ProposalVoter(
@@ -242,16 +239,15 @@ public final class Ordering {
         takeTurn(pending, backlogStartNanos, nowNanos);
       }
     }
-    Backpressure backpressure = getBackpressure();
-    if (backpressure == Backpressure.NONE || selector.hasAdmittedRequest(backpressure)) {
+    boolean acceptsRequests = !isQueueFull.getAsBoolean();
+    if (acceptsRequests) {
       proposer.proposeBatches(nowNanos);
     }
     PendingRequest first = pool.findFirstTimer(); // A selection may have deferred it.
     context.pollBy(first == null ? Long.MAX_VALUE : first.timerNanos);
-    if (backpressure != Backpressure.FULL) {
-      proposalVoter.addVotes(backpressure, nowNanos);
+    if (acceptsRequests) {
+      proposalVoter.addVotes(nowNanos);
     }
-    compactionVoter.addVote(nowNanos);
     voter.sendVotes();
   }
 
@@ -294,14 +290,6 @@ public final class Ordering {
         schedule.getLocalNanos(schedule.directTime), schedule.getLocalNanos(schedule.proposalTime));
   }
 
-  private Backpressure getBackpressure() {
-    StateCompaction compaction = context.getPorts().stateStore();
-    if (isQueueFull.getAsBoolean() || compaction.isWriteReserveExhausted()) {
-      return Backpressure.FULL;
-    }
-    return compaction.isWriteThrottled() ? Backpressure.PRIORITY_ONLY : Backpressure.NONE;
-  }
-
   /** Takes the step that each request has waited for, where that is possible now. */
   private void advanceRequests(List<PendingRequest> requests, long nowNanos) {
     for (int index = 0; index < requests.size(); index++) {
@@ -321,9 +309,9 @@ public final class Ordering {
 
   private void admitRequest(PendingRequest pending, long nowNanos) {
     long readyNanos =
-        getBackpressure().admitsPending(pending)
-            ? budgets.getReadyNanos(pending.queue.client)
-            : nowNanos + OrderingLimits.BACKPRESSURE_RETRY_NANOS;
+        isQueueFull.getAsBoolean()
+            ? nowNanos + OrderingLimits.FULL_QUEUE_RETRY_NANOS
+            : budgets.getReadyNanos(pending.queue.client);
     if (readyNanos <= nowNanos) {
       if (!pending.isCharged) {
         pending.isCharged = true;
@@ -343,7 +331,7 @@ public final class Ordering {
   }
 
   private void offerDirectVote(PendingRequest pending) {
-    if (schedule.isDirect(pending) && getBackpressure().admitsPending(pending)) {
+    if (schedule.isDirect(pending) && !isQueueFull.getAsBoolean()) {
       directVoter.offerRequest(pending);
     }
   }

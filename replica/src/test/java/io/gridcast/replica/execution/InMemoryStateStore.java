@@ -114,27 +114,7 @@ public final class InMemoryStateStore implements StateStore {
   }
 
   @Override
-  public void setCommittedCheckpointIndex(long index) {}
-
-  @Override
-  public byte[] pollCompactionRecord() {
-    return null;
-  }
-
-  @Override
-  public void applyCompactionRecord(byte[] record) {
-    throw new UnsupportedOperationException();
-  }
-
-  @Override
-  public boolean isWriteThrottled() {
-    return false;
-  }
-
-  @Override
-  public boolean isWriteReserveExhausted() {
-    return false;
-  }
+  public void expediteCheckpoints() {}
 
   @Override
   public boolean canStartCheckpoint() {

@@ -20,10 +20,10 @@ final class PeerSource implements LinkListener {
   private static final long MIN_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long RESPONSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record PendingRequest(MissingPiece piece, long sentNanos) {}
+  private record PendingRequest(FetchQueue.Fetch fetch, long sentNanos) {}
 
   private final TransferContext context;
-  private final PieceQueue queue;
+  private final FetchQueue queue;
   private final Executor storingWorkers;
 
   private final int slot;
@@ -38,6 +38,7 @@ final class PeerSource implements LinkListener {
   private int taskCount;
   private int nextRequestId;
   private long lastRequestNanos;
+  private long lastResponseNanos;
   private long backoffNanos = MIN_BACKOFF_NANOS;
 
   /** Without a link, when to connect. With unanswered requests, when to give the link up. */
@@ -45,7 +46,7 @@ final class PeerSource implements LinkListener {
 
   PeerSource(
       TransferContext context,
-      PieceQueue queue,
+      FetchQueue queue,
       Executor storingWorkers,
       FrameBuffers buffers,
       int slot,
@@ -55,6 +56,7 @@ final class PeerSource implements LinkListener {
     this.context = context;
     this.queue = queue;
     this.slot = slot;
+    lastResponseNanos = nowNanos;
     deadlineNanos = nowNanos;
   }
 
@@ -64,8 +66,12 @@ final class PeerSource implements LinkListener {
   }
 
   /** Returns whether the slot has an occupant other than this replica. */
-  private boolean isInView() {
+  boolean isInView() {
     return !key.equals(VerificationKey.NONE);
+  }
+
+  long getLastResponseNanos() {
+    return lastResponseNanos;
   }
 
   /** Returns the number of answered requests that are being verified and written. */
@@ -114,7 +120,7 @@ final class PeerSource implements LinkListener {
   void pollLink(long nowNanos) {
     boolean due = nowNanos - deadlineNanos >= 0;
     if (link == null) {
-      if (due && !faulty && isInView() && queue.hasMissingPieces()) {
+      if (due && !faulty && isInView() && queue.hasMissingItems()) {
         link = context.ports().network().connect(addressIndex, this);
       }
     } else if (due && !unansweredRequests.isEmpty()) {
@@ -140,7 +146,7 @@ final class PeerSource implements LinkListener {
       disconnect(nowNanos);
       return;
     }
-    openedLink.setMaxFrameBytes(PieceResponse.getMaxFrameBytes(context.format()));
+    openedLink.setMaxFrameBytes(queue.getMaxResponseBytes());
     open = true;
     window = new RequestWindow();
   }
@@ -158,19 +164,20 @@ final class PeerSource implements LinkListener {
   @Override
   public void onBuffer(Link openLink, byte[] buffer, int frameBytes, long nowNanos) {
     try {
-      int requestId = PieceResponse.readRequestId(buffer, frameBytes);
+      int requestId = queue.readRequestId(buffer, frameBytes);
       PendingRequest request = unansweredRequests.get(requestId);
       if (request == null) {
         throw new MalformedDataException("requestId=" + requestId + " is not open");
       }
-      int pieceBytes = frameBytes - PieceResponse.HEADER_BYTES;
-      startStoring(request, pieceBytes, buffer);
+      FetchQueue.Response response = request.fetch.decodeResponse(buffer, frameBytes);
+      startStoring(request, response, buffer);
       unansweredRequests.remove(requestId);
-      if (pieceBytes > 0) {
+      if (response.hasAllItems()) {
         window.recordResponse(request.sentNanos, nowNanos);
       } else {
         window.recordRefusal();
       }
+      lastResponseNanos = nowNanos;
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     } catch (MalformedDataException e) {
       rejectSource(nowNanos);
@@ -191,34 +198,32 @@ final class PeerSource implements LinkListener {
    * when nothing else is left, so that a slow link carries no duplicates.
    */
   boolean trySendRequest(long nowNanos) {
-    MissingPiece piece = queue.selectPiece(candidate -> candidate.isUnrequested(slot));
-    if (piece == null) {
+    FetchQueue.Fetch fetch = queue.selectFetch(item -> item.isUnrequested(slot));
+    if (fetch == null) {
       long hedgeDelayNanos = MIN_HEDGE_DELAY_NANOS + 2 * window.getSmoothedLatencyNanos();
-      piece = queue.selectPiece(candidate -> candidate.isOverdue(slot, nowNanos - hedgeDelayNanos));
+      fetch = queue.selectFetch(item -> item.isOverdue(slot, nowNanos - hedgeDelayNanos));
     }
-    if (piece == null) {
+    if (fetch == null) {
       return false;
     }
-    piece.markRequested(slot, nowNanos);
+    fetch.getItems().forEach(item -> item.markRequested(slot, nowNanos));
     if (unansweredRequests.isEmpty()) {
       deadlineNanos = nowNanos + RESPONSE_TIMEOUT_NANOS;
     }
-    unansweredRequests.put(nextRequestId, new PendingRequest(piece, nowNanos));
+    unansweredRequests.put(nextRequestId, new PendingRequest(fetch, nowNanos));
     lastRequestNanos = nowNanos;
-    Objects.requireNonNull(link).send(piece.encodeRequest(nextRequestId++));
+    Objects.requireNonNull(link).send(fetch.encodeRequest(nextRequestId++));
     return true;
   }
 
-  private void startStoring(PendingRequest request, int pieceBytes, byte[] buffer) {
+  private void startStoring(PendingRequest request, FetchQueue.Response response, byte[] buffer) {
     taskCount++;
-    request.piece.markAnswered(slot);
+    request.fetch.getItems().forEach(item -> item.markAnswered(slot));
     VerificationKey senderKey = key;
     storingWorkers.execute(
         () -> {
-          if (request.piece.verifyAndStore(buffer, pieceBytes)) {
-            context
-                .mailbox()
-                .postAction(nowNanos -> completeRequest(request, pieceBytes, nowNanos));
+          if (response.verifyAndStore()) {
+            context.mailbox().postAction(nowNanos -> completeRequest(response, nowNanos));
           } else {
             context.mailbox().postAction(nowNanos -> rejectRequest(request, senderKey, nowNanos));
           }
@@ -234,9 +239,9 @@ final class PeerSource implements LinkListener {
     }
   }
 
-  private void completeRequest(PendingRequest request, int pieceBytes, long nowNanos) {
+  private void completeRequest(FetchQueue.Response response, long nowNanos) {
     taskCount--;
-    long newBytes = request.piece.completeRequest(slot, pieceBytes, nowNanos);
+    long newBytes = response.completeItems(slot, nowNanos);
     if (newBytes > 0) {
       context.counters().fetchedBytes.addAndGet(newBytes);
       backoffNanos = MIN_BACKOFF_NANOS;
@@ -244,7 +249,7 @@ final class PeerSource implements LinkListener {
   }
 
   private void cancelRequest(PendingRequest request) {
-    request.piece.markCancelled(slot);
+    request.fetch.getItems().forEach(item -> item.markCancelled(slot));
   }
 
   private void rejectSource(long nowNanos) {

@@ -6,7 +6,6 @@ import io.gridcast.protocol.transport.CoreHandle;
 import io.gridcast.protocol.transport.EventLoop;
 import io.gridcast.protocol.transport.TlsNetwork;
 import io.gridcast.storage.Disk;
-import io.gridcast.storage.LsmOptions;
 import io.gridcast.storage.StateStore;
 import io.gridcast.storage.StoreOptions;
 import java.io.IOException;
@@ -17,13 +16,13 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link LsmService} in a real process: one transfer thread, and workers on demand. */
+/** Runs a {@link TransferService} in a real process: one transfer thread, and workers on demand. */
 public final class StateRuntime implements AutoCloseable {
   /** Most of them wait for the disk. */
   private static final int MAX_WORKERS = 16;
 
   private final EventLoop loop;
-  private final LsmService service;
+  private final TransferService service;
 
   /**
    * What a process supplies.
@@ -45,7 +44,7 @@ public final class StateRuntime implements AutoCloseable {
       EventLoop loop,
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, LsmService> serviceFactory)
+      Function<StatePorts, TransferService> serviceFactory)
       throws IOException {
     this.loop = loop;
     List<InetSocketAddress> addresses =
@@ -83,16 +82,14 @@ public final class StateRuntime implements AutoCloseable {
     return start(
         settings,
         decorator,
-        ports ->
-            LsmService.createService(
-                settings.addressIndex(), StoreOptions.DEFAULT, LsmOptions.DEFAULT, ports));
+        ports -> new StateService(settings.addressIndex(), StoreOptions.DEFAULT, ports));
   }
 
   /** The same with another store, or other options. */
   public static StateRuntime start(
       Settings settings,
       TransferDecorator decorator,
-      Function<StatePorts, LsmService> serviceFactory)
+      Function<StatePorts, TransferService> serviceFactory)
       throws IOException {
     EventLoop loop = EventLoop.start("state-transfer");
     try {
@@ -108,7 +105,7 @@ public final class StateRuntime implements AutoCloseable {
     return service.getStore();
   }
 
-  public LsmService getService() {
+  public TransferService getService() {
     return service;
   }
 

@@ -151,12 +151,7 @@ final class TestLog {
 
   void appendCheckpoint() {
     long index = entries.size() + 1L;
-    appendEntry(
-        store -> {
-          store.startCheckpoint(index);
-          store.setCommittedCheckpointIndex(index);
-        },
-        true);
+    appendEntry(store -> store.startCheckpoint(index), true);
   }
 
   void appendRecord(byte[] record) {
