@@ -135,6 +135,8 @@ did not yet know its write budget. It has not run in a real cell. These scenario
 
 ## What the switch still needs
 
+A [first switch](lsm-switch-postponed.md) has taken these steps, and is not in the product yet.
+
 1. **Assembly.** Use `LsmService.createService` in `StateRuntime`, `SimulatedReplica`, `DiskAuditor`, `ReplicaScript` and `DeliveryTest`, and add hash4j to `ImageStore`'s jars.
 2. **Records.** Sync `pollCompactionRecord` as a batch and vote for it, again after each void, with reserved vote room. Pass each committed one to `applyCompactionRecord`, in log order.
    A record has 4 bytes for each value file, and up to 66 tables.
